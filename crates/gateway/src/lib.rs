@@ -5,6 +5,7 @@
 
 mod access;
 mod connection;
+mod failures;
 mod inbox;
 mod listener;
 mod outbox;
@@ -23,6 +24,7 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::Database;
 
 pub use access::Access;
+pub use failures::errors_by_class;
 pub use listener::{Arrival, ConnectionPool, LoginLimits, accept_clients};
 pub use throttle::Throttle;
 

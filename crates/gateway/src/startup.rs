@@ -59,8 +59,8 @@ fn refuse<T>(state: SqlState, reason: impl Into<String>) -> Result<T> {
 }
 
 impl Newcomer<'_> {
-    /// The client's session, or `None` if it came only to cancel another's statement.
-    pub async fn greet(mut self, gateway: &Gateway) -> Result<Option<Session>> {
+    /// The client's user name and session, or `None` if it came only to cancel another's statement.
+    pub async fn greet(mut self, gateway: &Gateway) -> Result<Option<(String, Session)>> {
         let login = match self.inbox.next(Stage::Greeting).await? {
             Message::Startup(startup) => self.negotiate(startup)?,
             Message::CancelRequest(request) => {
@@ -72,11 +72,12 @@ impl Newcomer<'_> {
             _ => return Err(violation("expected a startup message")),
         };
         let account = self.identify(&login.user, gateway).await?;
+        let user = login.user.clone();
         let session = gateway.database.connect(login, account).await.map_err(Interruption::Fatal)?;
         let CancelKey { process_id, secret } = session.cancel_key();
         self.outbox.put(Authentication::Ok)?;
         self.outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
-        Ok(Some(session))
+        Ok(Some((user, session)))
     }
 
     /// With credentials everybody must prove a password. Without, only a role that has one.

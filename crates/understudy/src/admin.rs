@@ -18,7 +18,10 @@ use understudy_worker::{SalvageOffer, Worker};
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
 use crate::lifecycle::{Departure, Lifecycle};
+use crate::reconfiguration;
+use crate::settings::Changes;
 use crate::topology::Machine;
+use crate::usage::Usage;
 
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -47,6 +50,11 @@ pub enum Request {
     Plan(i32, Actor),
     Signal(Signal),
     CountSessions(RoleId),
+
+    /// Asks any node which settings its machine's topology has changed since it started.
+    PendingChanges,
+    SaveChanges(Changes),
+    Usage,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +80,9 @@ pub enum Reply {
     Plan(Result<Vec<String>, SqlError>),
     Signalled(Result<bool, SqlError>),
     SessionCount(usize),
+
+    PendingChanges(Result<Changes, String>),
+    Usage(Usage),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
@@ -105,15 +116,21 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
     lifecycle: Arc<Lifecycle>,
     role: impl Fn(Request) -> Replying + Send + Sync + 'static,
 ) {
-    let role = Arc::new(role);
+    let (role, disk) = (Arc::new(role), host.disk.clone());
     host.serve(Service::Admin, move |_, request| {
-        let (lifecycle, role) = (lifecycle.clone(), role.clone());
+        let (lifecycle, role, disk) = (lifecycle.clone(), role.clone(), disk.clone());
         async move {
             match request {
                 Request::IsDeparting => Reply::IsDeparting(lifecycle.is_departing()),
-                Request::Adopt(machines) => {
-                    let adopting = tokio::task::spawn_blocking(move || lifecycle.adopt(machines));
-                    Reply::Done(adopting.await.map_err(words).and_then(|adopted| adopted.map_err(words)))
+                Request::Adopt(machines) => Reply::Done(blocking(move || lifecycle.adopt(machines)).await),
+                Request::PendingChanges => {
+                    Reply::PendingChanges(blocking(move || reconfiguration::pending(&lifecycle.system)).await)
+                }
+                Request::SaveChanges(changes) => {
+                    Reply::Done(blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await)
+                }
+                Request::Usage => {
+                    blocking(move || Ok(Usage::measure(&*disk))).await.map_or(Reply::Nothing, Reply::Usage)
                 }
                 Request::Depart(departure) => match role(request).await {
                     refusal @ Reply::Done(Err(_)) => refusal,
@@ -126,6 +143,13 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
             }
         }
     });
+}
+
+/// Runs work that touches files, away from the threads that carry commits.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> crate::error::Result<T> + Send + 'static,
+) -> Result<T, String> {
+    tokio::task::spawn_blocking(work).await.map_err(words)?.map_err(words)
 }
 
 fn words(error: impl ToString) -> String {

@@ -26,6 +26,11 @@ pub fn use_system_allocator(command: &mut Command, node: NodeId) {
     command.env("MALLOC_MMAP_THRESHOLD_", "262144").env("MALLOC_TRIM_THRESHOLD_", "1048576");
 }
 
+/// Undoes the choice that a child would inherit from a process with the system's allocator.
+pub fn use_mimalloc(command: &mut Command) {
+    command.env_remove(OsStr::from_bytes(SYSTEM_ALLOCATOR.to_bytes()));
+}
+
 /// Gives freed memory back to the system at once, if more than `bytes` of the process's own are resident.
 pub fn trim_above(bytes: usize) {
     if private_resident_bytes().is_none_or(|resident| resident <= bytes) {
@@ -39,7 +44,8 @@ pub fn trim_above(bytes: usize) {
     }
 }
 
-fn private_resident_bytes() -> Option<usize> {
+/// The resident memory that is this process's own, and not mapped from a file.
+pub fn private_resident_bytes() -> Option<usize> {
     let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
     let mut pages = pages.split(' ').skip(1).map(|count| count.parse::<usize>().ok());
     let (resident, shared) = (pages.next()??, pages.next()??);

@@ -168,8 +168,12 @@ impl Cli {
     }
 }
 
-/// The nodes have working directories of their own.
+/// The nodes have working directories of their own. A URL would pass for a relative path.
 fn absolute(path: &str) -> std::io::Result<PathBuf> {
+    if path.split_once(":/").is_some_and(|(scheme, _)| !scheme.contains('/')) {
+        let reason = "URLs and object stores are not supported; give a directory that every machine sees";
+        return Err(std::io::Error::other(reason));
+    }
     std::path::absolute(path)
 }
 

@@ -44,6 +44,25 @@ pub enum Error {
         "{0} of the nodes still have the old addresses; give their machines the new topology as they start"
     )]
     NotTold(usize),
+    #[error("some rows are refused")]
+    RowsRefused,
+    #[error(
+        "{key} has changed in {}, and a restart takes only settings. Change it back, or use \
+         `understudy replace` for a dead machine, or `down` and `up`",
+        file.display()
+    )]
+    NotASetting { key: String, file: PathBuf },
+    #[error("nothing was restarted, because {node} cannot take its topology: {reason}")]
+    NotReconfigured { node: NodeId, reason: String },
+    #[error("nothing was restarted, because the machines' topologies give {0} different new values")]
+    ConflictingSetting(String),
+    #[error(
+        "nothing was restarted, because {0} has changed and the gateways use it. Add --gateways, \
+         which breaks their clients' connections"
+    )]
+    NeedsGateways(String),
+    #[error("interrupted; the demonstration's nodes have been stopped")]
+    DemoInterrupted,
     #[error("{0} is already running")]
     AlreadyRunning(String),
     #[error("{name} stopped as it started: {last_words} (its log is {})", log.display())]

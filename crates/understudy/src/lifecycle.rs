@@ -26,7 +26,8 @@ pub enum Departure {
 }
 
 pub struct Lifecycle {
-    system: System,
+    /// As it was when this process started.
+    pub system: System,
     node: NodeId,
     pub addresses: AddressBook,
     departing: AtomicBool,
@@ -70,7 +71,9 @@ impl Lifecycle {
     }
 
     pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
-        let system = self.system.with_machines(machines)?;
+        let mut system = self.system.with_machines(machines)?;
+        // Settings that were saved since this process started must not be undone.
+        system.topology.settings = System::open(&system.directory)?.topology.settings;
         let peers = system.peers()?;
         system.save()?;
         self.addresses.replace(peers);

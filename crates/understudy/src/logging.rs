@@ -1,4 +1,7 @@
 //! Where a process's log goes: always to its standard error, which the launcher has pointed at a file.
+//!
+//! A line that cannot be written is dropped. The library would report that on the same stream, and
+//! panic when this failed too.
 
 use tracing_subscriber::EnvFilter;
 
@@ -13,6 +16,7 @@ pub fn for_a_server() {
         .flatten_event(true)
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
+        .log_internal_errors(false)
         .init();
 }
 
@@ -21,6 +25,7 @@ pub fn for_a_command() {
     tracing_subscriber::fmt()
         .with_env_filter("understudy_host=warn,understudy::supervisor=warn")
         .with_writer(std::io::stderr)
+        .log_internal_errors(false)
         .without_time()
         .with_target(false)
         .init();

@@ -1,9 +1,14 @@
 //! The one binary: the commands that an operator types, and the nodes that they start.
 
+// These `print` macros ignore a closed pipe, where the standard ones panic.
+#[macro_use(eprintln, print, println)]
+extern crate anstream;
+
 mod admin;
 mod allocator;
 mod backup;
 mod cli;
+mod closed_pipe;
 mod commands;
 mod console;
 mod credentials;
@@ -12,13 +17,16 @@ mod lifecycle;
 mod logging;
 mod monitor;
 mod node;
+mod outage;
 mod polling;
 mod predecessor;
+mod reconfiguration;
 mod runtimes;
 mod settings;
 mod supervisor;
 mod system;
 mod topology;
+mod usage;
 mod waiting;
 
 use std::process::ExitCode;
@@ -30,7 +38,10 @@ use understudy_budget::Counting;
 static ALLOCATOR: Counting<allocator::Chosen> = Counting(allocator::Chosen);
 
 fn main() -> ExitCode {
-    match cli::Cli::parse().run() {
+    let Some(outcome) = closed_pipe::catch(|| cli::Cli::parse().run()) else {
+        return ExitCode::from(closed_pipe::EXIT_STATUS);
+    };
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error}");

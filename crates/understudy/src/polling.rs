@@ -21,7 +21,7 @@ use crate::topology::NodeLocation;
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
 
 /// So that a node's time to answer is not spent waiting for this process to shake hands with thousands of others.
-const ASKED_AT_ONCE: usize = 128;
+pub const ASKED_AT_ONCE: usize = 128;
 
 /// How long nodes are waited for while none of them changes state or catches up any further.
 const STALL_LIMIT: Duration = Duration::from_secs(180);

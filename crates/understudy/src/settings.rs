@@ -1,5 +1,6 @@
 //! The settings that `--set` and a topology file can change. `docs/operations.md` describes each.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -58,6 +59,9 @@ pub struct Settings {
     idle_in_transaction_session_timeout: Option<String>,
 }
 
+/// New values by the names of their settings, as `--set` takes them. `None` is the default.
+pub type Changes = BTreeMap<String, Option<String>>;
+
 /// Read as people write it, and written back exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 struct Size(ByteSize);
@@ -99,6 +103,38 @@ impl Settings {
             _ => return Err(SettingError::Unknown(name.into())),
         }
         self.validate()
+    }
+
+    /// Those that have been given, by name.
+    fn values(&self) -> BTreeMap<String, String> {
+        let table = toml::Table::try_from(self).expect("settings hold only what TOML can");
+        let text = |value: toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        table.into_iter().map(|(name, value)| (name, text(value))).collect()
+    }
+
+    /// What turns these settings into `new`.
+    pub fn changes_to(&self, new: &Settings) -> Changes {
+        let (old, new) = (self.values(), new.values());
+        let changed = old.keys().chain(new.keys()).filter(|name| old.get(*name) != new.get(*name));
+        changed.map(|name| (name.clone(), new.get(name).cloned())).collect()
+    }
+
+    /// These settings, after `changes`.
+    pub fn with(&self, changes: &Changes) -> Result<Settings, SettingError> {
+        let mut values: Changes = self.values().into_iter().map(|(name, it)| (name, Some(it))).collect();
+        values.extend(changes.clone());
+        let mut settings = Settings::default();
+        for (name, value) in values {
+            if let Some(value) = value {
+                settings.set(&format!("{name}={value}"))?;
+            }
+        }
+        Ok(settings)
+    }
+
+    /// Whether a gateway must be restarted to take a new value of this setting.
+    pub fn concerns_gateways(name: &str) -> bool {
+        !["undo_budget", "missed_change_budget", "temporary_quota"].contains(&name)
     }
 
     pub fn validate(&self) -> Result<(), SettingError> {

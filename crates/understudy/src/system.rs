@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! topology.toml   the whole system
+//! topology-source.toml   where `up --topology` took that from
 //! machine         which of its machines this is
 //! NODE/           all of one node's durable state
 //! logs/NAME.log
@@ -78,7 +79,14 @@ impl System {
     }
 
     pub fn save(&self) -> Result<()> {
-        let replace = |name: &str, text: String| {
+        self.write_file("machine", &format!("{}\n", self.machine.host))?;
+        self.write_file("topology.toml", &self.topology.to_toml())
+    }
+
+    /// Replaces a file of the system's directory, atomically and durably.
+    pub fn write_file(&self, name: &str, text: &str) -> Result<()> {
+        let replace = || {
+            fs::create_dir_all(&self.directory)?;
             // All of a machine's nodes may be saving at once.
             let temporary = self.directory.join(format!("{name}.{}", std::process::id()));
             let mut file = File::create(&temporary)?;
@@ -87,10 +95,7 @@ impl System {
             fs::rename(temporary, self.directory.join(name))?;
             File::open(&self.directory)?.sync_all()
         };
-        fs::create_dir_all(&self.directory)
-            .and_then(|()| replace("machine", format!("{}\n", self.machine.host)))
-            .and_then(|()| replace("topology.toml", self.topology.to_toml()))
-            .doing(format!("write to {}", self.directory.display()))
+        replace().doing(format!("write to {}", self.directory.display()))
     }
 
     pub fn is_local(&self, location: &NodeLocation) -> bool {
@@ -182,9 +187,12 @@ impl System {
         if !self.has_own_session(node) {
             command.process_group(0);
         }
-        if self.topology.settings.has_little_memory(node) {
+        // The settings may have changed since this process read them, and chose its own allocator.
+        let latest = System::open(&self.directory);
+        if latest.as_ref().unwrap_or(self).topology.settings.has_little_memory(node) {
             allocator::use_system_allocator(&mut command, node);
         } else {
+            allocator::use_mimalloc(&mut command);
             // Memory that one large query gives back is soon wanted by the next, and the kernel would clear it again.
             command.env("MIMALLOC_PURGE_DELAY", "10000");
         }

@@ -1,5 +1,6 @@
 //! The extended protocol: statements that are prepared once, and portals that bind them to values.
 
+use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 
 use datafusion::common::ScalarValue;
@@ -14,14 +15,18 @@ use understudy_sql::{Prepared, Response, TransactionStatus};
 use super::Connection;
 use super::results::{Unsent, row_description};
 use crate::Result;
+use crate::failures::Excerpt;
 use crate::inbox::violation;
 use crate::outbox::Outbox;
 
 const MAX_PORTALS: usize = 1_000;
+/// A session that prepares more statements than this may have some logged without their text.
+const MAX_EXCERPTS: usize = 256;
 const UNKNOWN_OID: u32 = 705;
 
 pub struct Portal {
     statement: Prepared,
+    excerpt: Excerpt,
     formats: Vec<Format>,
     progress: Progress,
 }
@@ -34,6 +39,7 @@ enum Progress {
 
 impl Connection<'_> {
     pub async fn parse(&mut self, parse: Parse) -> Result {
+        self.current = Excerpt::of(&parse.query);
         let Ok([statement]) = <[_; 1]>::try_from(self.session.parse(&parse.query)?) else {
             return Err(SqlError::syntax("cannot insert multiple commands into a prepared statement").into());
         };
@@ -45,13 +51,24 @@ impl Connection<'_> {
         };
         let declared = parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
         let prepared = self.session.prepare(&statement, &declared).await?;
-        self.session.name_statement(&parse.name.unwrap_or_default(), prepared)?;
+        let name = parse.name.unwrap_or_default();
+        self.session.name_statement(&name, prepared)?;
+        if self.excerpts.len() == MAX_EXCERPTS {
+            self.excerpts.clear();
+        }
+        self.excerpts.insert(self.excerpt_key(&name), self.current.clone());
         self.outbox.put(ParseComplete::new())
+    }
+
+    /// A name is hashed, since the client chooses its length.
+    fn excerpt_key(&self, statement_name: &str) -> u64 {
+        self.excerpts.hasher().hash_one(statement_name)
     }
 
     pub fn bind(&mut self, bind: Bind) -> Result {
         let (name, statement_name) =
             (bind.portal_name.unwrap_or_default(), bind.statement_name.unwrap_or_default());
+        self.current = self.excerpts.get(&self.excerpt_key(&statement_name)).cloned().unwrap_or_default();
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")).into());
         }
@@ -83,7 +100,8 @@ impl Connection<'_> {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len())?,
             None => Vec::new(),
         };
-        self.portals.insert(name, Portal { statement, formats, progress: Progress::Bound(values) });
+        let excerpt = self.current.clone();
+        self.portals.insert(name, Portal { statement, excerpt, formats, progress: Progress::Bound(values) });
         self.outbox.put(BindComplete::new())
     }
 
@@ -112,6 +130,7 @@ impl Connection<'_> {
         let name = execute.name.unwrap_or_default();
         let limit = u64::try_from(execute.max_rows).ok().and_then(NonZeroU64::new);
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        self.current = portal.excerpt.clone();
         let unsent = match portal.progress {
             Progress::Bound(values) => {
                 let response = self.session.execute(&portal.statement, &values).await?;
@@ -147,7 +166,10 @@ impl Connection<'_> {
     pub fn close(&mut self, close: Close) -> Result {
         let name = close.name.unwrap_or_default();
         match close.target_type {
-            TARGET_TYPE_BYTE_STATEMENT => self.session.close_statement(&name),
+            TARGET_TYPE_BYTE_STATEMENT => {
+                self.excerpts.remove(&self.excerpt_key(&name));
+                self.session.close_statement(&name);
+            }
             TARGET_TYPE_BYTE_PORTAL => drop(self.portals.remove(&name)),
             _ => return Err(violation("invalid CLOSE message subtype")),
         }

@@ -18,6 +18,7 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{Parsed, Session, TransactionStatus};
 
 use self::extended::Portal;
+use crate::failures::{self, Excerpt};
 use crate::inbox::{Inbox, Oversized, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
@@ -33,6 +34,11 @@ pub struct Connection<'o> {
     pub expecting: Expecting,
     /// What is left of the simple query being run; `None` in the extended protocol.
     pub script: Option<VecDeque<Parsed>>,
+    user: &'o str,
+    /// The statement that the client is working on, for the log.
+    current: Excerpt,
+    /// The same for prepared statements, by the hashes of their names.
+    excerpts: HashMap<u64, Excerpt>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +59,7 @@ pub async fn converse(
     let conversation = async {
         let address = arrival.address.ip();
         let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, address };
-        let Some(session) = newcomer.greet(gateway).await? else { return Ok(()) };
+        let Some((user, session)) = newcomer.greet(gateway).await? else { return Ok(()) };
         arrival.note_authenticated();
         let portals = HashMap::new();
         let (terminated, budget) = (session.terminated(), session.budget());
@@ -66,8 +72,11 @@ pub async fn converse(
             portals,
             expecting: Expecting::Anything,
             script: None,
+            user: &user,
+            current: Excerpt::default(),
+            excerpts: HashMap::new(),
         };
-        tokio::select! {
+        let ended = tokio::select! {
             biased;
             () = terminated => {
                 let reason = "terminating connection due to administrator command";
@@ -76,7 +85,11 @@ pub async fn converse(
             ended = budget.clone().attach(Box::pin(connection.run(&mut inbox, descriptor))) => ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_overdrawn() => Err(Interruption::Fatal(reason.into())),
+        };
+        if let Err(Interruption::Fatal(error)) = &ended {
+            failures::record(&user, &Excerpt::default(), error);
         }
+        ended
     };
     let ended = conversation.await;
     if let Err(Interruption::Fatal(error) | Interruption::Statement(error)) = &ended {
@@ -122,6 +135,7 @@ impl Connection<'_> {
         };
         match outcome {
             Err(Interruption::Statement(error)) => {
+                failures::record(self.user, &self.current, &error);
                 self.session.fail().await;
                 self.put_notices()?;
                 self.outbox.put_error("ERROR", error)?;
@@ -184,6 +198,7 @@ impl Connection<'_> {
 
     pub async fn ready(&mut self) -> Result {
         self.expecting = Expecting::Anything;
+        self.current = Excerpt::default();
         self.put_notices()?;
         for (name, value) in self.session.take_parameter_changes() {
             self.outbox.put(ParameterStatus::new(name.to_owned(), value))?;

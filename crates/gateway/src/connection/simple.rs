@@ -8,9 +8,11 @@ use understudy_sql::Response;
 use super::results::row_description;
 use super::{Connection, Expecting};
 use crate::Result;
+use crate::failures::Excerpt;
 
 impl Connection<'_> {
     pub async fn simple_query(&mut self, text: &str) -> Result {
+        self.current = Excerpt::of(text);
         self.portals.remove("");
         self.script = Some(self.session.parse(text)?.into());
         self.continue_script().await

@@ -15,7 +15,9 @@ use super::{At, BackupError, Result};
 
 /// Changes with the layout of a backup, and with that of any entry of the catalog.
 pub const FORMAT: u32 = 1;
-const NAME: &str = "manifest.json";
+pub const NAME: &str = "manifest.json";
+/// Its name until it is whole.
+pub const TEMPORARY_NAME: &str = "manifest.json.new";
 
 #[derive(Serialize, Deserialize)]
 struct Sealed<T> {
@@ -67,7 +69,7 @@ impl Manifest {
     /// Only its owner may read it, because the catalog holds the verifiers of passwords.
     pub fn write(&self, directory: &Path) -> Result<()> {
         let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
-        let temporary = directory.join(format!("{NAME}.new"));
+        let temporary = directory.join(TEMPORARY_NAME);
         let write = || {
             let mut file = File::options().write(true).create_new(true).mode(0o600).open(&temporary)?;
             file.write_all(&serde_json::to_vec_pretty(&sealed)?)?;

@@ -9,6 +9,7 @@
 //! machine must see the backup at the same path. The manifest is written last: a directory without one is not a
 //! backup. A restore is one transaction, so it leaves everything or nothing.
 
+mod destination;
 mod files;
 mod manifest;
 mod restoring;
@@ -35,6 +36,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 pub enum BackupError {
     #[error("{} is not empty", .0.display())]
     Occupied(PathBuf),
+    #[error("another backup is being written to {}", .0.display())]
+    InUse(PathBuf),
     #[error("{} holds no complete backup: it has no manifest", .0.display())]
     Incomplete(PathBuf),
     #[error("the backup is damaged: {} {flaw}", path.display())]

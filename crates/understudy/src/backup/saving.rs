@@ -14,6 +14,7 @@ use understudy_placement::SliceId;
 use understudy_sql::{Database, NamedTable, Tables};
 use understudy_transaction::ReadView;
 
+use super::destination::{Destination, TABLES, UNFINISHED};
 use super::files::{Columns, Direction};
 use super::manifest::{Manifest, SavedTable, Summary};
 use super::{At, BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
@@ -29,6 +30,27 @@ pub async fn run(
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
+    let root = to.to_owned();
+    let destination = aside(move || Destination::claim(root)).await?;
+    let (saved, root) = (save_tables(database, to, send_task, progress).await, to.to_owned());
+    aside(move || {
+        let completed = saved.and_then(|manifest| {
+            sync(&root.join(TABLES))?;
+            root.parent().map_or(Ok(()), sync)?;
+            manifest.write(&root)
+        });
+        destination.close();
+        completed
+    })
+    .await
+}
+
+async fn save_tables(
+    database: &Database,
+    to: &Path,
+    send_task: SendFileTask,
+    progress: &Mutex<Progress>,
+) -> Result<Manifest> {
     // The transaction holds the snapshot until the backup ends.
     let (image, Tables { transaction: _transaction, tables }, view) =
         database.begin_backup().await.map_err(database_error)?;
@@ -36,12 +58,11 @@ pub async fn run(
     let total_files = (tables.len() * layout.slices().len()) as u64;
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
-    let root = to.to_owned();
-    let unfinished = aside(move || Unfinished::create(&root)).await?;
+    let unfinished = to.join(UNFINISHED);
     for (position, table) in tables.iter().enumerate() {
-        let directory = Path::new("tables").join(directory_name(&table.schema, &table.name, position));
+        let directory = Path::new(TABLES).join(directory_name(&table.schema, &table.name, position));
         let save = async |slice: SliceId| {
-            let saved = save_slice(database, send_task, table, slice, &view, &unfinished.0).await?;
+            let saved = save_slice(database, send_task, table, slice, &view, &unfinished).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
             let name = directory.join(format!("slice-{}.parquet", slice.0));
             Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
@@ -51,14 +72,7 @@ pub async fn run(
         let files = aside(move || move_into_place(&root, &directory, saved.into_iter().flatten())).await?;
         manifest.tables.push(SavedTable { schema: table.schema.clone(), name: table.name.clone(), files });
     }
-    let root = to.to_owned();
-    aside(move || {
-        drop(unfinished);
-        sync(&root.join("tables"))?;
-        root.parent().map_or(Ok(()), sync)?;
-        manifest.write(&root)
-    })
-    .await
+    Ok(manifest)
 }
 
 async fn save_slice(
@@ -126,26 +140,4 @@ fn escape(name: &str) -> String {
         false => character.to_string().bytes().map(|byte| format!("%{byte:02X}")).collect(),
     };
     name.chars().map(escaped).collect()
-}
-
-/// Removed with all that is in it, however the backup ends.
-struct Unfinished(PathBuf);
-
-impl Unfinished {
-    fn create(root: &Path) -> Result<Unfinished> {
-        if fs::create_dir_all(root).and_then(|()| fs::read_dir(root)).at(root)?.next().is_some() {
-            return Err(BackupError::Occupied(root.to_owned()));
-        }
-        let unfinished = root.join("unfinished");
-        fs::create_dir(root.join("tables")).and_then(|()| fs::create_dir(&unfinished)).at(root)?;
-        Ok(Unfinished(unfinished))
-    }
-}
-
-impl Drop for Unfinished {
-    fn drop(&mut self) {
-        if let Err(error) = fs::remove_dir_all(&self.0) {
-            tracing::warn!(%error, path = %self.0.display(), "unfinished files are left in a backup");
-        }
-    }
 }

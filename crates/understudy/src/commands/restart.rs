@@ -3,13 +3,15 @@
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use understudy_host::Host;
 use understudy_placement::NodeId;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
 use crate::lifecycle::Departure;
-use crate::polling::{StatusPoller, not_serving};
+use crate::polling::{ASKED_AT_ONCE, StatusPoller, not_serving};
+use crate::settings::{Changes, Settings};
 use crate::system::System;
 
 const DEPARTURE_LIMIT: Duration = Duration::from_secs(60);
@@ -31,6 +33,7 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     if let Some(names) = not_serving(&nodes) {
         return Err(Error::NotWhole(names));
     }
+    save_changed_settings(&host, &Vec::from_iter(locations.iter().map(|it| it.node)), gateways_too).await?;
     let mut rounds: Vec<Vec<NodeId>> = Vec::new();
     for worker in layout.workers() {
         let turn =
@@ -54,6 +57,43 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     }
     println!("Every node is serving.");
     Ok(())
+}
+
+/// Gives every machine the settings that have been changed on any of them, or says why this restart
+/// could not bring them into effect.
+async fn save_changed_settings(host: &Host, nodes: &[NodeId], gateways_too: bool) -> Result<()> {
+    let (mut changes, mut stale_gateways) = (Changes::new(), None);
+    for (node, reply) in ask_all(host, nodes, || Request::PendingChanges).await {
+        let Some(Reply::PendingChanges(pending)) = reply else { return Err(Error::Silent(node)) };
+        for (name, value) in pending.map_err(|reason| Error::NotReconfigured { node, reason })? {
+            if changes.insert(name.clone(), value.clone()).is_some_and(|other| other != value) {
+                return Err(Error::ConflictingSetting(name));
+            }
+            if !gateways_too && Settings::concerns_gateways(&name) {
+                stale_gateways = Some(name);
+            }
+        }
+    }
+    if let Some(name) = stale_gateways {
+        return Err(Error::NeedsGateways(name));
+    }
+    for (node, reply) in ask_all(host, nodes, || Request::SaveChanges(changes.clone())).await {
+        let Some(Reply::Done(saved)) = reply else { return Err(Error::Silent(node)) };
+        saved.map_err(|reason| Error::NotReconfigured { node, reason })?;
+    }
+    for (name, value) in &changes {
+        println!("Setting {name} to {}", value.as_deref().unwrap_or("its default"));
+    }
+    Ok(())
+}
+
+async fn ask_all(
+    host: &Host,
+    nodes: &[NodeId],
+    request: impl Fn() -> Request,
+) -> Vec<(NodeId, Option<Reply>)> {
+    let ask = async |&node| (node, admin::ask_while_alive(host, node, request()).await);
+    stream::iter(nodes).map(ask).buffered(ASKED_AT_ONCE).collect().await
 }
 
 /// Returns once the node's process has gone and, for a restart, another answers in its place.

@@ -3,12 +3,16 @@
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::outage;
 use crate::polling::{CatchUp, Node, State, StatusPoller};
 use crate::system::System;
 
+/// The table is followed by an error if any rows are refused. The JSON never is.
 pub async fn run(system: &System, json: bool) -> Result<()> {
-    let statuses = StatusPoller::new(system, system.operator()?)?.everything().await;
+    let host = system.operator()?;
+    let poller = StatusPoller::new(system, host.clone())?;
+    let statuses = poller.everything().await;
     if json {
         println!("{:#}", serde_json::json!(statuses));
         return Ok(());
@@ -19,7 +23,9 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     table.add_rows(statuses.nodes.iter().map(row));
     println!("{}\n\nSQL:      {}\nConsole:  {}", table.trim_fmt(), statuses.sql.join(" "), statuses.console);
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
-    Ok(())
+    let outages = outage::find(&host, &statuses.nodes, &poller.map()).await;
+    outages.iter().for_each(|outage| println!("Refused:  {outage}"));
+    if outages.is_empty() { Ok(()) } else { Err(Error::RowsRefused) }
 }
 
 fn warn_of_one_disk(node: &Node) -> Option<String> {

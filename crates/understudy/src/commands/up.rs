@@ -13,7 +13,7 @@ use crate::polling::{StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
 use crate::waiting::within;
-use crate::{predecessor, supervisor};
+use crate::{predecessor, reconfiguration, supervisor};
 
 const LOOPBACK: &str = "127.0.0.1";
 
@@ -148,6 +148,9 @@ pub async fn prepare(options: &Options) -> Result<System> {
         _ = std::fs::remove_file(supervisor::failure_mark(&system, location.node));
     }
     system.save()?;
+    if let Some(file) = &options.topology {
+        reconfiguration::record_source(&system, file)?;
+    }
     Ok(system)
 }
 

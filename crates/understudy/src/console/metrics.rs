@@ -1,16 +1,21 @@
 //! The whole system, in Prometheus's text format. Any one gateway gives all of it.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use understudy_placement::NodeId;
 use understudy_sql::{Report, SessionReport};
 
 use crate::monitor::{Redundancy, SystemStatus};
 use crate::polling::{State, WorkerFacts};
+use crate::usage::Usage;
 
-pub fn render(status: &SystemStatus, reports: Vec<Report>) -> String {
+pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usage)]) -> String {
     let mut registry = Registry::with_prefix("understudy");
     let mut gauge =
         |name: &str, help: &str, label: &'static str, values: &mut dyn Iterator<Item = (String, u64)>| {
@@ -68,6 +73,14 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>) -> String {
     of_sessions("queued_queries", "Queries that wait for room to run", |it| it.is_queued);
     of_sessions("lock_waits", "Statements that wait for a lock", SessionReport::is_blocked);
 
+    let mut of_nodes = |name, help, value: fn(&Usage) -> Option<u64>| {
+        let mut values = usage.iter().filter_map(|(node, usage)| Some((node.to_string(), value(usage)?)));
+        gauge(name, help, "node", &mut values);
+    };
+    of_nodes("free_disk_bytes", "Free space where the node's directory is", |it| it.free_disk_bytes);
+    of_nodes("memory_bytes", "The node's own resident memory", |it| it.memory_bytes);
+    register_counters(&mut registry, usage);
+
     for (index, kind) in ["query", "change", "commit"].into_iter().enumerate() {
         let waits = reports.iter().map(|report| {
             let (_, histogram) = report.waits.by_kind()[index];
@@ -79,6 +92,21 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>) -> String {
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
+}
+
+fn register_counters(registry: &mut Registry, usage: &[(NodeId, Usage)]) {
+    let seconds = Family::<[(&str, String); 1], Counter<f64, AtomicU64>>::default();
+    let errors = Family::<[(&str, String); 2], Counter>::default();
+    for (node, usage) in usage {
+        if let Some(time) = usage.processor_time {
+            seconds.get_or_create(&[("node", node.to_string())]).inc_by(time.as_secs_f64());
+        }
+        for (class, &count) in &usage.errors {
+            errors.get_or_create(&[("node", node.to_string()), ("class", class.clone())]).inc_by(count);
+        }
+    }
+    registry.register("cpu_seconds", "Processor time that the node has used", seconds);
+    registry.register("errors", "Statements that failed, by the class of their SQLSTATE", errors);
 }
 
 type Buckets = Vec<(f64, u64)>;

@@ -1,7 +1,8 @@
 //! The console: what a gateway tells browsers and Prometheus.
 //!
-//! The page is three static files that poll two addresses. Every request passes the `guard` first, which names the
-//! user, and what that user may see or stop is decided as it is in SQL.
+//! The page is three static files that poll two addresses. Every request but a health
+//! check passes the `guard` first, which names the user, and what that user may see or stop is
+//! decided as it is in SQL.
 
 mod connections;
 mod guard;
@@ -22,11 +23,15 @@ use understudy_gateway::{Access, LoginLimits, Throttle};
 use understudy_sql::{Actor, Database, SessionReport, Signal};
 
 use crate::monitor::{Monitor, SystemStatus};
+use crate::outage::Outage;
 
 /// The longest-running are the ones that are listed.
 const MAX_QUERIES: usize = 100;
 /// However many are watching, a gateway asks no more workers than this in a second.
 const POLLED_PER_SECOND: u64 = 800;
+
+/// Health checks need no password, so they must not be able to keep the nodes busy answering.
+const MIN_HEALTH_REFRESH: Duration = Duration::from_secs(1);
 
 pub struct Console {
     pub monitor: Arc<Monitor>,
@@ -52,6 +57,8 @@ pub async fn serve(listener: TcpListener, limits: LoginLimits, console: Arc<Cons
         .route("/api/sessions/{pid}/plan", get(plan))
         .route("/api/sessions/{pid}/cancel", post(cancel))
         .layer(axum::middleware::from_fn_with_state(console.clone(), guard::guard))
+        .route("/health", get(system_health))
+        .route("/health/gateway", get(gateway_health))
         .with_state(console.clone());
     let tls = console.access.as_ref().map(|access| access.tls.clone().into());
     connections::serve(listener, limits, tls, routes).await;
@@ -62,15 +69,35 @@ impl Console {
         self.monitor.system_status(self.refresh()).await
     }
 
+    /// The answer to a health check that any outage for which `matters` holds will fail.
+    async fn health(&self, matters: fn(&Outage) -> bool) -> (StatusCode, &'static str) {
+        let status = self.monitor.system_status(self.refresh().max(MIN_HEALTH_REFRESH)).await;
+        if self.database.get().is_none() || self.monitor.outages(&status).await.iter().any(matters) {
+            (StatusCode::SERVICE_UNAVAILABLE, "unavailable\n")
+        } else {
+            (StatusCode::OK, "ok\n")
+        }
+    }
+
     fn refresh(&self) -> Duration {
         let workers: u64 = self.monitor.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
         Duration::from_millis(workers * 1000 / POLLED_PER_SECOND)
     }
 }
 
+/// For alerts: whether all rows are served.
+async fn system_health(State(console): Shared) -> (StatusCode, &'static str) {
+    console.health(|_| true).await
+}
+
+/// For load balancers: whether this gateway is of use. Rows that it refuses, every other would too.
+async fn gateway_health(State(console): Shared) -> (StatusCode, &'static str) {
+    console.health(|outage| !matches!(outage, Outage::Rows { .. })).await
+}
+
 async fn metrics(State(console): Shared, Extension(user): Extension<Actor>) -> String {
     let (status, reports) = tokio::join!(console.system_status(), console.monitor.reports(&user));
-    metrics::render(&status, reports)
+    metrics::render(&status, reports, console.monitor.usage(&status).await)
 }
 
 async fn map(State(console): Shared) -> Json<Value> {
@@ -78,8 +105,8 @@ async fn map(State(console): Shared) -> Json<Value> {
     Json(json!({
         "name": topology.name,
         "refresh_seconds": console.refresh().as_secs_f64(),
-        "undo_budget": topology.settings.undo_budget_bytes(),
-        "missed_change_budget": topology.settings.missed_change_budget_bytes(),
+        "undo_budget": status.settings.undo_budget_bytes(),
+        "missed_change_budget": status.settings.missed_change_budget_bytes(),
         "clusters": status.covers(),
         "nodes": status.nodes,
     }))

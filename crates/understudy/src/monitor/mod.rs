@@ -9,9 +9,10 @@ mod worker_tables;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt, stream};
 use serde::Serialize;
+use tokio::sync::OnceCell;
 use understudy_dialect::{SqlError, SqlState};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
@@ -20,8 +21,11 @@ use understudy_sql::{Actor, Report, RoleId, Signal, Viewer, gateway_of};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
-use crate::polling::{ANSWER_LIMIT, Node, State, StatusPoller, WorkerFacts};
+use crate::outage::{self, Outage};
+use crate::polling::{ANSWER_LIMIT, ASKED_AT_ONCE, Node, State, StatusPoller, WorkerFacts};
+use crate::settings::Settings;
 use crate::system::System;
+use crate::usage::Usage;
 
 pub struct Monitor {
     pub system: System,
@@ -35,6 +39,11 @@ pub struct SystemStatus {
     /// Workers are in the order of their numbers.
     pub nodes: Vec<Node>,
     pub map: Arc<Map>,
+    /// As last saved. Workers may have been restarted with other values than this gateway had.
+    pub settings: Settings,
+    /// These two take further requests, so they are found only when somebody wants them.
+    outages: OnceCell<Vec<Outage>>,
+    usage: OnceCell<Vec<(NodeId, Usage)>>,
     workers: Vec<usize>,
     began: Instant,
 }
@@ -70,9 +79,32 @@ impl Monitor {
         let began = Instant::now();
         // A machine may have been replaced since this process started.
         let latest = System::open(&self.system.directory);
-        let nodes = self.poller.nodes(&latest.as_ref().unwrap_or(&self.system).topology.locations()).await;
+        let topology = &latest.as_ref().unwrap_or(&self.system).topology;
+        let nodes = self.poller.nodes(&topology.locations()).await;
         let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
-        last.insert(Arc::new(SystemStatus { nodes, map: self.poller.map(), workers, began })).clone()
+        let (map, settings) = (self.poller.map(), topology.settings.clone());
+        let (outages, usage) = Default::default();
+        last.insert(Arc::new(SystemStatus { nodes, map, settings, outages, usage, workers, began })).clone()
+    }
+
+    /// Every reason why rows were refused at the time of `status`.
+    pub async fn outages<'s>(&self, status: &'s SystemStatus) -> &'s [Outage] {
+        status.outages.get_or_init(|| outage::find(&self.host, &status.nodes, &status.map)).await
+    }
+
+    /// What each node has used, for those that were up at the time of `status` and still answer.
+    pub async fn usage<'s>(&self, status: &'s SystemStatus) -> &'s [(NodeId, Usage)] {
+        let ask = async |node| match admin::ask(&self.host, node, Request::Usage, ANSWER_LIMIT).await {
+            Some(Reply::Usage(usage)) => Some((node, usage)),
+            _ => None,
+        };
+        let ask_all = async || {
+            let up = status.nodes.iter().filter(|node| node.state != State::Down);
+            let asking: Vec<_> = up.filter_map(|node| node.name.parse().ok()).map(ask).collect();
+            let replies: Vec<_> = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
+            replies.into_iter().flatten().collect()
+        };
+        status.usage.get_or_init(ask_all).await
     }
 
     /// Those of the gateways that answer.

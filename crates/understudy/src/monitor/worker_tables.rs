@@ -15,6 +15,7 @@ use understudy_transaction::TableSize;
 use super::{Monitor, SystemStatus};
 use crate::admin::{self, Reply, Request};
 use crate::polling::{ANSWER_LIMIT, CatchUp, Node, State, WorkerFacts};
+use crate::settings::Settings;
 
 pub fn all(monitor: &Arc<Monitor>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
     let tables = [workers, slices, journals, cleanup, catch_up].map(|table| table(monitor));
@@ -80,17 +81,20 @@ fn slices(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
 }
 
 fn journals(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
-    let settings = &monitor.system.topology.settings;
-    of_workers(monitor, "understudy.journals")
-        .column("undo_bytes", Int8, |node| Some(told(node)?.undo_bytes))
-        .fixed("undo_budget", Int8, settings.undo_budget_bytes())
-        .column("missed_change_bytes", Int8, |node| Some(told(node)?.missed_change_bytes))
-        .fixed("missed_change_budget", Int8, settings.missed_change_budget_bytes())
-        .column("log_bytes", Int8, |node| Some(told(node)?.log_bytes))
-        .column("open_transactions", Int8, |node| Some(told(node)?.open_transactions))
-        .column("journal_bytes", Int8, |node| Some(told(node)?.journal_bytes))
-        .column("pinned_bytes", Int8, |node| Some(told(node)?.pinned_bytes))
-        .column("undecided_bytes", Int8, |node| Some(told(node)?.undecided_bytes))
+    let rows = |status: &SystemStatus| {
+        status.workers().map(|(node, _)| (node.clone(), status.settings.clone())).collect()
+    };
+    from_status::<(Node, Settings)>(monitor, "understudy.journals", rows)
+        .column("worker", Text, |(node, _)| node.name.clone())
+        .column("undo_bytes", Int8, |(node, _)| Some(told(node)?.undo_bytes))
+        .column("undo_budget", Int8, |(_, settings)| settings.undo_budget_bytes())
+        .column("missed_change_bytes", Int8, |(node, _)| Some(told(node)?.missed_change_bytes))
+        .column("missed_change_budget", Int8, |(_, settings)| settings.missed_change_budget_bytes())
+        .column("log_bytes", Int8, |(node, _)| Some(told(node)?.log_bytes))
+        .column("open_transactions", Int8, |(node, _)| Some(told(node)?.open_transactions))
+        .column("journal_bytes", Int8, |(node, _)| Some(told(node)?.journal_bytes))
+        .column("pinned_bytes", Int8, |(node, _)| Some(told(node)?.pinned_bytes))
+        .column("undecided_bytes", Int8, |(node, _)| Some(told(node)?.undecided_bytes))
         .finish()
 }
 

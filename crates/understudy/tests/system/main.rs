@@ -17,6 +17,7 @@ mod isolation;
 mod lending;
 mod logins;
 mod memory;
+mod operating;
 mod protocol;
 mod roles;
 mod seeing;
