@@ -43,6 +43,12 @@ missed it because their wide values were all computed, and none was stored.
 
 Seen:
 
+- **Many large fetches by key at once.** 200 sessions that each kept fetching just under 8 MiB took a
+  worker to 2,094 MiB. The bound now falls to 128 KiB while the worker's heap is full, which gave
+  857 MiB. That is still past the 640 MiB that is promised. Closing it needs a count of the answers
+  that are in flight, with room kept for the feed.
+- **`setval` in a loop under a held snapshot** grows the catalog, because old versions of a counter
+  are not charged. 13,599 calls in 20 s took a council member from 13 to 21 MiB.
 - **`LIKE`** with `_` runs on Arrow's regular expressions, which cannot be interrupted. A pattern of
   6,000 characters on a text of 3 MB ran on for more than 4 s after its timeout, and a much longer
   pattern gives `XX000`. Constant patterns must stay as they are for the optimizer to prune by them.
@@ -53,10 +59,8 @@ Seen:
 
 From reading, and not tried:
 
-- The bound on a fetch is for each request. Many sessions, or many slices, each get their own, and a
-  worker does not add them up. A range lock also reads, without a bound, the rows that others have locked.
+- A gateway gathers a fetch from every slice at once, each with its own bound. A range lock reads,
+  without any bound, the rows that others have locked.
 - A user who may create permanent tables has no quota on them, and can still slow everybody's listing
   of the catalog with long definitions.
 - A client that leaves more unsent than the sockets' buffers hold is noticed only when TCP gives up.
-- Old versions of a sequence's counter are not charged, so `setval` in a loop under a held snapshot
-  grows the catalog.

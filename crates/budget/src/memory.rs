@@ -63,6 +63,14 @@ pub fn set_memory_limit(limit: MemoryLimit) {
     LIMIT.get_or_init(|| limit);
 }
 
+/// Whether the heap has reached the limit. This is for work outside any budget that can do with less.
+pub fn is_memory_full() -> bool {
+    LIMIT.get().is_some_and(|limit| {
+        limit.trim_now_and_then(0);
+        heap_bytes() >= limit.bytes
+    })
+}
+
 /// A statement or a session has wanted more than its share.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
