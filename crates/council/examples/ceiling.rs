@@ -31,7 +31,7 @@ const LOADS: [(usize, usize); 5] = [(1, 1), (16, 16), (400, 1), (400, 4), (400, 
 const PARTICIPANTS: u32 = 11;
 
 /// No caller falls this many transactions behind the others of its gateway.
-const MOST_OPEN: u64 = 1024;
+const MAX_OPEN: u64 = 1024;
 
 #[derive(Clone, Copy, Debug)]
 enum Work {
@@ -139,7 +139,7 @@ impl Gateway {
         let decision =
             self.client.commit(Proposal { transaction, participants, used: Vec::new(), when }).await?;
         anyhow::ensure!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
-        self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MOST_OPEN), []));
+        self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MAX_OPEN), []));
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! PostgreSQL's dialect on DataFusion: its types, errors, wire formats, typing rules and functions.
 //!
 //! DataFusion optimises and executes; it does not decide what a statement means. [`Tokens`] turns text into
-//! syntax trees, and [`Planner`] binds a query's names and types by PostgreSQL's rules and emits a logical
+//! syntax trees, and [`Binder`] binds a query's names and types by PostgreSQL's rules and emits a logical
 //! plan in which every coercion is explicit. Wherever DataFusion's operator would answer differently, the
 //! plan calls one of the functions that [`install`] registers, by name, on gateways and workers alike.
 //! [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the client.
@@ -24,7 +24,7 @@ mod wire;
 
 pub use barrier::Barrier;
 pub use bind::{
-    Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
+    Binder, BoundQuery, Catalog, ForeignFunction, Relation, RelationColumn, ResultColumn, SessionLiteral,
     Typed, assign_value, assignment_cast, check_collation, column_name, computed_once, sort_key,
     subquery_result,
 };

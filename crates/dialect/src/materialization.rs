@@ -187,7 +187,7 @@ fn scans_in(plan: &LogicalPlan) -> Vec<(&Materialization, &TableScan)> {
     found
 }
 
-/// Optimizes a plan from [`Planner`](crate::Planner). The result may scan [`Materialization`]s.
+/// Optimizes a plan from [`Binder`](crate::Binder). The result may scan [`Materialization`]s.
 pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
     let mut resolver = Resolver::default();
     resolver.count_reads(plan, false);

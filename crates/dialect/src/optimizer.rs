@@ -18,7 +18,7 @@ use crate::Barrier;
 use crate::functions::{FOLDS, GATHER, GATHER_FRAME, WITH_VALUE, scalar_functions};
 use crate::repeatability::has_effect;
 
-/// Registers the functions and rules that plans from [`Planner`](crate::Planner) need. Call it after
+/// Registers the functions and rules that plans from [`Binder`](crate::Binder) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());

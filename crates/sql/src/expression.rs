@@ -14,7 +14,7 @@ use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::PhysicalExpr;
 use understudy_dialect::{
-    Context, Planner, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value, ast,
+    Binder, Context, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value, ast,
     checkpoint, held_bytes, reserve,
 };
 use understudy_rows::{Row, Value, array_of, value_at};
@@ -74,7 +74,7 @@ enum Operand {
 /// Binds the expressions of one statement, which share its parameters.
 pub struct Compiler<'s> {
     pub scope: &'s Scope,
-    pub planner: Planner<'s>,
+    pub binder: Binder<'s>,
 }
 
 impl<'s> Compiler<'s> {
@@ -82,7 +82,7 @@ impl<'s> Compiler<'s> {
         let literal_context = scope.environment.prepared_in.unwrap_or(scope.context);
         Compiler {
             scope,
-            planner: Planner::new(scope, scope.context, declared).reading_literals_in(literal_context),
+            binder: Binder::new(scope, scope.context, declared).reading_literals_in(literal_context),
         }
     }
 
@@ -94,13 +94,13 @@ impl<'s> Compiler<'s> {
         tables: &Tables,
         target: Option<&ResultColumn>,
     ) -> Result<CompiledExpression> {
-        let Typed { expr: bound, sql_type } = self.planner.expression(expr, tables, target)?;
+        let Typed { expr: bound, sql_type } = self.binder.expression(expr, tables, target)?;
         let is_storable = sql_type.column_type().is_ok();
         let form = match (&bound, parameter_index(expr)) {
             (Expr::Literal(value, _), _) if is_storable => Form::Constant(stored_value(value)?),
             (Expr::Column(column), _) => Form::Column(locate(tables, column)?.0),
             (_, Some(index)) if is_storable => {
-                Form::Parameter(index, self.planner.expression(expr, &[], None)?.sql_type)
+                Form::Parameter(index, self.binder.expression(expr, &[], None)?.sql_type)
             }
             _ => Form::Computed(Box::new(self.computed(bound, tables)?)),
         };

@@ -2,7 +2,7 @@
 
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use understudy_dialect::{Planner, Result, ResultColumn, SqlError, SqlState, SqlType, ast};
+use understudy_dialect::{Binder, Result, ResultColumn, SqlError, SqlState, SqlType, ast};
 
 use crate::catalog::{Index, Table};
 use crate::syntax::{Arm, Assignment, Conflict, ConflictTarget, Generated, IndexKind, build};
@@ -98,7 +98,7 @@ impl Arbiter {
 
 /// `alias` is what the statement calls the table.
 pub fn arbitration<'c>(
-    planner: &mut Planner,
+    binder: &mut Binder,
     (table, alias): (&Table, &str),
     conflict: Option<&'c Conflict>,
 ) -> Result<Option<Arbitration<'c>>> {
@@ -109,7 +109,7 @@ pub fn arbitration<'c>(
     let arbiters = match target {
         ConflictTarget::Any => all.collect(),
         ConflictTarget::Inferred { keys, predicate } => {
-            infer(planner, (table, alias), all, keys, predicate.as_deref())?
+            infer(binder, (table, alias), all, keys, predicate.as_deref())?
         }
         ConflictTarget::Constraint(name) => {
             let is_named = |arbiter: &Arbiter| match arbiter {
@@ -131,7 +131,7 @@ pub fn arbitration<'c>(
 /// The candidates that have these keys, in any order, and whose predicates are among the conditions
 /// that `predicate` joins by `AND`. Expressions are compared once bound, so spelling does not matter.
 fn infer(
-    planner: &mut Planner,
+    binder: &mut Binder,
     (table, alias): (&Table, &str),
     candidates: impl Iterator<Item = Arbiter>,
     keys: &[ast::Expr],
@@ -141,8 +141,8 @@ fn infer(
     let boolean = ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool };
     let mut bind = |keys: &[ast::Expr], predicate: Option<&ast::Expr>| -> Result<(Vec<Expr>, Vec<Expr>)> {
         let keys =
-            keys.iter().map(|key| Ok(planner.expression(key, &tables, None)?.expr)).collect::<Result<_>>()?;
-        let predicate = predicate.map(|it| planner.expression(it, &tables, Some(&boolean))).transpose()?;
+            keys.iter().map(|key| Ok(binder.expression(key, &tables, None)?.expr)).collect::<Result<_>>()?;
+        let predicate = predicate.map(|it| binder.expression(it, &tables, Some(&boolean))).transpose()?;
         Ok((keys, predicate.map_or_else(Vec::new, |it| split_conjunction_owned(it.expr))))
     };
     let includes = |some: &[Expr], others: &[Expr]| others.iter().all(|expr| some.contains(expr));

@@ -18,7 +18,7 @@ use super::scales::Padded;
 use super::scope::{Clause, ScopeColumn};
 use super::statistics::statistic;
 use super::windows::Window;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
 use crate::functions::{GATHER, GATHER_FRAME, call, fold};
 use crate::{Result, SqlError, SqlState, SqlType};
@@ -117,7 +117,7 @@ impl Gathering {
     }
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn aggregate_or_window(&mut self, name: &str, function: &ast::Function) -> Result<Typed> {
         let clause = self.scope().clause;
         let misplaced = |state: SqlState, kind| {
@@ -186,9 +186,9 @@ impl Planner<'_> {
         inner_clause: Clause,
     ) -> Result<Typed> {
         let FunctionArguments::List(list) = &function.args else { return Err(no_function(name, &[])) };
-        self.in_clause(inner_clause, |planner| {
-            let (arguments, starts_with_record) = planner.aggregate_arguments(name, &list.args)?;
-            let gathering = planner.gathering(function, list)?;
+        self.in_clause(inner_clause, |binder| {
+            let (arguments, starts_with_record) = binder.aggregate_arguments(name, &list.args)?;
+            let gathering = binder.gathering(function, list)?;
             if super::windows::is_window_function(name) {
                 super::query::refuse(&[(!function.within_group.is_empty(), "a hypothetical-set aggregate")])?;
                 let needs_over = || {
@@ -198,23 +198,21 @@ impl Planner<'_> {
                 if gathering.filter.is_some() {
                     return Err(SqlError::unsupported(format!("{name} with FILTER")));
                 }
-                return planner.window_function(name, arguments, &gathering.window.ok_or_else(needs_over)?);
+                return binder.window_function(name, arguments, &gathering.window.ok_or_else(needs_over)?);
             }
             let padded = match (name, list.args.as_slice()) {
                 ("sum" | "avg", [written]) if !gathering.distinct => {
-                    planner.with_padding(super::calls::unnamed(written)?, &arguments[0])?
+                    binder.with_padding(super::calls::unnamed(written)?, &arguments[0])?
                 }
                 _ => None,
             };
             match function.within_group.as_slice() {
-                [] if let Some(padded) = padded => {
-                    planner.total_of_padded(name, padded, &gathering).map(Some)
-                }
+                [] if let Some(padded) = padded => binder.total_of_padded(name, padded, &gathering).map(Some),
                 [] if name.starts_with("json") => {
-                    planner.json_aggregate(name, &arguments, starts_with_record, &gathering)
+                    binder.json_aggregate(name, &arguments, starts_with_record, &gathering)
                 }
-                [] => planner.aggregate(name, &arguments, &gathering),
-                [order] => planner.ordered_set(name, &arguments, order, gathering),
+                [] => binder.aggregate(name, &arguments, &gathering),
+                [order] => binder.ordered_set(name, &arguments, order, gathering),
                 _ => Ok(None),
             }?
             .ok_or_else(|| no_function(name, &arguments))
@@ -236,8 +234,8 @@ impl Planner<'_> {
                 });
                 vec![record.guarding(call("row_key", keys.collect::<Result<Vec<_>>>()?), SqlType::Bytea)?]
             }
-            _ => self.padding_scale(false, |planner| {
-                written.iter().map(|argument| planner.bind(super::calls::unnamed(argument)?)).collect()
+            _ => self.padding_scale(false, |binder| {
+                written.iter().map(|argument| binder.bind(super::calls::unnamed(argument)?)).collect()
             })?,
         };
         Ok((arguments, false))

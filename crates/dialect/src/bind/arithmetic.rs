@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 
 use super::casts::{Coercion, decimal, digits, narrowed};
 use super::nodes::witness;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::call;
 use crate::types::MAX_PRECISION;
 use crate::{Result, SqlType};
@@ -19,7 +19,7 @@ const MAX_NOMINAL_DIGITS: u8 = 50;
 const MAX_CROWDED_SCALE: u8 = 12;
 const MAX_CROWDED_CONSTANT: u8 = 10;
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// `None` leaves the choice to the overloads.
     pub(super) fn arithmetic(&mut self, name: &str, operands: &[Typed]) -> Result<Option<Typed>> {
         if !operands.iter().all(|operand| operand.sql_type.is_number()) {

@@ -6,11 +6,11 @@ use super::casts::Coercion;
 use super::literals::array_of;
 use super::nodes::{self, case};
 use super::query::refuse;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::call;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn array_function(
         &mut self,
         name: &str,

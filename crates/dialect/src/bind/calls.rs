@@ -4,7 +4,7 @@ use datafusion::logical_expr::lit;
 
 use super::nodes::text;
 use super::overloads::no_function;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 use crate::functions;
 use crate::{Result, SqlError, SqlState, SqlType};
@@ -57,7 +57,7 @@ pub fn function_name(name: &ast::ObjectName) -> String {
     crate::name_parts(name).join(".").trim_start_matches("pg_catalog.").to_owned()
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Typed> {
         let word = crate::identifier(name);
         match name.quote_style {
@@ -93,10 +93,10 @@ impl Planner<'_> {
             return self.scalar_call(&name, arguments);
         }
         let keeps_scale = matches!(name.as_str(), "coalesce" | "nullif" | "greatest" | "least" | "abs");
-        let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |planner| {
-            planner.bind_all(plain_arguments(function)?)
+        let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |binder| {
+            binder.bind_all(plain_arguments(function)?)
         })?;
-        // The planner's own functions, such as `add` and `key`, are not for statements to call.
+        // The binder's own functions, such as `add` and `key`, are not for statements to call.
         if !functions::overloads(&name).is_empty() && !crate::postgres_names::has_function_named(&name) {
             return Err(no_function(&name, &arguments));
         }
@@ -214,7 +214,7 @@ impl Planner<'_> {
             other => return Err(SqlError::unsupported(format!("the expression {other}"))),
         };
         let arguments =
-            self.padding_scale(false, |planner| planner.bind_all(operands.into_iter().flatten()))?;
+            self.padding_scale(false, |binder| binder.bind_all(operands.into_iter().flatten()))?;
         self.scalar_call(name, arguments)
     }
 }

@@ -6,7 +6,7 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, lit};
 
 use super::nodes::{text, witness};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{self, call};
 use crate::types::MAX_PRECISION;
 use crate::{Format, Numeric, Result, SqlState, SqlType};
@@ -109,7 +109,7 @@ fn widen(expr: Expr, to: SqlType) -> Result<Expr> {
     })
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn coerce(&mut self, value: Typed, to: SqlType) -> Result<Typed> {
         self.cast(value, to, Coercion::Implicit)
     }

@@ -1,4 +1,4 @@
-//! What the planner asks of its caller: the meaning of the names of tables, views and the session's functions.
+//! What the binder asks of its caller: the meaning of the names of tables, views and the session's functions.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use datafusion::logical_expr::{ScalarUDF, TableSource};
 
 use crate::{Result, SqlType, ast};
 
-/// How a [`Planner`](crate::Planner) learns what names mean.
+/// How a [`Binder`](crate::Binder) learns what names mean.
 pub trait Catalog {
     /// The table or view with this possibly qualified name. `None` becomes `42P01`.
     fn relation(&self, name: &[String]) -> Result<Option<Relation>>;
@@ -38,7 +38,7 @@ pub trait Catalog {
     }
 }
 
-/// A function that the catalog supplies. The planner brings its arguments to the types of its parameters.
+/// A function that the catalog supplies. The binder brings its arguments to the types of its parameters.
 pub struct ForeignFunction {
     pub parameters: Vec<SqlType>,
     /// How many of the last parameters may be left out.

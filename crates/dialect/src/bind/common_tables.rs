@@ -10,7 +10,7 @@ use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource};
 
-use super::Planner;
+use super::Binder;
 use super::nodes::{self, named};
 use super::query::{Output, Rows, refuse};
 use super::volatility::with_effects_kept;
@@ -42,7 +42,7 @@ pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
     provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(schema))))
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn declare_common_tables(&mut self, query: &ast::Query) -> Result<()> {
         let (first, mut mentioned) = (self.common_tables.len(), std::collections::BTreeSet::new());
         for (table, recursive) in

@@ -14,7 +14,7 @@ use super::expression::{Matching, negated_if, unparenthesized};
 use super::nodes::{self, text, witness};
 use super::overloads::no_operator;
 use super::volatility::for_each_copy;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{self, call};
 use crate::types::MAX_PRECISION;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
@@ -85,7 +85,7 @@ fn neighbour(operator: Operator) -> &'static str {
     }
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// The fields of a row constructor, or the one value of any other expression.
     pub(super) fn fields(&mut self, expr: &ast::Expr) -> Result<Vec<Typed>> {
         match unparenthesized(expr) {

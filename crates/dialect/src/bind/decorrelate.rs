@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
 };
 
-use super::Planner;
+use super::Binder;
 use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
 use crate::materialization::{Shared, reads_last_round};
@@ -84,7 +84,7 @@ pub type Freed = (LogicalPlan, Vec<Expr>);
 /// A plan, the keys of its groups, and conditions over those keys and the outer columns.
 type Keyed = (LogicalPlan, Vec<Expr>, Vec<Expr>);
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// The result must be joined to `outer` as this leaves it, which may have a further column.
     pub(super) fn decorrelate(&mut self, plan: LogicalPlan, outer: &mut LogicalPlan) -> Result<Freed> {
         let plan = self.decorrelate_shared(plan, outer)?;

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
 };
 
-use super::Planner;
+use super::Binder;
 use super::common_tables::work_table;
 use super::decorrelate::{counts_as_zero, is_correlated, is_reference, localized};
 use super::nodes::{self, named, not_distinct};
@@ -75,7 +75,7 @@ pub fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
     lefts.iter().zip(rights).map(|(left, right)| not_distinct(left.clone(), right.clone())).collect()
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     fn copy_of(&mut self, domain: &Domain) -> Result<WithOuterValues> {
         self.renamed(domain.values.clone(), Vec::new(), domain.references.clone())
     }

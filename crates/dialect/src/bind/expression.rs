@@ -4,7 +4,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, Like, Operator, lit, not};
 
 use super::nodes::{self, text};
-use super::{Planner, Typed, literals};
+use super::{Binder, Typed, literals};
 use crate::ast::{self, BinaryOperator, UnaryOperator};
 use crate::functions::call;
 use crate::{Result, SqlError, SqlState, SqlType};
@@ -40,12 +40,12 @@ pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
     expr
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
         crate::checkpoint()?;
         let pause = self.pause;
-        let bound = self.with_operands_once(expr, |planner| planner.bind_form(expr))?;
+        let bound = self.with_operands_once(expr, |binder| binder.bind_form(expr))?;
         if matches!(expr, ast::Expr::Case { .. })
             && nodes::contains(&bound.expr, |part| matches!(part, Expr::Unnest(_)))
         {
@@ -226,7 +226,7 @@ impl Planner<'_> {
             return Ok(negated_if(symbol.starts_with('!'), self.matches(left, matching, right, None)?));
         }
         if symbol == "||" {
-            let operands = self.padding_scale(false, |planner| planner.bind_all([left, right]))?;
+            let operands = self.padding_scale(false, |binder| binder.bind_all([left, right]))?;
             return self.concatenation(operands);
         }
         let name = match symbol.as_str() {

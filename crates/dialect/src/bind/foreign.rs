@@ -8,10 +8,10 @@ use datafusion::common::ScalarValue;
 
 use super::casts::{Coercion, can_cast};
 use super::overloads::no_function;
-use super::{ForeignFunction, Planner, Typed};
+use super::{Binder, ForeignFunction, Typed};
 use crate::{Result, SqlError, SqlType};
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// `None` if the catalog has no function of this name.
     pub(super) fn foreign_call(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
         let constants: Option<Vec<ScalarValue>> =

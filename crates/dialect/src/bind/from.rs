@@ -7,7 +7,7 @@ use super::decorrelate::is_correlated;
 use super::nodes::{self, named};
 use super::query::{Rows, check_column_count, refuse};
 use super::scope::{Clause, Scope, ScopeColumn};
-use super::{Planner, Relation};
+use super::{Binder, Relation};
 use crate::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use crate::{Result, SqlError, SqlState, identifier};
 
@@ -15,7 +15,7 @@ const MAX_JOINED_TABLES: usize = 100;
 
 pub type Source = (LogicalPlan, Scope);
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<Source> {
         if items.iter().map(|item| item.joins.len() + 1).sum::<usize>() > MAX_JOINED_TABLES {
             return Err(crate::error::too_deep());
@@ -61,9 +61,8 @@ impl Planner<'_> {
                             arguments: Vec<&ast::Expr>,
                             with_ordinality,
                             alias: &Option<ast::TableAlias>| {
-            let bind = |planner: &mut Self| {
-                planner.table_function(&name, &arguments, with_ordinality, alias.as_ref())
-            };
+            let bind =
+                |binder: &mut Self| binder.table_function(&name, &arguments, with_ordinality, alias.as_ref());
             Ok::<_, SqlError>(self.within(earlier.clone(), Clause::Results, bind)?.0)
         };
         let (source, alias) = match factor {
@@ -100,7 +99,7 @@ impl Planner<'_> {
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let visible = if *lateral { earlier.clone() } else { Scope::default() };
                 let (rows, _) =
-                    self.within(visible, Clause::Results, |planner| planner.rows_of_query(subquery, &[]))?;
+                    self.within(visible, Clause::Results, |binder| binder.rows_of_query(subquery, &[]))?;
                 (self.derived(rows, None)?, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
@@ -239,7 +238,7 @@ impl Planner<'_> {
         if let JoinConstraint::On(condition) = constraint {
             let bound;
             (bound, scope) =
-                self.within(scope, Clause::Results, |planner| planner.row_condition(condition, "JOIN/ON"))?;
+                self.within(scope, Clause::Results, |binder| binder.row_condition(condition, "JOIN/ON"))?;
             conditions.push(bound);
         }
         Ok((nodes::extend(self.join_plans(left, right, kind, conditions)?, computed)?, scope))

@@ -12,7 +12,7 @@ use super::nodes::{self, named};
 use super::query::Output;
 use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 const MAX_SETS: usize = 4096;
@@ -77,7 +77,7 @@ fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::AggregateFunction(_))
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn group_by(
         &mut self,
         clause: &ast::GroupByExpr,
@@ -187,8 +187,8 @@ impl Planner<'_> {
             _ => false,
         };
         let results = if is_input { &[] } else { results };
-        let key = self.in_clause(Clause::Plain("GROUP BY"), |planner| {
-            planner.result_or_input(expr, results, "GROUP BY")
+        let key = self.in_clause(Clause::Plain("GROUP BY"), |binder| {
+            binder.result_or_input(expr, results, "GROUP BY")
         })?;
         if nodes::contains(&key.expr, |part| is_aggregate(part) || matches!(part, Expr::WindowFunction(_))) {
             return Err(

@@ -5,7 +5,7 @@ use datafusion::logical_expr::{Expr, lit};
 use super::casts::Coercion;
 use super::literals::array_of;
 use super::nodes::{self, text};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::call;
 use crate::{Result, SqlError, SqlType, ast};
 
@@ -35,7 +35,7 @@ pub fn takes_records(name: &str) -> bool {
     )
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn json_form(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
         let mut all_as_json = |arguments: &[Typed]| {
             arguments.iter().map(|value| self.as_json(value.clone())).collect::<Result<Vec<_>>>()
@@ -101,13 +101,11 @@ impl Planner<'_> {
     pub(super) fn json_arguments(&mut self, written: &[ast::FunctionArg]) -> Result<(Vec<Typed>, bool)> {
         let (mut arguments, mut starts_with_record) = (Vec::new(), false);
         for argument in written {
-            let record = self.padding_scale(false, |planner| planner.record_argument(argument))?;
+            let record = self.padding_scale(false, |binder| binder.record_argument(argument))?;
             starts_with_record |= record.is_some() && arguments.is_empty();
             arguments.push(match record {
                 Some(record) => self.record_as_json(&record)?,
-                None => {
-                    self.padding_scale(false, |planner| planner.bind(super::calls::unnamed(argument)?))?
-                }
+                None => self.padding_scale(false, |binder| binder.bind(super::calls::unnamed(argument)?))?,
             });
         }
         Ok((arguments, starts_with_record))

@@ -10,11 +10,11 @@ use super::decorrelate::order_of;
 use super::query::{refuse, sorted};
 use super::scope::{Clause, Scope};
 use super::subquery::has_subquery;
-use super::{Planner, nodes};
+use super::{Binder, nodes};
 use crate::functions::{call, evaluate};
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
         let (limit, offset) = match &query.limit_clause {
             None => (None, None),
@@ -75,16 +75,15 @@ impl Planner<'_> {
             past_skipped(place).lt_eq(fetch.clone()),
             fetch.gt(lit(0i64)),
         ];
-        let (kept, _) = self.within(Scope::default(), Clause::Results, |planner| {
-            planner.restrict(plan, nodes::all(tests.into()))
+        let (kept, _) = self.within(Scope::default(), Clause::Results, |binder| {
+            binder.restrict(plan, nodes::all(tests.into()))
         })?;
         sorted(kept, order)
     }
 
     fn row_count(&mut self, count: Option<&ast::Expr>, clause: &'static str) -> Result<Option<Expr>> {
         let Some(count) = count else { return Ok(None) };
-        let (count, _) =
-            self.within(Scope::default(), Clause::Plain(clause), |planner| planner.bind(count))?;
+        let (count, _) = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.bind(count))?;
         let mut count = self.cast(count, SqlType::Int8, Coercion::Assignment)?;
         if count.expr.is_volatile() {
             count = self.in_subquery(count)?;
@@ -109,7 +108,7 @@ impl Planner<'_> {
         else {
             return Err(SqlError::unsupported(sample));
         };
-        let (percent, _) = self.within(Scope::default(), Clause::SingleRow, |planner| planner.bind(value))?;
+        let (percent, _) = self.within(Scope::default(), Clause::SingleRow, |binder| binder.bind(value))?;
         let percent = self.coerce(percent, SqlType::Float8)?.expr;
         if let Some(Ok(ScalarValue::Float64(known))) = evaluate(&percent)
             && !known.is_some_and(|percent| (0.0..=100.0).contains(&percent))

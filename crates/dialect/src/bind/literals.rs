@@ -5,7 +5,7 @@ use datafusion::logical_expr::{Expr, lit};
 
 use super::casts::{Coercion, exact_constant, placeholder};
 use super::nodes::{text, witness};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::call;
 use crate::values::interval::{Interval, Unit};
 use crate::values::interval_input::Fields;
@@ -25,7 +25,7 @@ pub fn number(digits: &str) -> Result<Typed> {
     }))
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Typed> {
         use ast::Value;
         match value {
@@ -140,7 +140,7 @@ impl Planner<'_> {
             });
             return Ok(array_of(elements.collect::<Result<_>>()?, element));
         }
-        let operand = self.padding_scale(false, |planner| planner.bind(operand))?;
+        let operand = self.padding_scale(false, |binder| binder.bind(operand))?;
         let value = self.cast(operand, target, Coercion::Explicit)?;
         if let SqlType::Name | SqlType::Letter = target {
             let bytes = if target == SqlType::Name { 63 } else { 1 };
@@ -156,7 +156,7 @@ impl Planner<'_> {
 
     /// Too wide to be held with a fixed scale, so it is held as a plain `numeric` that has been rounded and checked.
     fn as_wide_decimal(&mut self, operand: &ast::Expr, (precision, scale): (i32, i32)) -> Result<Typed> {
-        let value = self.padding_scale(false, |planner| planner.bind(operand))?;
+        let value = self.padding_scale(false, |binder| binder.bind(operand))?;
         let value = self.cast(value, SqlType::Numeric, Coercion::Explicit)?.expr;
         Ok(Typed::new(
             call("fit_numeric_numeric_int4_int4", [value, lit(precision), lit(scale)]),

@@ -1,6 +1,6 @@
 //! Binding: from a query's syntax to a logical plan, by PostgreSQL's rules of names and types.
 //!
-//! DataFusion's own SQL planner is not used. Its types are Arrow's, which cannot say `unknown`, `char(3)` or
+//! DataFusion's own SQL binder is not used. Its types are Arrow's, which cannot say `unknown`, `char(3)` or
 //! unconstrained `numeric`, and it passes over some clauses in silence. Here every expression is [`Typed`]
 //! from the leaves up, and whatever is not understood is refused by name.
 //!
@@ -75,7 +75,7 @@ pub struct ResultColumn {
 }
 
 #[derive(Clone, Debug)]
-pub struct PlannedQuery {
+pub struct BoundQuery {
     /// Fully typed and not yet optimised. Its fields are the `columns`, in order, each of `sql_type.arrow()`.
     pub plan: LogicalPlan,
     pub columns: Vec<ResultColumn>,
@@ -115,7 +115,7 @@ impl Typed {
 }
 
 /// Binds the queries and expressions of one statement, which share its parameters.
-pub struct Planner<'a> {
+pub struct Binder<'a> {
     catalog: &'a dyn Catalog,
     context: Context,
     parameter_types: Vec<Option<SqlType>>,
@@ -146,15 +146,15 @@ pub struct Planner<'a> {
     outermost_list: Clause,
 }
 
-impl<'a> Planner<'a> {
+impl<'a> Binder<'a> {
     /// `parameter_types` are those that the client declared; the rest are inferred. `$n` becomes a typed
     /// placeholder, for `LogicalPlan::with_param_values`.
     pub fn new(
         catalog: &'a dyn Catalog,
         context: Context,
         parameter_types: &[Option<SqlType>],
-    ) -> Planner<'a> {
-        Planner {
+    ) -> Binder<'a> {
+        Binder {
             catalog,
             context,
             parameter_types: parameter_types.to_vec(),
@@ -179,24 +179,24 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Makes each `$n` a literal. Every parameter's type must have been given to [`Planner::new`].
-    pub fn with_values(self, values: &'a [ScalarValue]) -> Planner<'a> {
-        Planner { parameter_values: Some(values), ..self }
+    /// Makes each `$n` a literal. Every parameter's type must have been given to [`Binder::new`].
+    pub fn with_values(self, values: &'a [ScalarValue]) -> Binder<'a> {
+        Binder { parameter_values: Some(values), ..self }
     }
 
     /// `FOR UPDATE` and `INTO` are refused: the caller takes them out first.
-    pub fn query(&mut self, query: &ast::Query) -> Result<PlannedQuery> {
+    pub fn query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         self.query_into(query, &[])
     }
 
-    /// As [`Planner::query_into`], for a select list that stands for the values that `command` gives to each row,
+    /// As [`Binder::query_into`], for a select list that stands for the values that `command` gives to each row,
     /// and so may hold no aggregate, window or set.
     pub fn assignments(
         &mut self,
         command: &'static str,
         query: &ast::Query,
         targets: &[Option<ResultColumn>],
-    ) -> Result<PlannedQuery> {
+    ) -> Result<BoundQuery> {
         self.outermost_list = Clause::Plain(command);
         let planned = self.query_into(query, targets);
         self.outermost_list = Clause::Results;
@@ -206,11 +206,7 @@ impl<'a> Planner<'a> {
     /// A query whose results are assigned to columns, as for `INSERT` and `UPDATE`: each column that has a
     /// target is cast to it as by [`assignment_cast`], and literals and parameters there (in every row of
     /// `VALUES`) take its type. Columns beyond `targets` are left alone.
-    pub fn query_into(
-        &mut self,
-        query: &ast::Query,
-        targets: &[Option<ResultColumn>],
-    ) -> Result<PlannedQuery> {
+    pub fn query_into(&mut self, query: &ast::Query, targets: &[Option<ResultColumn>]) -> Result<BoundQuery> {
         let rows = catch_stop(|| self.rows_of_query(query, targets))??;
         let (mut exprs, mut columns, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (position, output) in rows.columns.into_iter().enumerate() {
@@ -233,7 +229,7 @@ impl<'a> Planner<'a> {
             exprs.push(value.expr.alias(field));
             columns.push(ResultColumn { name: output.name, sql_type: value.sql_type });
         }
-        Ok(PlannedQuery { plan: nodes::project(rows.plan, exprs)?, columns })
+        Ok(BoundQuery { plan: nodes::project(rows.plan, exprs)?, columns })
     }
 
     /// An expression without subqueries or aggregates over one row of each of `tables`, as for a default, a
@@ -255,7 +251,7 @@ impl<'a> Planner<'a> {
                 )
             }));
         }
-        let (value, _) = self.within(scope, Clause::SingleRow, |planner| planner.bind(expr))?;
+        let (value, _) = self.within(scope, Clause::SingleRow, |binder| binder.bind(expr))?;
         match target {
             Some(target) => self.assign(value, target),
             None => self.known(value),
@@ -333,7 +329,7 @@ impl Catalog for NoTables {
 /// PostgreSQL has no assignment cast.
 pub fn assignment_cast(expr: Expr, from: SqlType, to: SqlType, context: Context) -> Result<Expr> {
     let target = ResultColumn { name: "?column?".to_owned(), sql_type: to };
-    Ok(Planner::new(&NoTables, context, &[]).assign(Typed::new(expr, from), &target)?.expr)
+    Ok(Binder::new(&NoTables, context, &[]).assign(Typed::new(expr, from), &target)?.expr)
 }
 
 /// Converts a stored value as an assignment to a column does.

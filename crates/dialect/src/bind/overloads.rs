@@ -3,7 +3,7 @@
 //! a guess for arguments of unknown type.
 
 use super::casts::{Coercion, can_cast, digits};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{self, Overload};
 use crate::{Result, SqlError, SqlState, SqlType};
 
@@ -70,7 +70,7 @@ fn best(name: &str, types: &[SqlType]) -> Vec<&'static Overload> {
     candidates
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// `None` if no function of this name accepts the arguments.
     pub(super) fn overloaded(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
         let arguments: Vec<Typed> =

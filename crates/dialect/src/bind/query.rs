@@ -6,7 +6,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr, Values};
 
 use super::nodes::{self, named};
 use super::scope::{Clause, Scope, ScopeColumn};
-use super::{Planner, ResultColumn, Typed};
+use super::{Binder, ResultColumn, Typed};
 use crate::{Result, SqlError, SqlState, ast};
 
 /// A common table is bound afresh wherever it is named, so a chain of them can double the work at each link.
@@ -71,7 +71,7 @@ pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
     })
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn rows_of_query(
         &mut self,
@@ -93,7 +93,7 @@ impl Planner<'_> {
         }
         let outer_tables = self.common_tables.len();
         self.query_depth += 1;
-        let rows = self.padding_scale(false, |planner| planner.query_with_tables(query, targets));
+        let rows = self.padding_scale(false, |binder| binder.query_with_tables(query, targets));
         self.query_depth -= 1;
         self.common_tables.truncate(outer_tables);
         rows
@@ -152,12 +152,12 @@ impl Planner<'_> {
             return Ok(rows);
         }
         let rows = self.projected(rows)?;
-        let (keys, _) = self.within(rows.scope(None), Clause::SingleRow, |planner| {
+        let (keys, _) = self.within(rows.scope(None), Clause::SingleRow, |binder| {
             order
                 .iter()
                 .map(|item| {
                     super::select::sort_by(
-                        &planner.result_or_input(&item.expr, &rows.columns, "ORDER BY")?,
+                        &binder.result_or_input(&item.expr, &rows.columns, "ORDER BY")?,
                         item,
                     )
                 })
@@ -167,8 +167,8 @@ impl Planner<'_> {
     }
 
     fn values(&mut self, values: &ast::Values, targets: &[Option<ResultColumn>]) -> Result<Rows> {
-        let bind = |planner: &mut Self| {
-            values.rows.iter().map(|row| planner.bind_all(row.iter())).collect::<Result<Vec<_>>>()
+        let bind = |binder: &mut Self| {
+            values.rows.iter().map(|row| binder.bind_all(row.iter())).collect::<Result<Vec<_>>>()
         };
         let (mut rows, _) = self.within(Scope::default(), Clause::Plain("VALUES"), bind)?;
         let width = rows.first().map_or(0, Vec::len);

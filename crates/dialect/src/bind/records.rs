@@ -6,7 +6,7 @@ use datafusion::logical_expr::{Expr, lit};
 use super::expression::unparenthesized;
 use super::nodes::{self, text};
 use super::scope::{Scope, ScopeColumn};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr};
 use crate::functions::call;
 use crate::{Result, SqlError, SqlType};
@@ -50,7 +50,7 @@ impl Scope {
     }
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// A row constructor or a table's name, if the expression is either.
     pub(super) fn record(&mut self, expr: &ast::Expr) -> Result<Option<Record>> {
         let is_constructor = match unparenthesized(expr) {

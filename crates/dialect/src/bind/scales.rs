@@ -6,7 +6,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, lit};
 
-use super::{Planner, Typed, nodes};
+use super::{Binder, Typed, nodes};
 use crate::functions::call;
 use crate::{Result, SqlType, ast};
 
@@ -16,7 +16,7 @@ pub struct Padded {
     pub scale: Typed,
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// `exact` is `written` as it was bound without padding.
     pub(super) fn with_padding(&mut self, written: &ast::Expr, exact: &Typed) -> Result<Option<Padded>> {
         if exact.sql_type != SqlType::Numeric
@@ -25,7 +25,7 @@ impl Planner<'_> {
         {
             return Ok(None);
         }
-        let value = self.padding_scale(true, |planner| planner.bind(written))?;
+        let value = self.padding_scale(true, |binder| binder.bind(written))?;
         let is_fixed = matches!(value.sql_type, SqlType::Decimal { .. });
         Ok(is_fixed.then(|| Padded { value, scale: Typed::new(scale_of(&exact.expr), SqlType::Int4) }))
     }

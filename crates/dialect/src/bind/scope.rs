@@ -6,7 +6,7 @@ use arrow::datatypes::Field;
 use datafusion::common::Column;
 use datafusion::logical_expr::Expr;
 
-use super::{Planner, RelationColumn, Typed};
+use super::{Binder, RelationColumn, Typed};
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 #[derive(Clone, Default)]
@@ -136,7 +136,7 @@ pub fn missing_table(table: &str) -> SqlError {
     SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""))
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// Binds with `scope` innermost, and gives it back.
     pub(super) fn within<T>(
         &mut self,

@@ -9,7 +9,7 @@ use super::grouping::Grouping;
 use super::nodes;
 use super::query::{Output, Rows, refuse, sorted};
 use super::scope::{Clause, ScopeColumn, missing_table};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 
 /// Nulls sort as if greatest.
@@ -104,7 +104,7 @@ impl From<&ScopeColumn> for Output {
     }
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Rows> {
         refuse(&[
             (select.into.is_some(), "SELECT INTO here"),
@@ -127,7 +127,7 @@ impl Planner<'_> {
         scope.windows = select.named_window.clone();
         let is_plain = matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
         scope.subqueries = (!is_plain).then(Vec::new);
-        Ok(self.within(scope, Clause::Results, |planner| planner.select_from(plan, select, order))?.0)
+        Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
     }
 
     fn select_from(
@@ -140,7 +140,7 @@ impl Planner<'_> {
         let mut columns = Vec::new();
         let clause = if self.query_depth == 1 { self.outermost_list } else { Clause::Results };
         for item in &select.projection {
-            columns.extend(self.in_clause(clause, |planner| planner.select_item(item))?);
+            columns.extend(self.in_clause(clause, |binder| binder.select_item(item))?);
         }
         super::volatility::keep_results_apart(&mut columns)?;
         if let Some(condition) = &select.selection {
@@ -151,7 +151,7 @@ impl Planner<'_> {
         let having = select
             .having
             .as_ref()
-            .map(|having| self.in_clause(Clause::Having, |planner| planner.condition(having, "HAVING")));
+            .map(|having| self.in_clause(Clause::Having, |binder| binder.condition(having, "HAVING")));
         let having = having.transpose()?;
         let order_values = order
             .iter()
@@ -279,8 +279,8 @@ impl Planner<'_> {
 
     /// A condition on single rows, where no number's scale can show.
     pub(super) fn row_condition(&mut self, condition: &ast::Expr, clause: &'static str) -> Result<Expr> {
-        self.in_clause(Clause::Plain(clause), |planner| {
-            planner.padding_scale(true, |planner| planner.condition(condition, clause))
+        self.in_clause(Clause::Plain(clause), |binder| {
+            binder.padding_scale(true, |binder| binder.condition(condition, clause))
         })
     }
 

@@ -10,7 +10,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
-use super::{Planner, Relation, RelationColumn, nodes};
+use super::{Binder, Relation, RelationColumn, nodes};
 use crate::functions::{call, evaluate};
 use crate::{Result, SqlType};
 
@@ -23,7 +23,7 @@ fn as_series(array: &Expr) -> Option<(&str, &[Expr])> {
     series.name().ends_with("_series").then_some((series.name(), &series.args))
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// If `arrays` are a series that can stream and perhaps its ordinals: its rows, and the element of each.
     pub(super) fn streamed(&mut self, arrays: &[&Expr]) -> Result<Option<(LogicalPlan, Vec<Expr>)>> {
         let Some((series, (name, arguments))) =

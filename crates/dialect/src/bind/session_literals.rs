@@ -3,7 +3,7 @@
 //! `'2024-01-01'` is another instant in each time zone, `'today'` another date each day, and
 //! `'orders'::regclass` another table under each search path. PostgreSQL converts such a literal
 //! once, when a view or a default is defined. Only binding tells which type a literal takes, so the
-//! planner can be asked to note them. It then labels each string with its number, in the metadata of
+//! binder can be asked to note them. It then labels each string with its number, in the metadata of
 //! its expression, until the string is given a type.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use datafusion::common::metadata::FieldMetadata;
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::tokenizer::Span;
 
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::{Context, SqlType};
 
 const LABEL: &str = "literal";
@@ -32,11 +32,11 @@ pub(super) struct LiteralNotes {
     found: Vec<SessionLiteral>,
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// Reads literals as they were read at another time or in another zone. A prepared statement is
     /// bound again for new values of its parameters, and must keep the values of its literals.
     pub fn reading_literals_in(self, literal_context: Context) -> Self {
-        Planner { literal_context, ..self }
+        Binder { literal_context, ..self }
     }
 
     /// Whether any literal that was bound might have had another value in another [`Context`].
@@ -44,9 +44,9 @@ impl Planner<'_> {
         self.has_session_literals
     }
 
-    /// Makes the planner collect [`Planner::session_literals`]. Its plans must then not be run.
+    /// Makes the binder collect [`Binder::session_literals`]. Its plans must then not be run.
     pub fn noting_literals(self) -> Self {
-        Planner { literal_notes: Some(LiteralNotes::default()), ..self }
+        Binder { literal_notes: Some(LiteralNotes::default()), ..self }
     }
 
     /// A literal that was bound several times, as the operand of `BETWEEN` is, is listed for each.

@@ -8,12 +8,12 @@ use datafusion::logical_expr::{Expr, lit};
 use super::grouping::Grouping;
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::ast::{SetExpr, SetOperator, SetQuantifier};
 use crate::functions::call;
 use crate::{Result, SqlError, SqlType};
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn set_operation(&mut self, body: &SetExpr) -> Result<Rows> {
         let SetExpr::SetOperation { left, op, set_quantifier, right } = body else {
             return self.rows_of_body(body, &[]);

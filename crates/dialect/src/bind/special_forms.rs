@@ -11,11 +11,11 @@ use super::casts::{Coercion, can_cast};
 use super::nodes::{self, case, text, witness};
 use super::overloads::{no_function, no_operator};
 use super::volatility::is_volatile;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{Field, call};
 use crate::{Result, SqlError, SqlType, ast};
 
-impl Planner<'_> {
+impl Binder<'_> {
     pub(super) fn case(
         &mut self,
         operand: Option<&ast::Expr>,

@@ -6,7 +6,7 @@ use super::aggregates::{Gathering, refuse_distinct};
 use super::casts::{decimal, digits};
 use super::comparison::literal_elements;
 use super::literals::array_of;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{GATHER, call, fold};
 use crate::{Result, SqlError, SqlType, ast};
 
@@ -15,7 +15,7 @@ pub fn statistic(name: &str, moments: Expr) -> Typed {
     Typed::new(call("statistic_bytea_text", [moments, super::nodes::text(name)]), SqlType::Float8)
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// A variance, or its `root`.
     pub(super) fn variance(
         &mut self,

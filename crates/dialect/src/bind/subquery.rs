@@ -24,7 +24,7 @@ use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row_value};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{self, call};
 use crate::materialization::{Shared, share};
 use crate::repeatability::is_volatile_call;
@@ -52,7 +52,7 @@ pub fn has_subquery(expr: &Expr) -> bool {
     nodes::contains(expr, |part| as_marker(part).is_some())
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     fn subquery(&mut self, query: &ast::Query) -> Result<Rows> {
         if self.scope().clause == Clause::SingleRow {
             return Err(SqlError::unsupported("a subquery here"));

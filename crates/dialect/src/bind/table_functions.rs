@@ -9,7 +9,7 @@ use super::nodes::{self, named, text};
 use super::overloads::no_function;
 use super::query::{Output, Rows};
 use super::scope::{Clause, Scope, ScopeColumn};
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions;
 use crate::{Result, SqlError, SqlType, ast};
 
@@ -20,7 +20,7 @@ struct Set {
     given: SqlType,
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// The arrays of a set-returning function, to be unnested side by side; none if it is not one.
     fn sets(&mut self, name: &str, arguments: &[Typed]) -> Result<Vec<Set>> {
         let of_array = |array: Typed| {
@@ -109,7 +109,7 @@ impl Planner<'_> {
         with_ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<Source> {
-        let bind = |planner: &mut Self| planner.bind_all(arguments.iter().copied());
+        let bind = |binder: &mut Self| binder.bind_all(arguments.iter().copied());
         let (mut arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
         self.compute_each_once(&mut arguments);
         let function = name.last().map_or("", String::as_str);
@@ -134,8 +134,8 @@ impl Planner<'_> {
         }
         let (plan, values) = match sets.len() {
             0 => {
-                let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |planner| {
-                    planner.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
+                let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |binder| {
+                    binder.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
                 })?;
                 let plan = self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
                 (
@@ -307,7 +307,7 @@ fn expanded_array(expr: &ast::Expr) -> Option<&ast::Expr> {
         .pop()
 }
 
-/// Stands for each element in turn, until [`Planner::expand_sets`] replaces it.
+/// Stands for each element in turn, until [`Binder::expand_sets`] replaces it.
 fn element_of(array: Expr) -> Expr {
     Expr::Unnest(datafusion::logical_expr::expr::Unnest::new(array))
 }

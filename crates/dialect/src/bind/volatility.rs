@@ -17,7 +17,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::nodes::{self, text};
 use super::query::Output;
-use super::{Planner, Typed};
+use super::{Binder, Typed};
 use crate::functions::{self, variable, with_value};
 use crate::repeatability::{has_effect, is_volatile_call};
 use crate::{Result, ast};
@@ -140,7 +140,7 @@ pub struct Operand {
     data_type: DataType,
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// Binds one form by means of `bind`, and then marks it if it is an operand of another.
     pub(super) fn with_operands_once(
         &mut self,
@@ -195,7 +195,7 @@ impl Planner<'_> {
         }
         let mut values = match source {
             ast::Expr::Subquery(query) if name == SUBQUERY_RESULT => self.row_subquery(query)?,
-            _ => vec![self.apart_from_form(|planner| planner.bind(source))?],
+            _ => vec![self.apart_from_form(|binder| binder.bind(source))?],
         };
         if values.len() != count {
             return Err(crate::SqlError::syntax("number of columns does not match number of values"));

@@ -14,7 +14,7 @@ use super::casts::Coercion;
 use super::comparison::sort_key;
 use super::overloads::no_function;
 use super::volatility::{is_volatile, once_per_row};
-use super::{Planner, Typed, nodes};
+use super::{Binder, Typed, nodes};
 use crate::values::interval::Interval;
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 
@@ -60,7 +60,7 @@ fn misuse(message: impl Into<String>) -> SqlError {
     SqlState::WINDOWING_ERROR.error(message)
 }
 
-impl Planner<'_> {
+impl Binder<'_> {
     /// The specification, with whatever it inherits from a named window among the first `visible`.
     fn complete_window(&mut self, mut spec: ast::WindowSpec, visible: usize) -> Result<ast::WindowSpec> {
         let Some(name) = spec.window_name.take().as_ref().map(identifier) else { return Ok(spec) };
@@ -94,7 +94,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn window(&mut self, over: &ast::WindowType) -> Result<Window> {
-        let mut window = self.apart_from_form(|planner| planner.bind_window(over))?;
+        let mut window = self.apart_from_form(|binder| binder.bind_window(over))?;
         // A key is computed once to sort by, and would be again to find its peers.
         let keys = window.partition.iter_mut().chain(window.order.iter_mut().map(|key| &mut key.expr));
         for key in keys.filter(|key| is_volatile(key)) {

@@ -131,7 +131,7 @@ impl SqlType {
         plain.flat_map(|known| [Some(known), known.element().is_none().then(|| known.array())]).flatten()
     }
 
-    /// The nearest type for a column that did not come from [`Planner`](crate::Planner). See the module's
+    /// The nearest type for a column that did not come from [`Binder`](crate::Binder). See the module's
     /// essay for what this cannot tell apart.
     pub fn from_field(field: &Field) -> Result<SqlType> {
         SqlType::from_arrow(field.data_type())

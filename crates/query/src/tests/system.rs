@@ -23,7 +23,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use understudy_council::{Client, Config};
 use understudy_dialect::{
-    Catalog, Planner, Relation, RelationColumn, SqlError, SqlType, optimize, parse_query,
+    Binder, Catalog, Relation, RelationColumn, SqlError, SqlType, optimize, parse_query,
 };
 use understudy_host::{Host, real};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
@@ -73,7 +73,7 @@ impl Tables {
     /// Binds and optimizes a query as the SQL layer does.
     fn plan(&self, state: &SessionState, sql: &str) -> LogicalPlan {
         let bound =
-            parse_query(sql).and_then(|query| Planner::new(self, Default::default(), &[]).query(&query));
+            parse_query(sql).and_then(|query| Binder::new(self, Default::default(), &[]).query(&query));
         bound.and_then(|bound| optimize(state, &bound.plan)).unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 }

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
     Expr, ExprFuncBuilder, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, WindowFrame, WindowFrameBound,
     WindowFrameUnits, ident, lit, when,
 };
-use understudy_dialect::{PlannedQuery, Result, SqlError, Typed, sort_key};
+use understudy_dialect::{BoundQuery, Result, SqlError, Typed, sort_key};
 use understudy_query::{new_row_id, require};
 
 use super::layout::{columns_of, project};
@@ -47,7 +47,7 @@ pub fn numbered(state: &SessionState, rows: LogicalPlan, are_ordered: bool) -> R
 
 impl Conflicts {
     /// The query's plan, in which keys that are equal, as `1.0` and `1.00` are, are also identical.
-    pub fn with_comparable_keys(&self, query: PlannedQuery) -> Result<LogicalPlan> {
+    pub fn with_comparable_keys(&self, query: BoundQuery) -> Result<LogicalPlan> {
         let mut columns = columns_of(&query.plan);
         for &KeyColumn { position, .. } in self.arbiters.iter().flatten() {
             let value = Typed { expr: columns[position].clone(), sql_type: query.columns[position].sql_type };

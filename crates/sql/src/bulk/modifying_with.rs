@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use understudy_dialect::{PlannedQuery, RelationColumn, Result, ResultColumn, SqlError};
+use understudy_dialect::{BoundQuery, RelationColumn, Result, ResultColumn, SqlError};
 use understudy_rows::TableId;
 
 use super::layout::RepeatedKey;
@@ -52,7 +52,7 @@ impl ModifyingWith {
                     }
                 }
                 Command::Select { query, .. } if index + 1 < parts.len() => {
-                    let PlannedQuery { plan, columns } = compiler.planner.query(query)?;
+                    let BoundQuery { plan, columns } = compiler.planner.query(query)?;
                     let labelled = LogicalPlanBuilder::new(plan).alias(label(index))?.build()?;
                     compiler.scope.provide(&index.to_string(), labelled, described(columns));
                 }

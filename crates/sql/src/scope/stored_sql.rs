@@ -16,7 +16,7 @@
 
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use understudy_dialect::{
-    self as dialect, ColumnEncoder, Format, Planner, Result, SessionLiteral, SqlText, SqlType,
+    self as dialect, Binder, ColumnEncoder, Format, Result, SessionLiteral, SqlText, SqlType,
 };
 
 use super::Scope;
@@ -29,16 +29,16 @@ impl Scope {
     pub fn fix_literals(
         &self,
         text: &SqlText,
-        bind: impl FnOnce(&mut Planner) -> Result<()>,
+        bind: impl FnOnce(&mut Binder) -> Result<()>,
     ) -> Result<SqlText> {
         let scope = self.fork();
-        let mut planner = Planner::new(&scope, self.context, &[]).noting_literals();
-        bind(&mut planner)?;
+        let mut binder = Binder::new(&scope, self.context, &[]).noting_literals();
+        bind(&mut binder)?;
         // The text will be bound among the parameters of other statements.
-        if !planner.parameter_types().is_ok_and(|types| types.is_empty()) {
+        if !binder.parameter_types().is_ok_and(|types| types.is_empty()) {
             return Err(no_parameter(1));
         }
-        let mut literals = planner.session_literals();
+        let mut literals = binder.session_literals();
         // If a literal is read as several types, the others can also read the spelling with an offset.
         literals.sort_by_key(|literal| (literal.span.start, literal.sql_type != SqlType::TimestampTz));
         let tokens = if literals.is_empty() { Vec::new() } else { text.tokens()? };

@@ -8,7 +8,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use understudy_dialect::{self as dialect, Barrier, Planner, RelationColumn, Result, SqlState, SqlType};
+use understudy_dialect::{self as dialect, Barrier, Binder, RelationColumn, Result, SqlState, SqlType};
 use understudy_rows::ColumnId;
 
 use super::{Concealment, Scope, computed};
@@ -71,9 +71,9 @@ impl Scope {
             );
         }
         let names = ViewScope { scope: self, bindings: &view.bindings, owners };
-        let mut planner = Planner::new(&names, self.context, &[]);
-        let planned = planner.query(&*view.query.query()?)?;
-        self.notes.lock().dependencies.is_single_use |= planner.is_momentary();
+        let mut binder = Binder::new(&names, self.context, &[]);
+        let planned = binder.query(&*view.query.query()?)?;
+        self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
         if !planned
             .columns
             .iter()

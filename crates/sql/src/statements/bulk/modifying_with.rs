@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use understudy_dialect::{PlannedQuery, Result, SqlError, SqlType, is_repeatable, packed};
+use understudy_dialect::{BoundQuery, Result, SqlError, SqlType, is_repeatable, packed};
 use understudy_query::WriteError;
 use understudy_transaction::LockMode;
 
@@ -92,7 +92,7 @@ pub async fn run_modifying_with(
 async fn stage_query(
     context: &mut StatementContext<'_>,
     with: &ModifyingWith,
-    query: &PlannedQuery,
+    query: &BoundQuery,
 ) -> Result<LogicalPlan> {
     let columns = query.plan.schema().columns().into_iter().zip(&query.columns);
     let stored = columns.map(|(held, column)| packed(Expr::Column(held), column.sql_type)).collect();
@@ -121,7 +121,7 @@ async fn bind_query(
     part: &Arc<Command>,
     types: &[SqlType],
     values: &[ScalarValue],
-) -> Result<PlannedQuery> {
+) -> Result<BoundQuery> {
     let (scope, part, values) = (scope.clone(), part.clone(), values.to_vec());
     let declared: Vec<_> = types.iter().copied().map(Some).collect();
     let binding = move || {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
-use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlText, SqlType, ast};
+use understudy_dialect::{Binder, BoundQuery, Result, SqlError, SqlState, SqlText, SqlType, ast};
 use understudy_rows::Value;
 
 use super::columns::MAX_COLUMNS;
@@ -114,12 +114,12 @@ pub(super) async fn fill(
 async fn bind_query(
     context: &mut StatementContext<'_>,
     query: Box<ast::Query>,
-) -> Result<(PlannedQuery, Scope)> {
+) -> Result<(BoundQuery, Scope)> {
     let scope = context.scope();
     let (planned, scope) = (context.services.on_planning_thread(move || {
         let planned = {
-            let mut planner = Planner::new(&scope, scope.context, &[]);
-            planner.query(&query).and_then(|planned| without_parameters(&planner).map(|()| planned))?
+            let mut binder = Binder::new(&scope, scope.context, &[]);
+            binder.query(&query).and_then(|planned| without_parameters(&binder).map(|()| planned))?
         };
         Ok((planned, scope))
     }))
@@ -133,11 +133,11 @@ async fn define_view(
     context: &mut StatementContext<'_>,
     written: &SqlText,
     names: &[String],
-) -> Result<(PlannedQuery, ViewDefinition)> {
+) -> Result<(BoundQuery, ViewDefinition)> {
     let (scope, written) = (context.scope(), written.clone());
     let fixing = move || {
         let tree = written.query()?;
-        scope.qualify_system_tables(&scope.fix_literals(&written, |planner| planner.query(&tree).map(drop))?)
+        scope.qualify_system_tables(&scope.fix_literals(&written, |binder| binder.query(&tree).map(drop))?)
     };
     let mut query = context.services.on_planning_thread(fixing).await?;
     let (planned, scope) = bind_query(context, query.query()?).await?;
@@ -240,15 +240,15 @@ pub(super) fn second_primary_key(table: &str) -> SqlError {
         .error(format!("multiple primary keys for table \"{table}\" are not allowed"))
 }
 
-fn without_parameters(planner: &Planner) -> Result<()> {
-    match planner.parameter_types() {
+fn without_parameters(binder: &Binder) -> Result<()> {
+    match binder.parameter_types() {
         Ok(types) if types.is_empty() => Ok(()),
         _ => Err(no_parameter(1)),
     }
 }
 
 /// A query's columns as those of a relation, the first of them renamed.
-fn result_columns(planned: &PlannedQuery, names: &[String]) -> Result<Vec<(String, SqlType)>> {
+fn result_columns(planned: &BoundQuery, names: &[String]) -> Result<Vec<(String, SqlType)>> {
     if names.len() > planned.columns.len() {
         return Err(SqlError::syntax("more column names were given than the query has columns"));
     } else if planned.columns.len() > MAX_COLUMNS {

@@ -2,7 +2,7 @@
 
 use understudy_dialect::ast::BinaryOperator;
 use understudy_dialect::{
-    Context, Planner, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, TimeZone,
+    Binder, Context, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, TimeZone,
 };
 use understudy_rows::ColumnId;
 use understudy_transaction::LockMode;
@@ -324,10 +324,10 @@ fn is_same_in_all_sessions(
 ) -> Result<bool> {
     let tree = text.expression()?;
     let bind_in = |zone| {
-        let mut planner =
-            Planner::new(scope, Context { time_zone: TimeZone::parse(zone)?, ..scope.context }, &[]);
-        let bound = planner.expression(&tree, tables, target)?;
-        Ok::<_, SqlError>(Some(bound).filter(|_| !planner.is_momentary()))
+        let mut binder =
+            Binder::new(scope, Context { time_zone: TimeZone::parse(zone)?, ..scope.context }, &[]);
+        let bound = binder.expression(&tree, tables, target)?;
+        Ok::<_, SqlError>(Some(bound).filter(|_| !binder.is_momentary()))
     };
     let in_utc = bind_in("UTC")?;
     Ok(in_utc.is_some() && in_utc == bind_in("Asia/Tokyo")?)
