@@ -14,11 +14,13 @@ pub struct Args {
 pub enum Command {
     #[command(flatten)]
     Workload(Box<Workload>),
-    /// Record what clients send and get back while nodes fail, and check the record against each promise.
+    /// Record what clients send and get back while nodes fail, and check the record against each
+    /// promise.
     Faults(Box<faults::Options>),
     /// Send random queries and changes to Understudy and to PostgreSQL, and compare the answers.
     Differential(differential::Options),
-    /// Measure the server's processor time for each kind of small request, at several numbers of workers.
+    /// Measure the server's processor time for each kind of small request, at several numbers of
+    /// workers.
     Cost(Box<cost::CostOptions>),
     /// Time the 22 queries of TPC-H, warm and one at a time, and check their answers.
     Tpch(Box<tpch::Options>),

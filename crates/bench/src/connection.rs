@@ -42,7 +42,10 @@ impl Server {
         Self::identify_at(urls, Isolation::Serializable).await
     }
 
-    pub async fn identify_at(urls: &[String], isolation: Isolation) -> Result<Arc<Self>, BenchError> {
+    pub async fn identify_at(
+        urls: &[String],
+        isolation: Isolation,
+    ) -> Result<Arc<Self>, BenchError> {
         let addresses: Result<Vec<Config>, _> = urls.iter().map(|url| url.parse()).collect();
         let mut addresses = addresses.map_err(BenchError::sql("understand the server's URL"))?;
         if let Ok(password) = std::env::var("PGPASSWORD") {
@@ -50,23 +53,39 @@ impl Server {
                 address.password(&password);
             }
         }
-        let tls = Tls::from_environment().map_err(BenchError::io("use the authority in PGSSLROOTCERT"))?;
+        let tls = Tls::from_environment()
+            .map_err(BenchError::io("use the authority in PGSSLROOTCERT"))?;
         let first = addresses
             .first()
             .ok_or_else(|| BenchError::Options("there is no address to connect to".into()))?;
-        let link = Link::open(first, &tls).await.map_err(BenchError::sql("connect to the server"))?;
-        let reply =
-            link.client.simple_query("SELECT version()").await.map_err(BenchError::sql("ask the version"))?;
-        let mut version = rows_of(reply).first().and_then(|row| row.get(0)).unwrap_or_default().to_owned();
-        let engine = if version.contains("Understudy") { Engine::Understudy } else { Engine::Postgres };
+        let link =
+            Link::open(first, &tls).await.map_err(BenchError::sql("connect to the server"))?;
+        let reply = link
+            .client
+            .simple_query("SELECT version()")
+            .await
+            .map_err(BenchError::sql("ask the version"))?;
+        let mut version =
+            rows_of(reply).first().and_then(|row| row.get(0)).unwrap_or_default().to_owned();
+        let engine =
+            if version.contains("Understudy") { Engine::Understudy } else { Engine::Postgres };
         match (engine, isolation) {
             (_, Isolation::Serializable) => {}
             (Engine::Postgres, Isolation::ReadCommitted) => version += ", at read committed",
             (Engine::Understudy, Isolation::ReadCommitted) => {
-                return Err(BenchError::Options("--postgres-isolation is only for PostgreSQL".into()));
+                return Err(BenchError::Options(
+                    "--postgres-isolation is only for PostgreSQL".into(),
+                ));
             }
         }
-        Ok(Arc::new(Self { engine, isolation, version, addresses, next_address: AtomicUsize::new(0), tls }))
+        Ok(Arc::new(Self {
+            engine,
+            isolation,
+            version,
+            addresses,
+            next_address: AtomicUsize::new(0),
+            tls,
+        }))
     }
 
     pub async fn connect(self: &Arc<Self>) -> Result<Connection, BenchError> {
@@ -116,7 +135,8 @@ struct Link {
 impl Link {
     async fn open(address: &Config, tls: &Tls) -> Result<Self, Failure> {
         let connecting = tokio::time::timeout(CONNECT_TIMEOUT, address.connect(tls.clone()));
-        let (client, socket) = connecting.await.map_err(|_| Failure::Timeout(CONNECT_TIMEOUT))??;
+        let (client, socket) =
+            connecting.await.map_err(|_| Failure::Timeout(CONNECT_TIMEOUT))??;
         Ok(Self {
             client,
             statements: HashMap::default(),
@@ -135,7 +155,9 @@ impl Connection {
                 self.gateway = next_address.fetch_add(1, Ordering::Relaxed) % addresses.len();
                 let link = Link::open(&addresses[self.gateway], tls).await?;
                 if *engine == Engine::Postgres {
-                    link.client.batch_execute(&postgres_session(*isolation, self.reads_only)).await?;
+                    link.client
+                        .batch_execute(&postgres_session(*isolation, self.reads_only))
+                        .await?;
                 }
                 link
             }

@@ -32,17 +32,23 @@ pub async fn run(CostOptions { sizes, no_peer, options }: CostOptions) -> Result
     let plan = options.cost_plan(TIME_FOR_EACH_KIND)?;
     let given = &options.target;
     if !given.url.is_empty() {
-        return Err(BenchError::Options("processor time cannot be seen through --url: use --dir".into()));
+        return Err(BenchError::Options(
+            "processor time cannot be seen through --url: use --dir".into(),
+        ));
     }
     let mut servers = Vec::new();
     if given.dir.is_some() || given.postgres {
         servers.push(("the server".to_owned(), given.clone()));
     } else {
-        let peer =
-            TargetOptions { postgres: true, temp_dir: given.temp_dir.clone(), ..TargetOptions::default() };
+        let peer = TargetOptions {
+            postgres: true,
+            temp_dir: given.temp_dir.clone(),
+            ..TargetOptions::default()
+        };
         servers.extend((!no_peer).then(|| ("PostgreSQL".to_owned(), peer)));
-        let sized =
-            |count| (format!("{count} workers"), TargetOptions { workers: Some(count), ..given.clone() });
+        let sized = |count| {
+            (format!("{count} workers"), TargetOptions { workers: Some(count), ..given.clone() })
+        };
         servers.extend(sizes.into_iter().map(sized));
     }
     let grocery = Grocery::new(options.size()?, options.seed());
@@ -52,17 +58,26 @@ pub async fn run(CostOptions { sizes, no_peer, options }: CostOptions) -> Result
         columns.push((name, measure(&options, &target, &data, &plan).await?));
     }
     if options.output.json {
-        println!("{}", serde_json::to_string_pretty(&columns).map_err(BenchError::io("write the report"))?);
+        println!(
+            "{}",
+            serde_json::to_string_pretty(&columns).map_err(BenchError::io("write the report"))?
+        );
         return Ok(());
     }
-    println!("Milliseconds of the server's processor time for each request, and in brackets of waiting");
+    println!(
+        "Milliseconds of the server's processor time for each request, and in brackets of waiting"
+    );
     let row = |label: &str, cells: Vec<String>| {
-        println!("{label:<24}{}", String::from_iter(cells.iter().map(|cell| format!("{cell:>18}"))));
+        println!(
+            "{label:<24}{}",
+            String::from_iter(cells.iter().map(|cell| format!("{cell:>18}")))
+        );
     };
     row("", columns.iter().map(|(name, _)| name.clone()).collect());
     for (position, kind) in columns[0].1.iter().enumerate() {
-        let cell =
-            |cost: &Cost| format!("{:.2} ({:.1})", cost.processor_milliseconds, cost.wait_milliseconds);
+        let cell = |cost: &Cost| {
+            format!("{:.2} ({:.1})", cost.processor_milliseconds, cost.wait_milliseconds)
+        };
         row(&kind.request, columns.iter().map(|(_, costs)| cell(&costs[position])).collect());
     }
     Ok(())

@@ -21,7 +21,8 @@ use crate::report::Report;
 use crate::target::System;
 use crate::{drive, parallel};
 
-const SIZE: Size = Size { stores: 50, products: 1_000, sale_lines: 500_000, skew: 1.0, districts: 1 };
+const SIZE: Size =
+    Size { stores: 50, products: 1_000, sale_lines: 500_000, skew: 1.0, districts: 1 };
 const SEED: u64 = 1;
 
 /// A few statements to paste into `psql`, each with a comment.
@@ -57,7 +58,13 @@ impl Demo {
         load(
             &server,
             &data,
-            Loading { tables: &Table::DAY, streams: 2, reuse: false, stock_by_store: false, quiet: false },
+            Loading {
+                tables: &Table::DAY,
+                streams: 2,
+                reuse: false,
+                stock_by_store: false,
+                quiet: false,
+            },
         )
         .await?;
         Ok(Self { system, server, data })
@@ -72,8 +79,8 @@ impl Demo {
         )
     }
 
-    /// Trades for `duration`, printing a line each second. A worker is killed a third of the way in and
-    /// started again at two thirds, so the system should be running with `--no-restart`.
+    /// Trades for `duration`, printing a line each second. A worker is killed a third of the way in
+    /// and started again at two thirds, so the system should be running with `--no-restart`.
     ///
     /// Print the report, and ask it for its [`Report::verdict`].
     pub async fn trading_day(self, duration: Duration) -> Result<Report, BenchError> {

@@ -112,7 +112,10 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
         }
     }
     if options.output.json {
-        println!("{}", serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?);
+        println!(
+            "{}",
+            serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?
+        );
     } else {
         println!("{report}");
     }
@@ -122,10 +125,14 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
     report.verdict()
 }
 
-/// Turns a signal into an error, so that temporary servers are stopped and paused nodes resumed on the way out.
-async fn interruptible<T>(work: impl Future<Output = Result<T, BenchError>>) -> Result<T, BenchError> {
+/// Turns a signal into an error, so that temporary servers are stopped and paused nodes resumed on
+/// the way out.
+async fn interruptible<T>(
+    work: impl Future<Output = Result<T, BenchError>>,
+) -> Result<T, BenchError> {
     let listen = |kind| signal(kind).map_err(BenchError::io("listen for signals"));
-    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    let (mut interrupt, mut terminate) =
+        (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
     tokio::select! {
         result = work => result,
         _ = interrupt.recv() => Err(BenchError::Interrupted),

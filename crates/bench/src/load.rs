@@ -1,7 +1,8 @@
 //! Creating the tables and filling them, by several streams of `COPY` at once.
 //!
-//! Rows are generated as they are sent. Each table is a sequence of small units (one store's day, one
-//! store's stock), and each `COPY` takes a long run of units, in the order in which they would have arrived.
+//! Rows are generated as they are sent. Each table is a sequence of small units (one store's day,
+//! one store's stock), and each `COPY` takes a long run of units, in the order in which they would
+//! have arrived.
 
 use std::io::Write;
 use std::ops::Range;
@@ -60,10 +61,15 @@ struct Piece {
     units: Range<u64>,
 }
 
-pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -> Result<Loaded, BenchError> {
+pub async fn load(
+    server: &Arc<Server>,
+    data: &Arc<DataSet>,
+    loading: Loading,
+) -> Result<Loaded, BenchError> {
     let mut connection = server.connect().await?;
     let existing = existing_tables(&mut connection).await?;
-    let kept = if loading.reuse { restore(&mut connection, data, &existing).await? } else { Vec::new() };
+    let kept =
+        if loading.reuse { restore(&mut connection, data, &existing).await? } else { Vec::new() };
     let is_replaced = |table: &Table| !kept.contains(table);
     for table in existing.into_iter().filter(is_replaced) {
         connection.set_up(&format!("DROP TABLE {}", table.name())).await?;
@@ -77,12 +83,14 @@ pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -
     bar.set_style(ProgressStyle::with_template(BAR).expect("the template is fixed"));
     bar.set_length(tables.iter().map(|table| units_and_rows(data, *table).1).sum());
     let started = Instant::now();
-    let pieces: Vec<Piece> = tables.iter().flat_map(|table| pieces(data, *table, loading.streams)).collect();
+    let pieces: Vec<Piece> =
+        tables.iter().flat_map(|table| pieces(data, *table, loading.streams)).collect();
     copy_all(server, data, pieces, loading.streams, &bar).await?;
     let copied = started.elapsed();
 
     let mut multiplied_rows = 0;
-    for (table, statement) in tables.iter().filter_map(|table| Some((table, data.grocery.multiply(*table)?)))
+    for (table, statement) in
+        tables.iter().filter_map(|table| Some((table, data.grocery.multiply(*table)?)))
     {
         bar.set_message(format!("multiplying {}", table.name()));
         multiplied_rows += connection.set_up(&statement).await?;
@@ -130,7 +138,8 @@ async fn exists(connection: &mut Connection, table: &str) -> Result<bool, BenchE
     }
 }
 
-/// Removes an earlier run's feed, and says which of the tables that are slow to make are then this data set's.
+/// Removes an earlier run's feed, and says which of the tables that are slow to make are then this
+/// data set's.
 async fn restore(
     connection: &mut Connection,
     data: &DataSet,
@@ -139,7 +148,8 @@ async fn restore(
     if !existing.contains(&Table::SaleLine) {
         return Ok(Vec::new());
     }
-    let is_slow = |table: &Table| *table == Table::SaleLine || data.grocery.multiply(*table).is_some();
+    let is_slow =
+        |table: &Table| *table == Table::SaleLine || data.grocery.multiply(*table).is_some();
     let slow: Vec<Table> = existing.iter().copied().filter(is_slow).collect();
     if slow.contains(&Table::Stock) {
         connection.set_up(&restore_stock_sql()).await?;
@@ -159,7 +169,8 @@ async fn restore(
     Ok(kept)
 }
 
-/// The statement that puts back what an earlier run's feed sold, which is quicker than making all the stock again.
+/// The statement that puts back what an earlier run's feed sold, which is quicker than making all
+/// the stock again.
 fn restore_stock_sql() -> String {
     format!(
         "UPDATE stock SET on_hand = stock.on_hand + sold.units FROM (SELECT store_id, \
@@ -196,7 +207,10 @@ fn pieces(data: &DataSet, table: Table, streams: usize) -> impl Iterator<Item = 
     let (units, rows) = units_and_rows(data, table);
     let rows_each = rows.div_ceil(streams as u64).clamp(ROWS_PER_COPY.start, ROWS_PER_COPY.end);
     let count = rows.div_ceil(rows_each).min(units);
-    (0..count).map(move |index| Piece { table, units: units * index / count..units * (index + 1) / count })
+    (0..count).map(move |index| Piece {
+        table,
+        units: units * index / count..units * (index + 1) / count,
+    })
 }
 
 async fn copy_all(
@@ -209,7 +223,8 @@ async fn copy_all(
     let pieces = Arc::new(Mutex::new(pieces.into_iter()));
     let mut tasks = JoinSet::new();
     for _ in 0..streams {
-        let (server, data, pieces, bar) = (server.clone(), data.clone(), pieces.clone(), bar.clone());
+        let (server, data, pieces, bar) =
+            (server.clone(), data.clone(), pieces.clone(), bar.clone());
         tasks.spawn(async move {
             let mut connection = server.connect().await?;
             let next = || pieces.lock().next();
@@ -263,7 +278,9 @@ async fn copy(
 
 pub fn csv_of_units(data: &DataSet, table: Table, units: Range<u64>) -> Vec<u8> {
     let mut text = Vec::new();
-    units.for_each(|unit| write_unit(data, table, unit, &mut text).expect("writing to memory cannot fail"));
+    units.for_each(|unit| {
+        write_unit(data, table, unit, &mut text).expect("writing to memory cannot fail")
+    });
     text
 }
 
@@ -289,17 +306,22 @@ fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std
             let (day, store) = ((unit / stores) as Day, (unit % stores) as i32 + 1);
             let sold_on = date(day).to_string();
             grocery.lines(day, store).try_for_each(|line| {
-                let (receipt, line_no, amount) = (line.receipt, line.line_no, Money(line.cents.into()));
-                writeln!(out, "{store},{receipt},{line_no},{sold_on},{},{},{amount}", line.sku, line.quantity)
+                let (receipt, line_no, amount) =
+                    (line.receipt, line.line_no, Money(line.cents.into()));
+                writeln!(
+                    out,
+                    "{store},{receipt},{line_no},{sold_on},{},{},{amount}",
+                    line.sku, line.quantity
+                )
             })
         }
         Table::Stock => grocery.skus().try_for_each(|sku| {
             let stock = grocery.stock(id, sku);
             writeln!(out, "{id},{sku},{},{}", stock.aisle, stock.on_hand)
         }),
-        Table::Delivery => {
-            grocery.skus().try_for_each(|sku| writeln!(out, "{id},{sku},{}", grocery.stock(id, sku).delivery))
-        }
+        Table::Delivery => grocery
+            .skus()
+            .try_for_each(|sku| writeln!(out, "{id},{sku},{}", grocery.stock(id, sku).delivery)),
         Table::DailySummary => {
             let sold_on = date(unit as Day);
             let summaries = (1..=grocery.size.district_stores())

@@ -28,7 +28,8 @@ pub struct Plan {
     #[serde(rename = "patience_seconds", serialize_with = "seconds")]
     pub request_timeout: Duration,
     pub fault: Option<FaultPlan>,
-    /// At night: how often the batch is rolled back, if it is, and whether every process is killed at the end.
+    /// At night: how often the batch is rolled back, if it is, and whether every process is killed
+    /// at the end.
     pub rollbacks: u32,
     pub crashes: bool,
     /// For [`Script::Cost`]: the ids of the server's processes.

@@ -1,4 +1,5 @@
-//! The standard sizes. Figures are comparable only within one profile, so these numbers do not change.
+//! The standard sizes. Figures are comparable only within one profile, so these numbers do not
+//! change.
 
 use crate::grocery::Size;
 
@@ -29,7 +30,13 @@ impl Profile {
 
     /// For a machine of 32 cores.
     pub const BOX: Self = Self {
-        size: Size { stores: 1_000, products: 20_000, sale_lines: 100_000_000, skew: 1.0, districts: 1 },
+        size: Size {
+            stores: 1_000,
+            products: 20_000,
+            sale_lines: 100_000_000,
+            skew: 1.0,
+            districts: 1,
+        },
         workers: 16,
         analysts: 1_500,
         queries_per_second: 300,

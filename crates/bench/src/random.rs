@@ -78,7 +78,8 @@ impl Random {
     }
 }
 
-/// Ids from 1 up, with Zipf's popularity. Ranks are shuffled, so that popular ids are not neighbours.
+/// Ids from 1 up, with Zipf's popularity. Ranks are shuffled, so that popular ids are not
+/// neighbours.
 pub struct Zipf {
     /// `cumulative[id]` is the combined share of ids 1 to `id`.
     cumulative: Vec<f64>,
@@ -86,7 +87,8 @@ pub struct Zipf {
 
 impl Zipf {
     pub fn new(count: i32, exponent: f64, mut random: Random) -> Self {
-        let mut weights: Vec<f64> = (1..=count).map(|rank| f64::from(rank).powf(-exponent)).collect();
+        let mut weights: Vec<f64> =
+            (1..=count).map(|rank| f64::from(rank).powf(-exponent)).collect();
         for last in (1..weights.len()).rev() {
             weights.swap(last, random.below(last as u64 + 1) as usize);
         }

@@ -26,8 +26,11 @@ impl Prepared {
         let mut pieces = self.text.split('$');
         let mut text = pieces.next().unwrap_or_default().to_owned();
         for piece in pieces {
-            let (number, rest) = piece.split_at(piece.bytes().take_while(u8::is_ascii_digit).count());
-            text += &match self.parameters[number.parse::<usize>().expect("a number follows each $") - 1] {
+            let (number, rest) =
+                piece.split_at(piece.bytes().take_while(u8::is_ascii_digit).count());
+            text += &match self.parameters
+                [number.parse::<usize>().expect("a number follows each $") - 1]
+            {
                 Parameter::Int(value) => value.to_string(),
                 Parameter::BigInt(value) => value.to_string(),
                 Parameter::Date(day) => format!("'{}'", date(day)),
@@ -59,7 +62,11 @@ impl Parameter {
 }
 
 impl ToSql for Parameter {
-    fn to_sql(&self, sql_type: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+    fn to_sql(
+        &self,
+        sql_type: &Type,
+        out: &mut BytesMut,
+    ) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
         match *self {
             Self::Int(value) => value.to_sql_checked(sql_type, out),
             Self::BigInt(value) => value.to_sql_checked(sql_type, out),

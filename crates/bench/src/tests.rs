@@ -1,7 +1,8 @@
 //! Whole runs against a real PostgreSQL, through a proxy that loses messages or tampers with them.
 //!
-//! An honest server must pass however many commits are left in doubt, and a dishonest one must not. These
-//! runs also prove the checker's arithmetic for every query, against an engine that shares nothing with it.
+//! An honest server must pass however many commits are left in doubt, and a dishonest one must not.
+//! These runs also prove the checker's arithmetic for every query, against an engine that shares
+//! nothing with it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -26,7 +27,8 @@ struct Bench {
 #[derive(Clone, Copy)]
 enum Trick {
     None,
-    /// Breaks the connection around some commits: before the server has one, or after it has replied.
+    /// Breaks the connection around some commits: before the server has one, or after it has
+    /// replied.
     LoseCommits,
     /// Turns some commits into rollbacks.
     ForgetCommits,
@@ -39,7 +41,8 @@ async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
         "bench {workload} --postgres --seed 4 --stores 20 --products 700 --sale-lines 40000 \
          --analysts 3 --feeders 4 --warm-up 0s --quiet"
     );
-    let Command::Workload(workload) = Bench::parse_from(line.split_whitespace()).args.command else {
+    let Command::Workload(workload) = Bench::parse_from(line.split_whitespace()).args.command
+    else {
         panic!("{line} is no workload")
     };
     let (options, plan) = (workload.options(), workload.plan().unwrap());
@@ -50,14 +53,19 @@ async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
 
     let port = target.urls[0].parse::<tokio_postgres::Config>().unwrap().get_ports()[0];
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("postgresql://postgres@{}/postgres?sslmode=disable", listener.local_addr().unwrap());
+    let url = format!(
+        "postgresql://postgres@{}/postgres?sslmode=disable",
+        listener.local_addr().unwrap()
+    );
     tokio::spawn(async move {
         let commits = Arc::new(AtomicU32::new(0));
         while let Ok((client, _)) = listener.accept().await {
             tokio::spawn(proxy(client, port, trick, commits.clone()));
         }
     });
-    drive::measure(&Server::identify(&[url]).await.unwrap(), &data, &plan, None, true).await.unwrap()
+    drive::measure(&Server::identify(&[url]).await.unwrap(), &data, &plan, None, true)
+        .await
+        .unwrap()
 }
 
 /// Replacements keep a message's length, so the proxy need not understand the protocol.

@@ -1,5 +1,5 @@
-//! TLS for the bench's connections, on `psql`'s terms: used if the server offers it, and with the server's
-//! certificate verified if `PGSSLROOTCERT` names an authority.
+//! TLS for the bench's connections, on `psql`'s terms: used if the server offers it, and with the
+//! server's certificate verified if `PGSSLROOTCERT` names an authority.
 
 use std::io;
 use std::pin::Pin;
@@ -35,7 +35,9 @@ impl Tls {
             Some(path) => {
                 let mut authorities = RootCertStore::empty();
                 for certificate in CertificateDer::pem_file_iter(path).map_err(io::Error::other)? {
-                    authorities.add(certificate.map_err(io::Error::other)?).map_err(io::Error::other)?;
+                    authorities
+                        .add(certificate.map_err(io::Error::other)?)
+                        .map_err(io::Error::other)?;
                 }
                 builder.with_root_certificates(authorities)
             }
@@ -77,13 +79,21 @@ impl TlsStream for Encrypted {
 }
 
 impl AsyncRead for Encrypted {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0).poll_read(cx, into)
     }
 }
 
 impl AsyncWrite for Encrypted {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.0).poll_write(cx, bytes)
     }
 

@@ -51,7 +51,8 @@ pub fn listed(rows: impl IntoIterator<Item = Totals>) -> Rows {
     grouped((0i64..).zip(rows))
 }
 
-// The arithmetic wraps because a wrong answer may hold any number, and must be reported, not crashed on.
+// The arithmetic wraps because a wrong answer may hold any number, and must be reported, not
+// crashed on.
 impl Add for Totals {
     type Output = Self;
     fn add(self, other: Self) -> Self {

@@ -26,7 +26,8 @@ fn report(what: &str, mut round: impl FnMut()) {
 fn allocate_and_free(allocator: &impl GlobalAlloc) {
     let layout = |index: usize| Layout::from_size_align(16 + index * 4, 8).expect("it is small");
     // SAFETY: no size is zero, and each block is freed once, with its own layout.
-    let blocks: [_; BLOCKS] = std::array::from_fn(|index| unsafe { allocator.alloc(layout(index)) });
+    let blocks: [_; BLOCKS] =
+        std::array::from_fn(|index| unsafe { allocator.alloc(layout(index)) });
     for (index, block) in black_box(blocks).into_iter().enumerate() {
         unsafe { allocator.dealloc(block, layout(index)) };
     }

@@ -1,8 +1,8 @@
 //! An allocator that knows whose every block is.
 //!
 //! Each block ends in a hidden word: the address of the [`Account`] that was current when it was
-//! allocated. Freeing it credits that account, whichever thread does so and however much later. Rust
-//! gives the size of a block when it frees it, so the word can follow the block and leave its
+//! allocated. Freeing it credits that account, whichever thread does so and however much later.
+//! Rust gives the size of a block when it frees it, so the word can follow the block and leave its
 //! alignment alone.
 //!
 //! A thread adds up its own changes, and publishes them only when they reach [`BATCH_BYTES`] or it
@@ -18,8 +18,8 @@ use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering};
 const BATCH_BYTES: isize = 64 << 10;
 const TAG_BYTES: usize = size_of::<*const AtomicIsize>();
 
-/// Added to a balance for as long as its [`Account`] exists. A balance is freed when it reaches zero,
-/// which is thus when the account and the last of its blocks have both gone.
+/// Added to a balance for as long as its [`Account`] exists. A balance is freed when it reaches
+/// zero, which is thus when the account and the last of its blocks have both gone.
 const OPEN: isize = isize::MAX / 2;
 
 static HEAP_BYTES: AtomicIsize = AtomicIsize::new(0);
@@ -72,17 +72,19 @@ thread_local! {
 
 impl Account {
     pub fn new() -> Account {
-        // If the balance were charged to somebody, freeing it could free theirs, and so on without bound.
+        // If the balance were charged to somebody, freeing it could free theirs, and so on without
+        // bound.
         Account(NonNull::from(charging(None, || Box::leak(Box::new(AtomicIsize::new(OPEN))))))
     }
 
     pub fn bytes(&self) -> usize {
         // SAFETY: the balance lives at least as long as its account.
         let published = unsafe { self.0.as_ref() }.load(Ordering::Relaxed) - OPEN;
-        let unpublished = THREAD.with(|thread| match ptr::eq(thread.balance.get(), self.0.as_ptr()) {
-            true => thread.unpublished_to_account.get(),
-            false => 0,
-        });
+        let unpublished =
+            THREAD.with(|thread| match ptr::eq(thread.balance.get(), self.0.as_ptr()) {
+                true => thread.unpublished_to_account.get(),
+                false => 0,
+            });
         (published + unpublished).max(0) as usize
     }
 
@@ -101,7 +103,8 @@ impl Drop for Account {
 }
 
 /// # Safety
-/// The balance must include `bytes` that belong to the caller, and no other way to it is used afterwards.
+/// The balance must include `bytes` that belong to the caller, and no other way to it is used
+/// afterwards.
 unsafe fn release(balance: *const AtomicIsize, bytes: isize) {
     if unsafe { &*balance }.fetch_sub(bytes, Ordering::AcqRel) == bytes {
         drop(unsafe { Box::from_raw(balance.cast_mut()) });
@@ -221,8 +224,8 @@ unsafe fn tagged(block: *mut u8, layout: Layout) -> (*const AtomicIsize, Layout)
     }
 }
 
-// SAFETY: every block is the inner allocator's, with the caller's alignment and room for a tag after the
-// caller's bytes. It goes back with that same layout.
+// SAFETY: every block is the inner allocator's, with the caller's alignment and room for a tag
+// after the caller's bytes. It goes back with that same layout.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for Counting<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {

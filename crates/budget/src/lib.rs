@@ -6,8 +6,8 @@
 //! - The [allocator](Counting) charges every block to the budget under which it was allocated,
 //!   until it is freed, on whichever thread. No code has to report its memory, so none can forget
 //!   to, and that includes the libraries.
-//! - [`check`] is a *checkpoint*. It fails once the statement has been cancelled, has timed out, has
-//!   lost its client, or holds more memory than it may. It costs a few nanoseconds.
+//! - [`check`] is a *checkpoint*. It fails once the statement has been cancelled, has timed out,
+//!   has lost its client, or holds more memory than it may. It costs a few nanoseconds.
 //!
 //! A checkpoint also notices when the statement has kept its thread for too long without
 //! yielding. The thread then hands its other tasks to a new thread (see [`threads`]). Short work
@@ -84,12 +84,14 @@ pub struct StopOnDrop(Budget);
 impl Budget {
     /// A budget whose work also stops when `watcher` gives a reason. Checkpoints ask it every few
     /// milliseconds, and tell it how long the work has run without yielding.
-    pub fn watched(watcher: impl Fn(Duration) -> Option<Stopped> + Send + Sync + 'static) -> Budget {
+    pub fn watched(
+        watcher: impl Fn(Duration) -> Option<Stopped> + Send + Sync + 'static,
+    ) -> Budget {
         Budget::assemble(0, Some(Box::new(watcher)))
     }
 
-    /// A budget for work that goes on elsewhere, and only while the result is kept. What the caller's
-    /// own budget holds counts towards its limit.
+    /// A budget for work that goes on elsewhere, and only while the result is kept. What the
+    /// caller's own budget holds counts towards its limit.
     pub fn until_dropped() -> StopOnDrop {
         StopOnDrop(Budget::assemble(scope::current_bytes(), None))
     }
@@ -120,13 +122,15 @@ impl Budget {
         std::future::poll_fn(|context| self.run(|| work.as_mut().poll(context))).await
     }
 
-    /// Ends if the budget holds more than its share, as it comes to when others need memory too. This stands in for
-    /// the checkpoints of work that is waiting, perhaps for a client that will never read. Poll it after that work.
+    /// Ends if the budget holds more than its share, as it comes to when others need memory too.
+    /// This stands in for the checkpoints of work that is waiting, perhaps for a client that will
+    /// never read. Poll it after that work.
     pub async fn until_overdrawn(&self) -> Stopped {
         loop {
             // Nothing wakes this, but a budget grows only when its own work has been woken.
             let is_large = || self.bytes() >= MIN_WATCHED_BYTES;
-            std::future::poll_fn(|_| if is_large() { Poll::Ready(()) } else { Poll::Pending }).await;
+            std::future::poll_fn(|_| if is_large() { Poll::Ready(()) } else { Poll::Pending })
+                .await;
             tokio::time::sleep(WATCH_INTERVAL).await;
             if let Err(shortage) = memory::admit(self.bytes(), 0)
                 && is_large()
@@ -166,17 +170,19 @@ thread_local! {
     static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs code whose checkpoints cannot return an error, such as a library's callbacks. They stop it with
-/// [`or_unwind`] instead. Whatever `work` changes must be thrown away if it fails.
+/// Runs code whose checkpoints cannot return an error, such as a library's callbacks. They stop it
+/// with [`or_unwind`] instead. Whatever `work` changes must be thrown away if it fails.
 pub fn catch_stop<T>(work: impl FnOnce() -> T) -> Result<T, Stopped> {
     let was_catching = IS_CATCHING.replace(true);
     let outcome = catch_unwind(AssertUnwindSafe(work));
     IS_CATCHING.set(was_catching);
-    outcome.map_err(|payload| *payload.downcast::<Stopped>().unwrap_or_else(|panic| resume_unwind(panic)))
+    outcome.map_err(|payload| {
+        *payload.downcast::<Stopped>().unwrap_or_else(|panic| resume_unwind(panic))
+    })
 }
 
-/// If a checkpoint has failed, unwinds to the enclosing [`catch_stop`]. This is no panic, and logs nothing.
-/// Where there is none, the work goes on to the next checkpoint.
+/// If a checkpoint has failed, unwinds to the enclosing [`catch_stop`]. This is no panic, and logs
+/// nothing. Where there is none, the work goes on to the next checkpoint.
 #[inline]
 pub fn or_unwind(checkpoint: Result<(), Stopped>) {
     if let Err(stopped) = checkpoint

@@ -1,9 +1,10 @@
 //! How much memory a statement may hold, and how much a session may keep.
 //!
-//! Both limits are *dynamic thresholds*, as a network switch has for its ports: nobody may hold more
-//! than a multiple of what is still free. One statement on a quiet node can so have over half of it. Many
-//! greedy ones end up with equal shares, the largest failing first, and some room always remains for
-//! small ones. Nothing has to be divided up beforehand, and the sum cannot pass the node's setting.
+//! Both limits are *dynamic thresholds*, as a network switch has for its ports: nobody may hold
+//! more than a multiple of what is still free. One statement on a quiet node can so have over half
+//! of it. Many greedy ones end up with equal shares, the largest failing first, and some room
+//! always remains for small ones. Nothing has to be divided up beforehand, and the sum cannot pass
+//! the node's setting.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,8 +16,9 @@ use crate::{Budget, heap_bytes};
 
 /// A statement may hold this many times what is still free.
 const TIMES_FREE: usize = 4;
-/// Between two checkpoints a statement may copy all that it holds, as when a table doubles. Even then the heap
-/// passes the limit by no more than this fraction, or on a very small node this many bytes.
+/// Between two checkpoints a statement may copy all that it holds, as when a table doubles. Even
+/// then the heap passes the limit by no more than this fraction, or on a very small node this many
+/// bytes.
 const OVERSHOOT_SHARE: usize = 8;
 const MIN_OVERSHOOT_BYTES: usize = 16 << 20;
 /// No statement is refused this much, so that short ones go on while the node is full.
@@ -42,13 +44,14 @@ pub struct MemoryLimit {
     pub bytes: usize,
     pub node: String,
     pub setting: &'static str,
-    /// Makes the allocator give freed memory back to the system, if more than so many bytes are resident.
+    /// Makes the allocator give freed memory back to the system, if more than so many bytes are
+    /// resident.
     pub trim_above: fn(usize),
 }
 
 impl MemoryLimit {
-    /// An allocator keeps freed memory for a while, and cannot always use it for blocks of other sizes. So what
-    /// is resident can be several times the heap.
+    /// An allocator keeps freed memory for a while, and cannot always use it for blocks of other
+    /// sizes. So what is resident can be several times the heap.
     fn trim_now_and_then(&self, more: usize) {
         let (growth, step) = (heap_growth(), self.bytes / TRIM_STEPS);
         if growth.saturating_sub(GROWTH_AT_LAST_TRIM.load(Ordering::Relaxed)) + more >= step {
@@ -63,7 +66,8 @@ pub fn set_memory_limit(limit: MemoryLimit) {
     LIMIT.get_or_init(|| limit);
 }
 
-/// Whether the heap has reached the limit. This is for work outside any budget that can do with less.
+/// Whether the heap has reached the limit. This is for work outside any budget that can do with
+/// less.
 pub fn is_memory_full() -> bool {
     LIMIT.get().is_some_and(|limit| {
         limit.trim_now_and_then(0);
@@ -95,8 +99,8 @@ impl OutOfMemory {
     }
 }
 
-/// Room for an allocation that is about to be made. Without it, many threads could each find the same
-/// room free.
+/// Room for an allocation that is about to be made. Without it, many threads could each find the
+/// same room free.
 #[derive(Default)]
 pub(crate) struct Reservation(usize);
 
@@ -112,7 +116,8 @@ impl Drop for Reservation {
 pub(crate) fn admit(held: usize, more: usize) -> Result<Reservation, OutOfMemory> {
     let Some(limit) = LIMIT.get() else { return Ok(Reservation(0)) };
     // A request that could never be met must not frighten others meanwhile.
-    let reservation = Reservation(if more <= limit.bytes.saturating_sub(heap_bytes()) { more } else { 0 });
+    let reservation =
+        Reservation(if more <= limit.bytes.saturating_sub(heap_bytes()) { more } else { 0 });
     let reserved_by_others = match reservation.0 {
         0 => RESERVED_BYTES.load(Ordering::Relaxed),
         bytes => RESERVED_BYTES.fetch_add(bytes, Ordering::Relaxed),
@@ -150,7 +155,8 @@ impl KeptBytes {
         let Some(limit) = LIMIT.get() else { return Ok(()) };
         let by_others = KEPT_BY_ALL_SESSIONS.load(Ordering::Relaxed).saturating_sub(self.0);
         let free_without_it = (limit.bytes / ALL_SESSIONS_SHARE).saturating_sub(by_others);
-        let allowed_bytes = (free_without_it / 2).min(limit.bytes / SESSION_SHARE).max(MIN_SESSION_BYTES);
+        let allowed_bytes =
+            (free_without_it / 2).min(limit.bytes / SESSION_SHARE).max(MIN_SESSION_BYTES);
         if self.0 <= allowed_bytes {
             return Ok(());
         }
@@ -164,7 +170,8 @@ impl Drop for KeptBytes {
     }
 }
 
-/// Counts, against a budget, memory that it keeps alive but did not allocate. Dropping this ends that.
+/// Counts, against a budget, memory that it keeps alive but did not allocate. Dropping this ends
+/// that.
 pub struct Charge {
     budget: Budget,
     bytes: isize,

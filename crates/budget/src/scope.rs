@@ -1,7 +1,8 @@
 //! The budget that a thread is working under, and its checkpoints.
 //!
-//! Nearly every checkpoint only reads the kernel's coarse clock, which ticks every few milliseconds.
-//! It looks further when that has ticked, or when the thread has allocated much since the last time.
+//! Nearly every checkpoint only reads the kernel's coarse clock, which ticks every few
+//! milliseconds. It looks further when that has ticked, or when the thread has allocated much since
+//! the last time.
 
 #![allow(unsafe_code)]
 
@@ -37,7 +38,8 @@ thread_local! {
 }
 
 fn with_current<T>(action: impl FnOnce(Option<&Scope>) -> T) -> T {
-    // SAFETY: the pointer is set only while `within` borrows its scope, further up this thread's stack.
+    // SAFETY: the pointer is set only while `within` borrows its scope, further up this thread's
+    // stack.
     action(unsafe { CURRENT.get().as_ref() })
 }
 
@@ -59,7 +61,10 @@ pub(crate) fn enter<T>(budget: &Budget, work: impl FnOnce() -> T) -> T {
         let own_turn = Turn::default();
         let turn = outer.map_or(&own_turn, |outer| outer.turn);
         let (account, other_bytes) = (&budget.0.account, budget.0.inherited_bytes);
-        within(&Scope { budget, account, other_bytes, copies: 0, turn, reservation: &Cell::default() }, work)
+        within(
+            &Scope { budget, account, other_bytes, copies: 0, turn, reservation: &Cell::default() },
+            work,
+        )
     })
 }
 
@@ -77,14 +82,16 @@ pub fn current_bytes() -> usize {
 pub fn measured<T>(work: impl FnOnce() -> T) -> (T, usize) {
     let account = Account::new();
     let result = with_current(|outer| match outer {
-        Some(outer) => within(&Scope { account: &account, other_bytes: outer.bytes(), ..*outer }, work),
+        Some(outer) => {
+            within(&Scope { account: &account, other_bytes: outer.bytes(), ..*outer }, work)
+        }
         None => charging(Some(&account), work),
     });
     (result, account.bytes())
 }
 
-/// Does `work`, which may copy all that it has allocated several times between two checkpoints, as an optimizer
-/// does with a plan. Its checkpoints fail unless there is room for that too.
+/// Does `work`, which may copy all that it has allocated several times between two checkpoints, as
+/// an optimizer does with a plan. Its checkpoints fail unless there is room for that too.
 pub fn with_room_for_copies<T>(copies: usize, work: impl FnOnce() -> T) -> T {
     with_current(|outer| match outer {
         Some(outer) => within(&Scope { copies, ..*outer }, work),
@@ -125,7 +132,8 @@ fn look(more_bytes: usize) -> Result<(), Stopped> {
             }
             scope.turn.make_way(now);
         }
-        let for_copies = scope.account.bytes().saturating_add(more_bytes).saturating_mul(scope.copies);
+        let for_copies =
+            scope.account.bytes().saturating_add(more_bytes).saturating_mul(scope.copies);
         scope.reservation.set(memory::admit(scope.bytes(), more_bytes.saturating_add(for_copies))?);
         PASSED_AT.set(coarse_time());
         Ok(())

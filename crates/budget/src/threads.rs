@@ -1,10 +1,10 @@
 //! Keeping work that does not yield from holding up the other tasks of its thread.
 //!
 //! An asynchronous task has its thread until it awaits something. A slow function, or a join that
-//! finds no match, may not do so for hours, and cannot be moved while it runs. So the other tasks are
-//! moved instead: a checkpoint that finds the turn too long has Tokio start a new worker thread in
-//! this one's place. The thread is then *detached*. It carries nothing but this turn, and the kernel
-//! can preempt it like any other.
+//! finds no match, may not do so for hours, and cannot be moved while it runs. So the other tasks
+//! are moved instead: a checkpoint that finds the turn too long has Tokio start a new worker thread
+//! in this one's place. The thread is then *detached*. It carries nothing but this turn, and the
+//! kernel can preempt it like any other.
 //!
 //! A thread of high priority cannot just lower it, because Linux would never let it rise again, and
 //! Tokio reuses threads. Such threads are throttled instead: they sleep at their checkpoints, for
@@ -36,8 +36,8 @@ thread_local! {
     static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Sets how many cores the detached threads of high priority may use between them. Until then they are
-/// not throttled. Only the first call counts.
+/// Sets how many cores the detached threads of high priority may use between them. Until then they
+/// are not throttled. Only the first call counts.
 pub fn throttle_to(cores: f64) {
     assert!(cores > 0.0, "throttled work must still end");
     THROTTLED_CORES.get_or_init(|| cores);
@@ -103,8 +103,8 @@ impl Drop for Turn {
     }
 }
 
-/// Detaches the calling thread for the rest of its turn, if it is one of a runtime's workers. Call it
-/// before work that is known to be long, and has no checkpoints.
+/// Detaches the calling thread for the rest of its turn, if it is one of a runtime's workers. Call
+/// it before work that is known to be long, and has no checkpoints.
 pub fn detach() {
     let Ok(runtime) = Handle::try_current() else { return };
     if runtime.runtime_flavor() != RuntimeFlavor::MultiThread || !may_be_worker(&runtime) {
@@ -119,7 +119,8 @@ pub fn detach() {
     charging(None, || tokio::task::block_in_place(wait_for_successor));
 }
 
-/// Only Tokio's unstable interface can tell. Without it, every checkpoint of a long turn tries again.
+/// Only Tokio's unstable interface can tell. Without it, every checkpoint of a long turn tries
+/// again.
 #[cfg(not(tokio_unstable))]
 fn may_be_worker(_: &Handle) -> bool {
     true
@@ -141,7 +142,8 @@ pub(crate) fn coarse_time() -> u64 {
 #[allow(unsafe_code)]
 fn read_clock(clock: libc::clockid_t) -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the kernel writes only to `time`. Both clocks exist on every Linux that Rust supports.
+    // SAFETY: the kernel writes only to `time`. Both clocks exist on every Linux that Rust
+    // supports.
     unsafe { libc::clock_gettime(clock, &mut time) };
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }

@@ -5,8 +5,8 @@ use std::sync::{Mutex, MutexGuard, mpsc};
 use std::thread;
 
 use understudy_budget::{
-    Budget, Counting, MemoryLimit, Stopped, catch_stop, check, heap_bytes, measured, or_unwind, reserve,
-    set_memory_limit, uncounted,
+    Budget, Counting, MemoryLimit, Stopped, catch_stop, check, heap_bytes, measured, or_unwind,
+    reserve, set_memory_limit, uncounted,
 };
 
 #[global_allocator]

@@ -27,11 +27,21 @@ const ALLOWED_LICENCES: &[&str] = &[
 ];
 
 /// Two versions of one of these would not share their types, or would double the build.
-const ONE_VERSION_ONLY: &[&str] = &["arrow", "datafusion", "parquet", "rustls", "sqlparser", "tokio"];
+const ONE_VERSION_ONLY: &[&str] =
+    &["arrow", "datafusion", "parquet", "rustls", "sqlparser", "tokio"];
 
 /// These crates run in the simulator, which has no query engine.
-const WITHOUT_DATAFUSION: &[&str] =
-    &["rows", "placement", "host", "council", "storage", "fallback", "transaction", "worker", "sim"];
+const WITHOUT_DATAFUSION: &[&str] = &[
+    "rows",
+    "placement",
+    "host",
+    "council",
+    "storage",
+    "fallback",
+    "transaction",
+    "worker",
+    "sim",
+];
 
 fn packages() -> Vec<Value> {
     let platform = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
@@ -49,7 +59,8 @@ fn text<'v>(value: &'v Value, field: &str) -> &'v str {
 /// Whether an SPDX expression, read as alternatives joined by `AND`, can be met from the list.
 fn is_allowed(licence: &str) -> bool {
     let licence = licence.replace(['(', ')'], "").replace('/', " OR ");
-    let allows = |part: &str| part.split(" OR ").any(|name| ALLOWED_LICENCES.contains(&name.trim()));
+    let allows =
+        |part: &str| part.split(" OR ").any(|name| ALLOWED_LICENCES.contains(&name.trim()));
     licence.replace(" WITH LLVM-exception", "").split(" AND ").all(allows)
 }
 
@@ -83,7 +94,8 @@ fn every_declared_dependency_is_used_and_takes_its_version_from_the_workspace() 
         let manifest = tree::read(manifest);
         for dependency in package["dependencies"].as_array().unwrap() {
             let library = text(dependency, "name");
-            let lines = manifest.lines().filter(|line| line.split([' ', '.']).next() == Some(library));
+            let lines =
+                manifest.lines().filter(|line| line.split([' ', '.']).next() == Some(library));
             if ["_", ""].iter().all(|joint| !source.contains(&library.replace('-', joint))) {
                 complaints.push(format!("{name} does not use {library}"));
             } else if !lines.into_iter().all(|line| line.contains("workspace = true")) {

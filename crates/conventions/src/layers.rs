@@ -102,8 +102,10 @@ fn names_at_root(stream: TokenStream, depth: usize, found: &mut BTreeSet<String>
         }
         // In a path every third token is a name, because `::` is two.
         let mut path = tokens[at..].chunks(3);
-        let mut climbs =
-            |word| path.next().is_some_and(|step| step.len() == 3 && is(&step[0], word) && is(&step[1], ":"));
+        let mut climbs = |word| {
+            path.next()
+                .is_some_and(|step| step.len() == 3 && is(&step[0], word) && is(&step[1], ":"))
+        };
         let reaches_root =
             if is(token, "crate") { climbs("crate") } else { (0..depth).all(|_| climbs("super")) };
         match path.next().filter(|_| reaches_root).map(|step| &step[0]) {

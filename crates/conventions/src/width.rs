@@ -14,8 +14,12 @@ fn can_be_wrapped(line: &str) -> bool {
 fn no_line_that_could_be_wrapped_is_too_wide() {
     let root = tree::root();
     let mut files = tree::files(&root.join("crates"), "rs");
-    files.extend(["docs", "journal"].iter().flat_map(|folder| tree::files(&root.join(folder), "md")));
-    files.extend(tree::entries(&root).into_iter().filter(|file| file.extension() == Some("md".as_ref())));
+    files.extend(
+        ["docs", "journal"].iter().flat_map(|folder| tree::files(&root.join(folder), "md")),
+    );
+    files.extend(
+        tree::entries(&root).into_iter().filter(|file| file.extension() == Some("md".as_ref())),
+    );
     let mut too_wide = Vec::new();
     for file in files {
         // Commands and their output are shown as they are.

@@ -1,5 +1,5 @@
-//! Measures the council on real sockets and a real disk: three members on loopback, each on its own thread, and
-//! gateways whose callers each ask again as soon as they are answered.
+//! Measures the council on real sockets and a real disk: three members on loopback, each on its own
+//! thread, and gateways whose callers each ask again as soon as they are answered.
 //!
 //! `cargo run --release -p understudy-council --example ceiling`
 
@@ -52,7 +52,8 @@ fn main() -> anyhow::Result<()> {
     let config = Config { members: MEMBERS, layout: Arc::new(Layout::even(3_200, 4)?) };
     let peers = peers();
     for member in (0..MEMBERS).map(CouncilId) {
-        let (runtime, config) = (Builder::new_current_thread().enable_all().build()?, config.clone());
+        let (runtime, config) =
+            (Builder::new_current_thread().enable_all().build()?, config.clone());
         let host = runtime.block_on(open(member.into(), directory.path(), &peers))?;
         std::thread::spawn(move || {
             runtime.block_on(async {
@@ -61,31 +62,45 @@ fn main() -> anyhow::Result<()> {
             })
         });
     }
-    Builder::new_multi_thread().worker_threads(GATEWAY_THREADS).enable_all().build()?.block_on(async {
-        let mut gateways = Vec::new();
-        for id in (0..GATEWAYS).map(GatewayId) {
-            let client = Client::new(&open(id.into(), directory.path(), &peers).await?, config.clone());
-            let incarnation = client.register().await?;
-            gateways.push(Arc::new(Gateway { id, incarnation, client, last_sequence: AtomicU64::new(0) }));
-        }
-        for work in [Work::Timestamps, Work::Commits] {
-            println!("{work:?}\ngateways  callers each  a second  median µs  p99 µs");
-            for (count, callers) in LOADS {
-                let waits = measure(work, &gateways[..count], callers).await?;
-                let [median, p99] = [0.5, 0.99].map(|quantile| waits.value_at_quantile(quantile));
-                println!("{count:8}  {callers:12}  {:8}  {median:9}  {p99:6}", waits.len() / RUN.as_secs());
+    Builder::new_multi_thread().worker_threads(GATEWAY_THREADS).enable_all().build()?.block_on(
+        async {
+            let mut gateways = Vec::new();
+            for id in (0..GATEWAYS).map(GatewayId) {
+                let client =
+                    Client::new(&open(id.into(), directory.path(), &peers).await?, config.clone());
+                let incarnation = client.register().await?;
+                gateways.push(Arc::new(Gateway {
+                    id,
+                    incarnation,
+                    client,
+                    last_sequence: AtomicU64::new(0),
+                }));
             }
-        }
-        std::process::exit(directory.close().map_or(1, |()| 0))
-    })
+            for work in [Work::Timestamps, Work::Commits] {
+                println!("{work:?}\ngateways  callers each  a second  median µs  p99 µs");
+                for (count, callers) in LOADS {
+                    let waits = measure(work, &gateways[..count], callers).await?;
+                    let [median, p99] =
+                        [0.5, 0.99].map(|quantile| waits.value_at_quantile(quantile));
+                    println!(
+                        "{count:8}  {callers:12}  {:8}  {median:9}  {p99:6}",
+                        waits.len() / RUN.as_secs()
+                    );
+                }
+            }
+            std::process::exit(directory.close().map_or(1, |()| 0))
+        },
+    )
 }
 
 /// On a loopback address of this process's own.
 fn peers() -> Peers {
     let [_, high, middle, low] = std::process::id().to_be_bytes();
-    let nodes =
-        (0..MEMBERS).map(|it| CouncilId(it).into()).chain((0..GATEWAYS).map(|it| GatewayId(it).into()));
-    let seat = |(node, port): (NodeId, u16)| (node, format!("127.{}.{middle}.{low}:{port}", high + 1));
+    let nodes = (0..MEMBERS)
+        .map(|it| CouncilId(it).into())
+        .chain((0..GATEWAYS).map(|it| GatewayId(it).into()));
+    let seat =
+        |(node, port): (NodeId, u16)| (node, format!("127.{}.{middle}.{low}:{port}", high + 1));
     Peers {
         system: 1,
         addresses: Arc::new(nodes.zip(7400..).map(seat).collect::<HashMap<_, _>>()),
@@ -94,10 +109,15 @@ fn peers() -> Peers {
 }
 
 async fn open(node: NodeId, directory: &Path, peers: &Peers) -> anyhow::Result<Host> {
-    Ok(real::open(node, &directory.join(node.to_string()), &peers.addresses[&node], peers.clone()).await?)
+    Ok(real::open(node, &directory.join(node.to_string()), &peers.addresses[&node], peers.clone())
+        .await?)
 }
 
-async fn measure(work: Work, gateways: &[Arc<Gateway>], callers: usize) -> anyhow::Result<Histogram<u64>> {
+async fn measure(
+    work: Work,
+    gateways: &[Arc<Gateway>],
+    callers: usize,
+) -> anyhow::Result<Histogram<u64>> {
     let end = Instant::now() + RUN;
     let callers = gateways.iter().flat_map(|gateway| std::iter::repeat_n(gateway, callers));
     let callers: Vec<_> =
@@ -110,7 +130,11 @@ async fn measure(work: Work, gateways: &[Arc<Gateway>], callers: usize) -> anyho
 }
 
 impl Gateway {
-    async fn call_until(self: Arc<Self>, end: Instant, work: Work) -> anyhow::Result<Histogram<u64>> {
+    async fn call_until(
+        self: Arc<Self>,
+        end: Instant,
+        work: Work,
+    ) -> anyhow::Result<Histogram<u64>> {
         let mut waits = Histogram::new(2)?;
         while Instant::now() < end {
             let asked = Instant::now();
@@ -134,10 +158,13 @@ impl Gateway {
 
     async fn commit(&self, when: When) -> anyhow::Result<()> {
         let sequence = self.last_sequence.fetch_add(1, Relaxed) + 1;
-        let transaction = TransactionId { gateway: self.id, incarnation: self.incarnation, sequence };
+        let transaction =
+            TransactionId { gateway: self.id, incarnation: self.incarnation, sequence };
         let participants = (0..PARTICIPANTS).map(SliceId).collect();
-        let decision =
-            self.client.commit(Proposal { transaction, participants, used: Vec::new(), when }).await?;
+        let decision = self
+            .client
+            .commit(Proposal { transaction, participants, used: Vec::new(), when })
+            .await?;
         anyhow::ensure!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
         self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MAX_OPEN), []));
         Ok(())

@@ -17,7 +17,10 @@ pub(crate) struct Batcher<Input, Output> {
 
 impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
     /// `operation` gives an output for each input, in order, or none at all if it failed.
-    pub fn start<Running>(host: &Host, operation: impl Fn(Vec<Input>) -> Running + Send + 'static) -> Self
+    pub fn start<Running>(
+        host: &Host,
+        operation: impl Fn(Vec<Input>) -> Running + Send + 'static,
+    ) -> Self
     where
         Running: Future<Output = Vec<Output>> + Send,
     {
@@ -43,7 +46,10 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
 
     /// Joins the queue before returning, so that calls keep their order. The future gives `None` if
     /// the queue was full.
-    pub fn call_now(&self, input: Input) -> impl Future<Output = Option<Output>> + use<Input, Output> {
+    pub fn call_now(
+        &self,
+        input: Input,
+    ) -> impl Future<Output = Option<Output>> + use<Input, Output> {
         let (caller, output) = oneshot::channel();
         drop(self.queue.try_send((input, caller)));
         async { output.await.ok() }

@@ -7,7 +7,8 @@ use crate::limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
 /// Why the council refused a request, or did not answer it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CouncilError {
-    /// No leader answered in time (SQLSTATE 58000). A write may still have taken effect, or take it later.
+    /// No leader answered in time (SQLSTATE 58000). A write may still have taken effect, or take it
+    /// later.
     #[error("the council has no majority: {}", describe(down))]
     Unavailable {
         /// The members that do not answer pings.
@@ -29,7 +30,9 @@ pub enum CouncilError {
     )]
     TargetUsed,
     /// A backdated commit came in behind the transaction while it validated its reads (40001).
-    #[error("could not serialize access: a concurrent transaction changed a table that this one used")]
+    #[error(
+        "could not serialize access: a concurrent transaction changed a table that this one used"
+    )]
     Overtaken,
     /// Every participant has logged this transaction's outcome: look at the slice again.
     #[error("the outcome of transaction {0} is no longer kept")]
@@ -43,7 +46,9 @@ pub enum CouncilError {
         horizon: Timestamp,
     },
     /// One entry of the catalog would be too large (54000).
-    #[error("a definition or comment of {bytes} bytes is too large: the limit is {MAX_ENTRY_BYTES}")]
+    #[error(
+        "a definition or comment of {bytes} bytes is too large: the limit is {MAX_ENTRY_BYTES}"
+    )]
     EntryTooLarge {
         /// The size of the entry's value.
         bytes: u64,
@@ -56,7 +61,8 @@ pub enum CouncilError {
     )]
     UserQuota,
     /// The users together have been charged all that they may be (53400).
-    #[error("users' definitions have filled the {} MiB of the catalog that they may take", MAX_TOTAL_BYTES >> 20)]
+    #[error("users' definitions have filled the {} MiB of the catalog that they may \
+             take", MAX_TOTAL_BYTES >> 20)]
     CatalogFull,
     /// The node's layout of workers and clusters differs from the council's, so it must not join.
     #[error("{0} was started with another topology than the council's")]

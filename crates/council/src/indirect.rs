@@ -21,11 +21,18 @@ const SLACK: Duration = Duration::from_secs(1);
 /// answer in time.
 pub(crate) fn serve(host: &Host) {
     let network = host.network.clone();
-    host.serve(Service::Coordinator, move |_, (node, question, max_wait): (NodeId, Bytes, Duration)| {
-        let service = if matches!(node, NodeId::Worker(_)) { Service::Ping } else { Service::Coordinator };
-        let answer = network.call(node, service, question);
-        async move { timeout(max_wait, answer).await.ok()?.ok() }
-    });
+    host.serve(
+        Service::Coordinator,
+        move |_, (node, question, max_wait): (NodeId, Bytes, Duration)| {
+            let service = if matches!(node, NodeId::Worker(_)) {
+                Service::Ping
+            } else {
+                Service::Coordinator
+            };
+            let answer = network.call(node, service, question);
+            async move { timeout(max_wait, answer).await.ok()?.ok() }
+        },
+    );
 }
 
 /// The node's answer, or `None` once `max_wait` is over and a peer, or most of the members, got
@@ -45,7 +52,8 @@ pub(crate) async fn ask(
     };
     loop {
         let peers = peers.iter().map(|&peer| through(peer.into(), Duration::ZERO, majority));
-        // The council is few and the workers many, so it is spared the questions that are merely slow.
+        // The council is few and the workers many, so it is spared the questions that are merely
+        // slow.
         let members = (0..members).map(|member| through(CouncilId(member).into(), max_wait / 2, 1));
         let mut replies: FuturesUnordered<_> = peers.chain(members).collect();
         let (mut deadline, mut is_over, mut silences) = (std::pin::pin!(sleep(max_wait)), false, 0);

@@ -34,9 +34,13 @@ mod quarantine;
 mod raft;
 mod state;
 
-pub use catalog::{Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes};
+pub use catalog::{
+    Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes,
+};
 pub use client::{Client, Hold, ProposalVisibility};
 pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
-pub use state::{Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, Resource, When};
+pub use state::{
+    Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, Resource, When,
+};

@@ -1,7 +1,7 @@
 //! What clients and the council say to each other.
 //!
-//! A client may send a request to several members at once, and again after a failure, and any of those
-//! copies may arrive late. So every request is harmless when repeated, at any time.
+//! A client may send a request to several members at once, and again after a failure, and any of
+//! those copies may arrive late. So every request is harmless when repeated, at any time.
 
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::PING_TIMEOUT;
 use understudy_placement::{
-    CouncilId, GatewayId, Incarnation, MapVersion, Member, SliceId, Timestamp, TransactionId, WorkerId,
+    CouncilId, GatewayId, Incarnation, MapVersion, Member, SliceId, Timestamp, TransactionId,
+    WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -33,8 +34,8 @@ pub(crate) enum Request {
     Ask(Question),
     /// A question that a follower has forwarded. It is not forwarded again.
     Forwarded(Question),
-    /// For the leader under this vote, which answers as to [`Question::Timestamps`] but without confirming that it
-    /// leads. The client does that, with `ConfirmLeader`.
+    /// For the leader under this vote, which answers as to [`Question::Timestamps`] but without
+    /// confirming that it leads. The client does that, with `ConfirmLeader`.
     Timestamps {
         under: Vote,
         wanted: TimestampRequest,
@@ -76,7 +77,8 @@ pub(crate) enum Question {
     /// Gives the [`Commit`](crate::Commit)s that are kept for this gateway's earlier incarnations,
     /// each with its transaction.
     UnfinishedCommits(GatewayProcess),
-    /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after this one.
+    /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after
+    /// this one.
     GatewaysActiveSince(Timestamp),
     /// Gives whether the transaction could be backdated to this snapshot just now.
     CanBackdate(TransactionId, Timestamp),

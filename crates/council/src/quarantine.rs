@@ -22,8 +22,11 @@ pub(crate) struct Quarantine {
 impl Quarantine {
     pub fn set(&mut self, workers: Vec<WorkerId>, quarantined: bool) {
         for worker in workers {
-            let changed =
-                if quarantined { self.workers.insert(worker) } else { self.workers.remove(&worker) };
+            let changed = if quarantined {
+                self.workers.insert(worker)
+            } else {
+                self.workers.remove(&worker)
+            };
             self.version += u64::from(changed);
         }
     }

@@ -1,7 +1,8 @@
 //! OpenRaft on a [`Host`]: its types, and a runtime that takes tasks and randomness from the host.
 //!
-//! OpenRaft asks for both through static functions, so the host travels as a task-local value. Under the
-//! simulator, Raft's tasks then die and pause with their node, and its elections replay from the seed.
+//! OpenRaft asks for both through static functions, so the host travels as a task-local value.
+//! Under the simulator, Raft's tasks then die and pause with their node, and its elections replay
+//! from the seed.
 
 use std::fmt;
 use std::time::Duration;
@@ -70,7 +71,9 @@ impl AsyncRuntime for HostRuntime {
     type Oneshot = <TokioRuntime as AsyncRuntime>::Oneshot;
     type Mutex<T: Send + 'static> = <TokioRuntime as AsyncRuntime>::Mutex<T>;
 
-    fn spawn<T: Future<Output: Send + 'static> + Send + 'static>(task: T) -> Self::JoinHandle<T::Output> {
+    fn spawn<T: Future<Output: Send + 'static> + Send + 'static>(
+        task: T,
+    ) -> Self::JoinHandle<T::Output> {
         let (sender, handle) = oneshot::channel();
         let host = HOST.with(Host::clone);
         host.spawn(HOST.scope(host.clone(), async move { drop(sender.send(task.await)) }));
@@ -85,7 +88,10 @@ impl AsyncRuntime for HostRuntime {
         TokioRuntime::sleep_until(deadline)
     }
 
-    fn timeout<R, F: Future<Output = R> + Send>(duration: Duration, future: F) -> Self::Timeout<R, F> {
+    fn timeout<R, F: Future<Output = R> + Send>(
+        duration: Duration,
+        future: F,
+    ) -> Self::Timeout<R, F> {
         TokioRuntime::timeout(duration, future)
     }
 

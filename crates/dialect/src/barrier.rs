@@ -4,8 +4,9 @@
 //! cast then quotes a hidden row. A [`Barrier`] over the view's plan stops that. No rule knows the
 //! node, so none moves anything through it, including rules that are yet to be written.
 //!
-//! The one exception is made here. A *leakproof* condition can neither fail nor have an effect, so it
-//! reveals nothing about the rows that it rejects. It may pass, and so scans can still skip data.
+//! The one exception is made here. A *leakproof* condition can neither fail nor have an effect, so
+//! it reveals nothing about the rows that it rejects. It may pass, and so scans can still skip
+//! data.
 
 use std::sync::Arc;
 
@@ -60,15 +61,19 @@ impl Barrier {
 #[recursive::recursive]
 fn is_leakproof_over(expr: &Expr, input: &LogicalPlan) -> bool {
     let may_leak = expr.exists(|part| Ok(!is_leakproof_node(part, input.schema())));
-    matches!(may_leak, Ok(false)) && expr.column_refs().into_iter().all(|it| is_leakproof_column(it, input))
+    matches!(may_leak, Ok(false))
+        && expr.column_refs().into_iter().all(|it| is_leakproof_column(it, input))
 }
 
 fn is_leakproof_column(column: &Column, plan: &LogicalPlan) -> bool {
     let Some(index) = plan.schema().maybe_index_of_column(column) else { return false };
-    let in_input =
-        |input: &&LogicalPlan| is_leakproof_over(&input.schema().qualified_field(index).into(), input);
+    let in_input = |input: &&LogicalPlan| {
+        is_leakproof_over(&input.schema().qualified_field(index).into(), input)
+    };
     match plan {
-        LogicalPlan::Projection(projection) => is_leakproof_over(&projection.expr[index], &projection.input),
+        LogicalPlan::Projection(projection) => {
+            is_leakproof_over(&projection.expr[index], &projection.input)
+        }
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => plan.inputs().iter().all(in_input),
         // No condition is pushed beneath a grouping set, nor one on an aggregate's result.
         LogicalPlan::Aggregate(aggregate) => match aggregate.group_expr.get(index) {
@@ -77,7 +82,8 @@ fn is_leakproof_column(column: &Column, plan: &LogicalPlan) -> bool {
         },
         // The others pass their inputs' columns on by name. A condition stops at any that they add.
         _ => {
-            let mut holders = plan.inputs().into_iter().filter(|input| input.schema().has_column(column));
+            let mut holders =
+                plan.inputs().into_iter().filter(|input| input.schema().has_column(column));
             holders.all(|input| is_leakproof_over(&Expr::Column(column.clone()), input))
         }
     }
@@ -115,9 +121,12 @@ fn is_leakproof_node(part: &Expr, schema: &DFSchema) -> bool {
 fn widens(from: &DataType, to: &DataType) -> bool {
     use DataType::{Decimal128, Float32, Float64, Int16, Int32, Int64};
     match (from, to) {
-        (Int16, Int32) | (Int16 | Int32, Int64) | (Int16 | Int32 | Int64 | Float32, Float64) => true,
+        (Int16, Int32) | (Int16 | Int32, Int64) | (Int16 | Int32 | Int64 | Float32, Float64) => {
+            true
+        }
         (&Decimal128(precision, scale), &Decimal128(wider, finer)) => {
-            scale <= finer && i16::from(precision) - i16::from(scale) <= i16::from(wider) - i16::from(finer)
+            scale <= finer
+                && i16::from(precision) - i16::from(scale) <= i16::from(wider) - i16::from(finer)
         }
         _ => false,
     }

@@ -1,8 +1,9 @@
-//! Errors as a PostgreSQL client sees them: a SQLSTATE, a message, and sometimes a detail and a hint.
+//! Errors as a PostgreSQL client sees them: a SQLSTATE, a message, and sometimes a detail and a
+//! hint.
 //!
-//! An [`SqlError`] raised inside a running plan travels as `DataFusionError::External` and is recovered
-//! whole. Where something on the way flattens it to text, its code and message are still recovered from
-//! the form that `Display` gives it.
+//! An [`SqlError`] raised inside a running plan travels as `DataFusionError::External` and is
+//! recovered whole. Where something on the way flattens it to text, its code and message are still
+//! recovered from the form that `Display` gives it.
 
 use std::error::Error;
 use std::fmt;
@@ -248,8 +249,11 @@ impl From<&DataFusionError> for SqlError {
                 SchemaError::AmbiguousReference { .. } => SqlState::AMBIGUOUS_COLUMN,
                 _ => SqlState::DUPLICATE_COLUMN,
             },
-            // Mistakes in a statement are found while binding it, so a plan refused later is our limit.
-            DataFusionError::NotImplemented(_) | DataFusionError::Plan(_) => SqlState::FEATURE_NOT_SUPPORTED,
+            // Mistakes in a statement are found while binding it, so a plan refused later is our
+            // limit.
+            DataFusionError::NotImplemented(_) | DataFusionError::Plan(_) => {
+                SqlState::FEATURE_NOT_SUPPORTED
+            }
             DataFusionError::ResourcesExhausted(_) => SqlState::OUT_OF_MEMORY,
             DataFusionError::Execution(_) => SqlState::DATA_EXCEPTION,
             DataFusionError::IoError(_) => SqlState::IO_ERROR,
@@ -270,7 +274,9 @@ impl From<&ArrowError> for SqlError {
         let state = match error {
             ArrowError::DivideByZero => return SqlError::division_by_zero(),
             ArrowError::ArithmeticOverflow(_) => SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-            ArrowError::CastError(_) | ArrowError::ParseError(_) => SqlState::INVALID_TEXT_REPRESENTATION,
+            ArrowError::CastError(_) | ArrowError::ParseError(_) => {
+                SqlState::INVALID_TEXT_REPRESENTATION
+            }
             ArrowError::MemoryError(_) => SqlState::OUT_OF_MEMORY,
             ArrowError::NotYetImplemented(_) => SqlState::FEATURE_NOT_SUPPORTED,
             ArrowError::OffsetOverflowError(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
@@ -293,32 +299,35 @@ impl From<Stopped> for SqlError {
                 SqlState::OUT_OF_MEMORY.error(format!("{shortage}, which is used {CROWDED_OUT}"))
             }
             Stopped::OutOfMemory(shortage) => SqlState::OUT_OF_MEMORY.error(shortage.to_string()),
-            Stopped::TooDeep => {
-                SqlState::STATEMENT_TOO_COMPLEX.error(stopped.to_string()).with_hint("Nest it less deeply.")
-            }
+            Stopped::TooDeep => SqlState::STATEMENT_TOO_COMPLEX
+                .error(stopped.to_string())
+                .with_hint("Nest it less deeply."),
             _ => SqlState::QUERY_CANCELED.error(stopped.to_string()),
         }
     }
 }
 
-/// Part of the message of a `53200` that might not recur at a quieter time. It is in the message because
-/// DataFusion's operators know a refusal of memory by its variant, which holds nothing else.
+/// Part of the message of a `53200` that might not recur at a quieter time. It is in the message
+/// because DataFusion's operators know a refusal of memory by its variant, which holds nothing
+/// else.
 pub const CROWDED_OUT: &str = "mostly by others";
 
-/// [`understudy_budget::check`], with its error as a client sees it. `?` converts that for DataFusion too.
+/// [`understudy_budget::check`], with its error as a client sees it. `?` converts that for
+/// DataFusion too.
 #[inline]
 pub fn checkpoint() -> Result<()> {
     Ok(understudy_budget::check()?)
 }
 
-/// A checkpoint for code that cannot return an error. It takes effect within the parser, the binder, the optimizer
-/// and a function, each of which [catches](understudy_budget::catch_stop) it.
+/// A checkpoint for code that cannot return an error. It takes effect within the parser, the
+/// binder, the optimizer and a function, each of which [catches](understudy_budget::catch_stop) it.
 #[inline]
 pub(crate) fn checkpoint_or_unwind() {
     understudy_budget::or_unwind(understudy_budget::check());
 }
 
-/// As [`checkpoint_or_unwind`], in a recursion whose depth the user decides. It also keeps `bytes` of stack free.
+/// As [`checkpoint_or_unwind`], in a recursion whose depth the user decides. It also keeps `bytes`
+/// of stack free.
 pub(crate) fn keep_stack_or_unwind(bytes: usize) {
     if stacker::remaining_stack().is_some_and(|remaining| remaining < bytes) {
         understudy_budget::or_unwind(Err(Stopped::TooDeep));

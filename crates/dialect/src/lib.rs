@@ -1,10 +1,11 @@
 //! PostgreSQL's dialect on DataFusion: its types, errors, wire formats, typing rules and functions.
 //!
-//! DataFusion optimises and executes; it does not decide what a statement means. [`Tokens`] turns text into
-//! syntax trees, and [`Binder`] binds a query's names and types by PostgreSQL's rules and emits a logical
-//! plan in which every coercion is explicit. Wherever DataFusion's operator would answer differently, the
-//! plan calls one of the functions that [`install`] registers, by name, on gateways and workers alike.
-//! [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the client.
+//! DataFusion optimises and executes; it does not decide what a statement means. [`Tokens`] turns
+//! text into syntax trees, and [`Binder`] binds a query's names and types by PostgreSQL's rules and
+//! emits a logical plan in which every coercion is explicit. Wherever DataFusion's operator would
+//! answer differently, the plan calls one of the functions that [`install`] registers, by name, on
+//! gateways and workers alike. [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the
+//! client.
 
 mod barrier;
 mod bind;
@@ -24,9 +25,9 @@ mod wire;
 
 pub use barrier::Barrier;
 pub use bind::{
-    Binder, BoundQuery, Catalog, ForeignFunction, Relation, RelationColumn, ResultColumn, SessionLiteral,
-    Typed, assign_value, assignment_cast, check_collation, column_name, computed_once, sort_key,
-    subquery_result,
+    Binder, BoundQuery, Catalog, ForeignFunction, Relation, RelationColumn, ResultColumn,
+    SessionLiteral, Typed, assign_value, assignment_cast, check_collation, column_name,
+    computed_once, sort_key, subquery_result,
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
@@ -36,8 +37,8 @@ pub use optimizer::install;
 pub use orderings::check_orderings;
 pub use packing::{pack_column, packed, rounded, unpacked};
 pub use parse::{
-    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts, parse_expression,
-    parse_name, parse_query, reserved_words,
+    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts,
+    parse_expression, parse_name, parse_query, reserved_words,
 };
 pub use postgres_names::{PostgresSetting, quote_identifier};
 pub use repeatability::{is_repeatable, is_repeatable_expression};

@@ -5,10 +5,11 @@
 //! lets the optimizer fit each copy to its reader, if the subplan is
 //! [repeatable](crate::repeatability). Otherwise the copies must be one computation.
 //!
-//! The invariant: whoever may copy a plan first passes it through [`share`], which puts a [`Shared`]
-//! node over whatever is not repeatable. Copies of that node keep its id. When the statement is
-//! bound, [`optimize`] drops the nodes that were not copied after all, and turns the others into
-//! scans of one [`Materialization`], which the engine computes before it runs their readers.
+//! The invariant: whoever may copy a plan first passes it through [`share`], which puts a
+//! [`Shared`] node over whatever is not repeatable. Copies of that node keep its id. When the
+//! statement is bound, [`optimize`] drops the nodes that were not copied after all, and turns the
+//! others into scans of one [`Materialization`], which the engine computes before it runs their
+//! readers.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -21,8 +22,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, Result as EngineResult};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
-    Expr, Extension, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource, TableType,
-    UserDefinedLogicalNodeCore,
+    Expr, Extension, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource,
+    TableType, UserDefinedLogicalNodeCore,
 };
 
 use crate::repeatability::{Positions, requirements, used_columns};
@@ -66,9 +67,9 @@ enum Sharing {
     Whole,
 }
 
-/// The shared part reaches up from a node that is not repeatable to the nearest join or union. Below
-/// that, nodes mostly drop rows; above it, they may wait for conditions that have yet to be pushed
-/// down to them, and no condition is pushed into a materialization.
+/// The shared part reaches up from a node that is not repeatable to the nearest join or union.
+/// Below that, nodes mostly drop rows; above it, they may wait for conditions that have yet to be
+/// pushed down to them, and no condition is pushed into a materialization.
 #[recursive::recursive]
 fn share_within(plan: &LogicalPlan, wanted: &Positions) -> Result<Sharing> {
     if Shared::of(plan).is_some() {
@@ -91,7 +92,8 @@ fn share_within(plan: &LogicalPlan, wanted: &Positions) -> Result<Sharing> {
         return Ok(Sharing::NotNeeded);
     }
     let mut replacements = replacements.into_iter();
-    let replace = |input| Ok(replacements.next().flatten().map_or(Transformed::no(input), Transformed::yes));
+    let replace =
+        |input| Ok(replacements.next().flatten().map_or(Transformed::no(input), Transformed::yes));
     Ok(Sharing::Within(plan.clone().map_children(replace)?.data))
 }
 
@@ -198,8 +200,10 @@ pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan>
     let mut read_columns = BTreeMap::<u64, BTreeSet<usize>>::new();
     let note_columns = |plan: &LogicalPlan, read_columns: &mut BTreeMap<_, BTreeSet<_>>| {
         for (table, scan) in scans_in(plan) {
-            let columns =
-                scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
+            let columns = scan
+                .projection
+                .clone()
+                .unwrap_or_else(|| (0..table.schema.fields().len()).collect());
             read_columns.entry(table.id).or_default().extend(columns);
         }
     };
@@ -211,7 +215,10 @@ pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan>
         let pruned = Projection::try_new(columns.iter().map(column).collect(), Arc::new(input))?;
         let definition = state.optimize(&LogicalPlan::Projection(pruned))?;
         note_columns(&definition, &mut read_columns);
-        table.definition.set((definition, columns.into_iter().collect())).expect("each is listed once");
+        table
+            .definition
+            .set((definition, columns.into_iter().collect()))
+            .expect("each is listed once");
     }
     Ok(plan)
 }
@@ -264,9 +271,12 @@ impl Resolver {
         let scan = LogicalPlanBuilder::scan(format!("materialized_{id}"), table, None)?;
         let names = input.schema().columns();
         let columns = scan.schema().columns().into_iter().zip(names);
-        let columns =
-            columns.map(|(held, name)| Expr::Column(held).alias_qualified(name.relation, name.name));
-        Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), Arc::new(scan.build()?))?))
+        let columns = columns
+            .map(|(held, name)| Expr::Column(held).alias_qualified(name.relation, name.name));
+        Ok(LogicalPlan::Projection(Projection::try_new(
+            columns.collect(),
+            Arc::new(scan.build()?),
+        )?))
     }
 
     fn materialize(&mut self, id: u64, input: &LogicalPlan) -> Result<Arc<Materialization>> {
@@ -276,7 +286,9 @@ impl Resolver {
         let input = self.resolve(input.clone())?;
         let fields = input.schema().fields().iter().enumerate();
         let fields = fields.map(|(at, field)| field.as_ref().clone().with_name(format!("c{at}")));
-        let schema = Arc::new(Schema::new(fields.map(|field| field.with_nullable(true)).collect::<Vec<_>>()));
+        let schema = Arc::new(Schema::new(
+            fields.map(|field| field.with_nullable(true)).collect::<Vec<_>>(),
+        ));
         let table = Arc::new(Materialization { id, schema, definition: OnceLock::new() });
         self.materialized.push((table.clone(), input));
         Ok(table)
@@ -310,7 +322,11 @@ impl UserDefinedLogicalNodeCore for Shared {
         write!(formatter, "Shared {}", self.id)
     }
 
-    fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> EngineResult<Shared> {
+    fn with_exprs_and_inputs(
+        &self,
+        _: Vec<Expr>,
+        mut inputs: Vec<LogicalPlan>,
+    ) -> EngineResult<Shared> {
         Ok(Shared { id: self.id, input: inputs.remove(0) })
     }
 }

@@ -7,7 +7,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, FunctionalDependencies, NullEquality, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, Filter, Join, JoinType, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::{
+    Expr, Filter, Join, JoinType, LogicalPlan, Operator, binary_expr, lit,
+};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -27,9 +29,14 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         .aggregate_functions()
         .get_or_insert_default()
         .extend(FOLDS.iter().chain([&*GATHER, &*GATHER_FRAME]).cloned());
-    // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
-    builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
-        true;
+    // The check fails where the logical plan knows, and the physical one does not, that `x IS
+    // FALSE` is never null.
+    builder
+        .config()
+        .get_or_insert_default()
+        .options_mut()
+        .execution
+        .skip_physical_aggregate_schema_check = true;
     let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 4] = [
         Arc::new(KeepScanConditions(SimplifyExpressions::new())),
         Arc::new(KeepVolatileConditions(KeepFiltersAboveTotals(PushDownFilter::new()))),
@@ -37,7 +44,9 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new())),
     ];
     for rule in &mut builder.optimizer().get_or_insert_default().rules {
-        if let Some(replacement) = corrected.iter().find(|replacement| replacement.name() == rule.name()) {
+        if let Some(replacement) =
+            corrected.iter().find(|replacement| replacement.name() == rule.name())
+        {
             *rule = replacement.clone();
         }
     }
@@ -64,23 +73,30 @@ impl OptimizerRule for Stoppable {
         self.0.apply_order()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         crate::checkpoint()?;
         if RULES_THAT_INLINE.contains(&self.name()) && grows_too_much(&plan)? {
             return Ok(Transformed::no(plan));
         }
-        understudy_budget::catch_stop(|| self.0.rewrite(plan, config)).map_err(crate::SqlError::from)?
+        understudy_budget::catch_stop(|| self.0.rewrite(plan, config))
+            .map_err(crate::SqlError::from)?
     }
 }
 
-/// These replace each column of a filter by the expression that computes it, in one step that cannot be stopped.
+/// These replace each column of a filter by the expression that computes it, in one step that
+/// cannot be stopped.
 const RULES_THAT_INLINE: [&str; 2] = ["eliminate_outer_join", "push_down_filter"];
 /// How much a filter may grow by that, in nodes of expressions.
 const MAX_INLINED_NODES: usize = 20_000;
 /// A constant of this size counts as one more node.
 const BYTES_PER_NODE: usize = 128;
 
-/// Whether `plan` is a filter that is better left where it is. Each projection that uses a column twice doubles it.
+/// Whether `plan` is a filter that is better left where it is. Each projection that uses a column
+/// twice doubles it.
 fn grows_too_much(plan: &LogicalPlan) -> Result<bool> {
     let LogicalPlan::Filter(filter) = plan else { return Ok(false) };
     // How often the filter would name each column of `input`, and how many nodes it would have.
@@ -108,7 +124,8 @@ fn grows_too_much(plan: &LogicalPlan) -> Result<bool> {
     Ok(true)
 }
 
-/// Adds what `times` copies of `expr` have: columns, by their positions in `schema`, and other nodes.
+/// Adds what `times` copies of `expr` have: columns, by their positions in `schema`, and other
+/// nodes.
 fn count_uses(
     expr: &Expr,
     times: usize,
@@ -131,11 +148,16 @@ fn count_uses(
     expr.apply(count).map(drop)
 }
 
-const RULES_THAT_USE_KEYS: [&str; 4] =
-    ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
+const RULES_THAT_USE_KEYS: [&str; 4] = [
+    "replace_distinct_aggregate",
+    "eliminate_join",
+    "eliminate_duplicated_expr",
+    "optimize_projections",
+];
 
-/// If `a` was once unique, DataFusion believes that it determines every column of `GROUP BY a, b`, even with a join
-/// between. It then drops `b` from a later `ORDER BY` or `GROUP BY`. Any rule may make it believe so afresh.
+/// If `a` was once unique, DataFusion believes that it determines every column of `GROUP BY a, b`,
+/// even with a join between. It then drops `b` from a later `ORDER BY` or `GROUP BY`. Any rule may
+/// make it believe so afresh.
 #[derive(Debug)]
 struct ForgetInheritedKeys;
 
@@ -144,9 +166,16 @@ impl OptimizerRule for ForgetInheritedKeys {
         "forget_inherited_keys"
     }
 
-    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         let has_keys = |plan: &LogicalPlan| !plan.schema().functional_dependencies().is_empty();
-        let inherits = |node: &LogicalPlan| matches!(node, LogicalPlan::Aggregate(aggregate) if has_keys(&aggregate.input) && has_keys(node));
+        let inherits = |node: &LogicalPlan| {
+            matches!(node, LogicalPlan::Aggregate(aggregate)
+            if has_keys(&aggregate.input) && has_keys(node))
+        };
         if !plan.exists(|node| Ok(inherits(node)))? {
             return Ok(Transformed::no(plan));
         }
@@ -155,8 +184,9 @@ impl OptimizerRule for ForgetInheritedKeys {
             Ok(Transformed::yes(match (inherits(&node), node) {
                 (true, LogicalPlan::Aggregate(mut aggregate)) => {
                     let schema = Arc::unwrap_or_clone(aggregate.schema);
-                    aggregate.schema =
-                        Arc::new(schema.with_functional_dependencies(FunctionalDependencies::empty())?);
+                    aggregate.schema = Arc::new(
+                        schema.with_functional_dependencies(FunctionalDependencies::empty())?,
+                    );
                     LogicalPlan::Aggregate(aggregate)
                 }
                 (_, node) => node,
@@ -165,9 +195,9 @@ impl OptimizerRule for ForgetInheritedKeys {
     }
 }
 
-/// Pushes filters down as the rule within does, but leaves volatile conditions where they were written.
-/// DataFusion would test `random() < 0.5` before a join or a grouping instead of after it, and would
-/// derive further conditions from one, each with its own call.
+/// Pushes filters down as the rule within does, but leaves volatile conditions where they were
+/// written. DataFusion would test `random() < 0.5` before a join or a grouping instead of after it,
+/// and would derive further conditions from one, each with its own call.
 #[derive(Debug)]
 struct KeepVolatileConditions(KeepFiltersAboveTotals);
 
@@ -180,7 +210,11 @@ impl OptimizerRule for KeepVolatileConditions {
         self.0.apply_order()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         let (mut conditions, mut filtered) = (Vec::new(), &plan);
         while let LogicalPlan::Filter(filter) = filtered {
             // A condition with an effect must see all of its rows, whatever is tested after it.
@@ -212,17 +246,23 @@ impl OptimizerRule for KeepVolatileConditions {
         let without = LogicalPlan::Join(Join { filter: conjunction(on), ..join.clone() });
         let restore = |mut node: LogicalPlan| {
             let LogicalPlan::Join(join) = &mut node else { return Ok(Transformed::no(node)) };
-            join.filter = conjunction(join.filter.take().into_iter().chain(volatile.iter().cloned()));
+            join.filter =
+                conjunction(join.filter.take().into_iter().chain(volatile.iter().cloned()));
             Ok(Transformed::new(node, true, TreeNodeRecursion::Stop))
         };
-        let pushed = self.0.rewrite(filter(repeatable, without)?, config)?.data.transform_down(restore)?.data;
+        let pushed = self
+            .0
+            .rewrite(filter(repeatable, without)?, config)?
+            .data
+            .transform_down(restore)?
+            .data;
         Ok(Transformed::new_transformed(pushed.clone(), pushed != plan))
     }
 }
 
-/// Pushes filters down as DataFusion does, except beneath a grand total. That has a row even with no input, so a
-/// test that names no column and fails would stop every row but the one that it should. A [`Barrier`]
-/// decides for itself what may pass.
+/// Pushes filters down as DataFusion does, except beneath a grand total. That has a row even with
+/// no input, so a test that names no column and fails would stop every row but the one that it
+/// should. A [`Barrier`] decides for itself what may pass.
 #[derive(Debug)]
 struct KeepFiltersAboveTotals(PushDownFilter);
 
@@ -235,12 +275,18 @@ impl OptimizerRule for KeepFiltersAboveTotals {
         self.0.apply_order()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         let mut filtered = &plan;
         while let LogicalPlan::Filter(filter) = filtered {
             filtered = &filter.input;
         }
-        if let Some(barrier) = Barrier::of(filtered).filter(|_| matches!(plan, LogicalPlan::Filter(_))) {
+        if let Some(barrier) =
+            Barrier::of(filtered).filter(|_| matches!(plan, LogicalPlan::Filter(_)))
+        {
             return barrier.admit(&plan);
         }
         match filtered {
@@ -254,14 +300,16 @@ impl OptimizerRule for KeepFiltersAboveTotals {
     }
 }
 
-/// Of several comparisons of one column with constants DataFusion keeps the strictest, which it gets wrong if a
-/// constant is null or comes first. Such are left where a filter has just moved beneath a constant column.
+/// Of several comparisons of one column with constants DataFusion keeps the strictest, which it
+/// gets wrong if a constant is null or comes first. Such are left where a filter has just moved
+/// beneath a constant column.
 fn with_plain_comparisons(plan: LogicalPlan) -> LogicalPlan {
     let LogicalPlan::Filter(mut filter) = plan else { return plan };
-    if split_conjunction(&filter.predicate).into_iter().any(|test| plain_comparison(test).is_some()) {
+    if split_conjunction(&filter.predicate).into_iter().any(|test| plain_comparison(test).is_some())
+    {
         let tests = split_conjunction_owned(filter.predicate).into_iter();
-        filter.predicate =
-            conjunction(tests.map(|test| plain_comparison(&test).unwrap_or(test))).expect("it had a test");
+        filter.predicate = conjunction(tests.map(|test| plain_comparison(&test).unwrap_or(test)))
+            .expect("it had a test");
     }
     if matches!(*filter.input, LogicalPlan::Filter(_)) {
         filter.input = Arc::new(with_plain_comparisons(Arc::unwrap_or_clone(filter.input)));
@@ -286,8 +334,8 @@ fn plain_comparison(test: &Expr) -> Option<Expr> {
     }
 }
 
-/// Shares common expressions as DataFusion does, unless one window repeats a call of the window beneath it. That call
-/// would be replaced by a column, which a window cannot hold.
+/// Shares common expressions as DataFusion does, unless one window repeats a call of the window
+/// beneath it. That call would be replaced by a column, which a window cannot hold.
 #[derive(Debug)]
 struct KeepRepeatedWindows(CommonSubexprEliminate);
 
@@ -296,7 +344,11 @@ impl OptimizerRule for KeepRepeatedWindows {
         self.0.name()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         let repeats = |mut node: &LogicalPlan| {
             let mut calls = Vec::new();
             while let LogicalPlan::Window(window) = node {
@@ -309,8 +361,8 @@ impl OptimizerRule for KeepRepeatedWindows {
     }
 }
 
-/// Simplifies as DataFusion does, except the conditions that a table has agreed to apply. It might not understand
-/// their new form, and nothing else is left to apply them.
+/// Simplifies as DataFusion does, except the conditions that a table has agreed to apply. It might
+/// not understand their new form, and nothing else is left to apply them.
 #[derive(Debug)]
 struct KeepScanConditions(SimplifyExpressions);
 
@@ -323,7 +375,11 @@ impl OptimizerRule for KeepScanConditions {
         self.0.apply_order()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         if matches!(plan, LogicalPlan::TableScan(_)) {
             Ok(Transformed::no(plan))
         } else {
@@ -332,23 +388,25 @@ impl OptimizerRule for KeepScanConditions {
     }
 }
 
-/// A join's key that has become a constant is named by its value, and two of one name cannot be planned.
+/// A join's key that has become a constant is named by its value, and two of one name cannot be
+/// planned.
 fn without_constant_keys(mut plan: LogicalPlan) -> LogicalPlan {
     if let LogicalPlan::Join(join) = &mut plan {
         let operator = match join.null_equality {
             NullEquality::NullEqualsNothing => Operator::Eq,
             NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
         };
-        let constant =
-            join.on.extract_if(.., |(left, right)| !left.any_column_refs() || !right.any_column_refs());
+        let constant = join
+            .on
+            .extract_if(.., |(left, right)| !left.any_column_refs() || !right.any_column_refs());
         let tests = constant.map(|(left, right)| binary_expr(left, operator, right));
         join.filter = conjunction(join.filter.take().into_iter().chain(tests));
     }
     plan
 }
 
-/// Rearranges inner joins as DataFusion does, unless a key such as `a.x + b.y` spans tables that it might pull
-/// apart. It would then find no join to put that key on, and drop it.
+/// Rearranges inner joins as DataFusion does, unless a key such as `a.x + b.y` spans tables that it
+/// might pull apart. It would then find no join to put that key on, and drop it.
 #[derive(Debug)]
 struct KeepWideJoinKeys(EliminateCrossJoin);
 
@@ -357,15 +415,24 @@ impl OptimizerRule for KeepWideJoinKeys {
         self.0.name()
     }
 
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
         let has_wide_key = |node: &LogicalPlan| match node {
-            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => Ok(join
-                .on
-                .iter()
-                .any(|(left, right)| spans_tables(left, &join.left) || spans_tables(right, &join.right))),
+            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+                Ok(join.on.iter().any(|(left, right)| {
+                    spans_tables(left, &join.left) || spans_tables(right, &join.right)
+                }))
+            }
             _ => Ok(false),
         };
-        if plan.exists(has_wide_key)? { Ok(Transformed::no(plan)) } else { self.0.rewrite(plan, config) }
+        if plan.exists(has_wide_key)? {
+            Ok(Transformed::no(plan))
+        } else {
+            self.0.rewrite(plan, config)
+        }
     }
 }
 

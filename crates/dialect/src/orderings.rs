@@ -1,8 +1,9 @@
 //! A bound on the sort orders that DataFusion will derive for a plan.
 //!
-//! Rows that are sorted by `a, b` are also sorted by `a::int8, b`, by `a, b::int8`, and so on. DataFusion lists every
-//! such combination whenever it plans a projection, in one call that cannot be stopped. Two dozen sort keys, each
-//! also selected in a second form, make sixteen million. So the combinations are counted beforehand.
+//! Rows that are sorted by `a, b` are also sorted by `a::int8, b`, by `a, b::int8`, and so on.
+//! DataFusion lists every such combination whenever it plans a projection, in one call that cannot
+//! be stopped. Two dozen sort keys, each also selected in a second form, make sixteen million. So
+//! the combinations are counted beforehand.
 
 use std::collections::{HashMap, HashSet};
 
@@ -14,7 +15,8 @@ use crate::{Result, SqlState};
 
 const MAX_ORDERINGS: usize = 1024;
 
-/// For each column that may rise or fall with a sort key, that key's place, and which form of the key it is.
+/// For each column that may rise or fall with a sort key, that key's place, and which form of the
+/// key it is.
 type Forms = HashMap<Column, (usize, Expr)>;
 
 /// Fails with `54001` if an optimized plan's sort orders would be too many to list.
@@ -33,7 +35,11 @@ fn sort_keys(node: &LogicalPlan) -> Vec<&Expr> {
         _ => None,
     };
     let Some(Expr::WindowFunction(call)) = call else { return Vec::new() };
-    call.params.partition_by.iter().chain(call.params.order_by.iter().map(|key| &key.expr)).collect()
+    call.params
+        .partition_by
+        .iter()
+        .chain(call.params.order_by.iter().map(|key| &key.expr))
+        .collect()
 }
 
 fn unaliased(expr: &Expr) -> &Expr {
@@ -54,9 +60,11 @@ fn forms_in(node: &LogicalPlan) -> Result<Forms> {
             .zip(node.schema().columns())
             .filter_map(|(inner, outer)| Some((outer, below.remove(inner)?)))
             .collect(),
-        LogicalPlan::Projection(projection) => (projection.expr.iter().zip(node.schema().columns()))
-            .filter_map(|(expr, column)| Some((column, form_of(unaliased(expr), &below)?)))
-            .collect(),
+        LogicalPlan::Projection(projection) => {
+            (projection.expr.iter().zip(node.schema().columns()))
+                .filter_map(|(expr, column)| Some((column, form_of(unaliased(expr), &below)?)))
+                .collect()
+        }
         _ => return Ok(below),
     };
     let mut of_each_key: HashMap<usize, HashSet<&Expr>> = HashMap::new();
@@ -71,13 +79,16 @@ fn forms_in(node: &LogicalPlan) -> Result<Forms> {
     Ok(forms)
 }
 
-/// DataFusion knows that casts, signs and operators can keep an order. It knows nothing of our functions.
+/// DataFusion knows that casts, signs and operators can keep an order. It knows nothing of our
+/// functions.
 fn form_of(expr: &Expr, below: &Forms) -> Option<(usize, Expr)> {
     let (place, _) = match expr {
         Expr::Column(column) => return below.get(column).cloned(),
         Expr::Cast(cast) => form_of(&cast.expr, below)?,
         Expr::Negative(operand) => form_of(operand, below)?,
-        Expr::BinaryExpr(binary) => form_of(&binary.left, below).or_else(|| form_of(&binary.right, below))?,
+        Expr::BinaryExpr(binary) => {
+            form_of(&binary.left, below).or_else(|| form_of(&binary.right, below))?
+        }
         _ => return None,
     };
     Some((place, expr.clone()))

@@ -1,4 +1,5 @@
-//! What is done to a value on its way into a table, and out: an array is stored as its text, and a time may be rounded.
+//! What is done to a value on its way into a table, and out: an array is stored as its text, and a
+//! time may be rounded.
 
 use std::sync::Arc;
 
@@ -21,14 +22,19 @@ fn with_type_and_zone(value: Expr, sql_type: SqlType) -> Vec<Expr> {
 
 /// A value of `sql_type`, as one of [`SqlType::packed`].
 pub fn packed(value: Expr, sql_type: SqlType) -> Expr {
-    if sql_type.packed() == sql_type { value } else { call("text_of", with_type_and_zone(value, sql_type)) }
+    if sql_type.packed() == sql_type {
+        value
+    } else {
+        call("text_of", with_type_and_zone(value, sql_type))
+    }
 }
 
 pub fn unpacked(value: Expr, sql_type: SqlType) -> Expr {
     if sql_type.packed() == sql_type {
         return value;
     }
-    let witness = lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"));
+    let witness =
+        lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"));
     call("value_of_text", [with_type_and_zone(value, sql_type), vec![witness]].concat())
 }
 

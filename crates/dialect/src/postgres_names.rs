@@ -76,6 +76,8 @@ impl PostgresSetting {
     }
 
     pub fn named(name: &str) -> Option<PostgresSetting> {
-        PostgresSetting::all().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, setting)| setting)
+        PostgresSetting::all()
+            .find(|(known, _)| known.eq_ignore_ascii_case(name))
+            .map(|(_, setting)| setting)
     }
 }

@@ -67,13 +67,15 @@ pub(crate) fn is_volatile_call(part: &Expr) -> bool {
 /// Whether it is a call that may change something, as `nextval` does, or that is there to raise an
 /// error. The dialect's own functions do neither.
 pub(crate) fn has_effect(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarFunction(call) if is_volatile_call(part) && !is_built_in(call.name()))
+    matches!(part, Expr::ScalarFunction(call)
+        if is_volatile_call(part) && !is_built_in(call.name()))
 }
 
 /// Whether an expression has one value for each row, however often it is computed.
 pub fn is_repeatable_expression(expr: &Expr) -> bool {
     let varies = |part: &Expr| {
-        let is_query = matches!(part, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_));
+        let is_query =
+            matches!(part, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_));
         Ok(is_query || is_volatile_call(part))
     };
     matches!(expr.exists(varies), Ok(false))
@@ -84,7 +86,10 @@ fn all_columns(plan: &LogicalPlan) -> Positions {
 }
 
 /// The columns of `schema` that `exprs` use.
-pub(crate) fn used_columns<'e>(schema: &DFSchema, exprs: impl IntoIterator<Item = &'e Expr>) -> Positions {
+pub(crate) fn used_columns<'e>(
+    schema: &DFSchema,
+    exprs: impl IntoIterator<Item = &'e Expr>,
+) -> Positions {
     let columns = exprs.into_iter().flat_map(Expr::column_refs);
     columns.filter_map(|column| schema.maybe_index_of_column(column)).collect()
 }
@@ -92,14 +97,21 @@ pub(crate) fn used_columns<'e>(schema: &DFSchema, exprs: impl IntoIterator<Item 
 /// For each of a node's inputs, the columns that must be repeatable for the node's `wanted` columns
 /// to be. `None` if they may not be, even so.
 pub(crate) fn requirements(node: &LogicalPlan, wanted: &Positions) -> Option<Vec<Positions>> {
-    let passed_on = || wanted.iter().map(|&at| Expr::Column(Column::from(node.schema().qualified_field(at))));
+    let passed_on =
+        || wanted.iter().map(|&at| Expr::Column(Column::from(node.schema().qualified_field(at))));
     let exprs: Vec<Expr> = match node {
         LogicalPlan::TableScan(scan) if has_fixed_rows(scan) => node.expressions(),
         LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => node.expressions(),
-        LogicalPlan::Projection(projection) => wanted.iter().map(|&at| projection.expr[at].clone()).collect(),
-        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => passed_on().chain(node.expressions()).collect(),
+        LogicalPlan::Projection(projection) => {
+            wanted.iter().map(|&at| projection.expr[at].clone()).collect()
+        }
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+            passed_on().chain(node.expressions()).collect()
+        }
         // The keys count because whoever reads sorted rows may rely on their order.
-        LogicalPlan::Sort(sort) if sort.fetch.is_none() => passed_on().chain(node.expressions()).collect(),
+        LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
+            passed_on().chain(node.expressions()).collect()
+        }
         // It may keep other rows each time, but always as many.
         LogicalPlan::Limit(_) if wanted.is_empty() => node.expressions(),
         LogicalPlan::Aggregate(aggregate) => aggregated(aggregate, wanted)?,
@@ -107,7 +119,9 @@ pub(crate) fn requirements(node: &LogicalPlan, wanted: &Positions) -> Option<Vec
         LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
             return Some(vec![wanted.clone(); node.inputs().len()]);
         }
-        LogicalPlan::Extension(_) if Barrier::of(node).is_some() => return Some(vec![wanted.clone()]),
+        LogicalPlan::Extension(_) if Barrier::of(node).is_some() => {
+            return Some(vec![wanted.clone()]);
+        }
         LogicalPlan::Unnest(unnest) if unnest.struct_type_columns.is_empty() => {
             let arrays = unnest.list_type_columns.iter().map(|(at, _)| *at);
             return Some(vec![
@@ -118,13 +132,17 @@ pub(crate) fn requirements(node: &LogicalPlan, wanted: &Positions) -> Option<Vec
         _ => return None,
     };
     let of_input = |input: &LogicalPlan| used_columns(input.schema(), &exprs);
-    exprs.iter().all(is_repeatable_expression).then(|| node.inputs().into_iter().map(of_input).collect())
+    exprs
+        .iter()
+        .all(is_repeatable_expression)
+        .then(|| node.inputs().into_iter().map(of_input).collect())
 }
 
 /// Stored tables and series are base tables, and a recursive query's last round is a temporary one.
 /// System views may show the present moment.
 fn has_fixed_rows(scan: &TableScan) -> bool {
-    scan.fetch.is_none() && matches!(scan.source.table_type(), TableType::Base | TableType::Temporary)
+    scan.fetch.is_none()
+        && matches!(scan.source.table_type(), TableType::Base | TableType::Temporary)
 }
 
 /// The keys, and those aggregates that are wanted.
@@ -135,12 +153,15 @@ fn aggregated(aggregate: &Aggregate, wanted: &Positions) -> Option<Vec<Expr>> {
     if wanted.range(..first).any(|&at| aggregate.schema.field(at).data_type().is_floating()) {
         return None;
     }
-    let calls = wanted.range(first..).map(|at| match aggregate.aggr_expr[at - first].clone().unalias() {
-        Expr::AggregateFunction(call) if ignores_order(call.func.name(), &call.params.args, input) => {
-            Some(Expr::AggregateFunction(call))
-        }
-        _ => None,
-    });
+    let calls =
+        wanted.range(first..).map(|at| match aggregate.aggr_expr[at - first].clone().unalias() {
+            Expr::AggregateFunction(call)
+                if ignores_order(call.func.name(), &call.params.args, input) =>
+            {
+                Some(Expr::AggregateFunction(call))
+            }
+            _ => None,
+        });
     aggregate.group_expr.iter().cloned().map(Some).chain(calls).collect()
 }
 
@@ -151,7 +172,9 @@ fn windowed(window: &Window, wanted: &Positions) -> Option<Vec<Expr>> {
         let Some(nth) = at.checked_sub(input.fields().len()) else {
             return Some(Expr::Column(Column::from(input.qualified_field(at))));
         };
-        let Expr::WindowFunction(call) = window.window_expr[nth].clone().unalias() else { return None };
+        let Expr::WindowFunction(call) = window.window_expr[nth].clone().unalias() else {
+            return None;
+        };
         let frame = &call.params.window_frame;
         let keeps_ties_together = frame.units != WindowFrameUnits::Rows
             || (frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded());

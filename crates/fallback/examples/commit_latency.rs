@@ -1,5 +1,5 @@
-//! Times how long an entry takes to commit, on real sockets and a real disk: one cluster of four, each node on
-//! a runtime of its own.
+//! Times how long an entry takes to commit, on real sockets and a real disk: one cluster of four,
+//! each node on a runtime of its own.
 //!
 //! `cargo run --release -p understudy-fallback --example commit_latency -- DIRECTORY [degraded]`
 //!
@@ -111,7 +111,8 @@ async fn write(copy: Arc<SliceCopy<Sink>>, durably: bool) -> Result<Vec<Duration
 }
 
 fn main() -> Result<(), MachineError> {
-    let parent = PathBuf::from(std::env::args().nth(1).ok_or("name a directory on the disk to measure")?);
+    let parent =
+        PathBuf::from(std::env::args().nth(1).ok_or("name a directory on the disk to measure")?);
     let directory = tempfile::tempdir_in(parent)?;
     let degraded = std::env::args().nth(2).is_some_and(|mode| mode == "degraded");
     let (mut runtimes, primaries) = start(directory.path(), degraded)?;

@@ -7,8 +7,8 @@ use crate::entry::Entry;
 use crate::log::{self, Batch, FileName};
 use crate::machine::Machine;
 use crate::messages::{
-    Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, ReplicationRequest, Request, Retained,
-    WitnessLogReport,
+    Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, ReplicationRequest, Request,
+    Retained, WitnessLogReport,
 };
 use crate::recovery::checkpoint::Checkpoint;
 use crate::witness::third_copy::Span;
@@ -31,11 +31,15 @@ pub fn messages(bytes: &[u8]) {
 
 /// A log file, and then one batch whose checksum is taken to match.
 pub fn log<M: Machine>(bytes: &[u8]) {
-    let Some(marker) = bytes.first_chunk().filter(|_| bytes.len() >= log::HEADER_BYTES) else { return };
+    let Some(marker) = bytes.first_chunk().filter(|_| bytes.len() >= log::HEADER_BYTES) else {
+        return;
+    };
     let file = FileName { number: 0, marker: u64::from_le_bytes(*marker) };
-    for batch in
-        log::batches(bytes, file).chain([Batch { offset: 0, first: Default::default(), framed: bytes }])
-    {
+    for batch in log::batches(bytes, file).chain([Batch {
+        offset: 0,
+        first: Default::default(),
+        framed: bytes,
+    }]) {
         for (_, record) in batch.records() {
             for entry in record.entries().map_or(&[][..], |(_, entries)| entries) {
                 entry.files::<M>();

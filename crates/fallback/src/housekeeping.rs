@@ -1,7 +1,8 @@
 //! Keeps the disk from filling: checkpoints, trimming the log, and sweeping files.
 //!
-//! The log is trimmed from its old end only. A file there stays while recovery would replay any of it, or
-//! while it holds part of a missed-change record and what is kept for such records fits the budget.
+//! The log is trimmed from its old end only. A file there stays while recovery would replay any of
+//! it, or while it holds part of a missed-change record and what is kept for such records fits the
+//! budget.
 
 use std::collections::BTreeMap;
 
@@ -38,7 +39,8 @@ pub(crate) async fn sweep_files<M: Machine>(local: LocalCopies<M>) {
 /// everything is written afresh once the copies are current again.
 pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: bool) {
     loop {
-        // While it is written to, a whole period passes between rounds, however long the last one took.
+        // While it is written to, a whole period passes between rounds, however long the last one
+        // took.
         let period = local.node.settings.heartbeat_timeout;
         if local.node.is_idle() { local.node.sleep_aligned(period) } else { sleep(period) }.await;
         let sealed = local.node.log.files.sealed();
@@ -47,7 +49,10 @@ pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: boo
             continue;
         }
         let replayed = &sealed[checkpointed_files(&local, &sealed).await..];
-        if rewrite || bytes(replayed) > local.node.settings.log_bytes || replayed.len() > MAX_REPLAYED_FILES {
+        if rewrite
+            || bytes(replayed) > local.node.settings.log_bytes
+            || replayed.len() > MAX_REPLAYED_FILES
+        {
             let complete = write_checkpoints(&local, replayed, rewrite).await;
             damaged &= !(rewrite && complete);
         }
@@ -72,16 +77,22 @@ async fn checkpointed_files<M: Machine>(local: &LocalCopies<M>, files: &[LogFile
     for copy in local.copies() {
         replay_from.insert(copy.slice(), *copy.checkpointed.lock().await);
     }
-    let is_replayed =
-        |file: &LogFile| replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from));
+    let is_replayed = |file: &LogFile| {
+        replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from))
+    };
     files.iter().position(is_replayed).unwrap_or(files.len())
 }
 
 /// Checkpoints the slices that need `files`, or all. Returns false if any could not be written.
-async fn write_checkpoints<M: Machine>(local: &LocalCopies<M>, files: &[LogFile], all: bool) -> bool {
+async fn write_checkpoints<M: Machine>(
+    local: &LocalCopies<M>,
+    files: &[LogFile],
+    all: bool,
+) -> bool {
     // A copy that cannot learn whether its last entries will stay holds the log for as long as
     // a record could.
-    let force = bytes(files) > local.node.settings.log_bytes + local.node.missed_change_budget.limit;
+    let force =
+        bytes(files) > local.node.settings.log_bytes + local.node.missed_change_budget.limit;
     let mut complete = true;
     for copy in local.copies() {
         let from = *copy.checkpointed.lock().await;
@@ -103,7 +114,8 @@ fn before_missed_changes<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) 
 
 fn before_third_copies<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
     let copies = &mut *local.node.third_copies.lock();
-    let starts: Vec<_> = copies.records.iter().map(|(slice, record)| (*slice, record.span.after)).collect();
+    let starts: Vec<_> =
+        copies.records.iter().map(|(slice, record)| (*slice, record.span.after)).collect();
     let mut unneeded = files.len();
     for (slice, after) in starts {
         match first_needed(files, slice, after, local.node.missed_change_budget.limit) {
@@ -123,15 +135,18 @@ fn before_third_copies<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) ->
 /// exceed the budget: they hold other slices' entries too, and all of that is disk spent on the
 /// record.
 fn first_needed(files: &[LogFile], slice: SliceId, after: Position, budget: u64) -> Option<usize> {
-    let first =
-        files.iter().position(|it| it.contents.has_entry_after(slice, after.index)).unwrap_or(files.len());
+    let first = files
+        .iter()
+        .position(|it| it.contents.has_entry_after(slice, after.index))
+        .unwrap_or(files.len());
     (bytes(&files[first..]) <= budget).then_some(first)
 }
 
 fn before_record_of<M: Machine>(copy: &SliceCopy<M>, files: &[LogFile]) -> usize {
     let (state, budget) = (&mut *copy.state.lock(), &copy.node.missed_change_budget);
     // A last copy that has restarted will need its record again as soon as it is confirmed.
-    let is_alone = state.roles.acting.worker == copy.node.me.worker && state.roles.standby.is_none();
+    let is_alone =
+        state.roles.acting.worker == copy.node.me.worker && state.roles.standby.is_none();
     let Some(base) = state.missed.base().filter(|_| is_alone) else { return files.len() };
     first_needed(files, copy.slice.id, base, budget.limit).unwrap_or_else(|| {
         state.missed.abandon(budget);

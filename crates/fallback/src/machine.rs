@@ -1,17 +1,20 @@
 //! What is replicated: a deterministic state machine, and the immutable files that it names.
 //!
-//! Two machines that start from one snapshot and apply the same entries must name the same files and give
-//! the same digest. A machine may also keep state that is not replicated, such as queues of waiting requests.
+//! Two machines that start from one snapshot and apply the same entries must name the same files
+//! and give the same digest. A machine may also keep state that is not replicated, such as queues
+//! of waiting requests.
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use understudy_placement::SliceId;
 
-/// The path of an immutable file, in [`directory_of`] its slice. A path is never used for other contents.
+/// The path of an immutable file, in [`directory_of`] its slice. A path is never used for other
+/// contents.
 pub type FilePath = String;
 
-/// Where a slice's machine keeps its files. Whatever is in there and is not named or pinned gets deleted.
+/// Where a slice's machine keeps its files. Whatever is in there and is not named or pinned gets
+/// deleted.
 pub fn directory_of(slice: SliceId) -> String {
     slice.to_string()
 }
@@ -49,7 +52,8 @@ pub trait Machine: Sized + Send + 'static {
     /// The files that `entry` adds to the state.
     fn files_of_entry(entry: &Self::Entry) -> Vec<FilePath>;
 
-    /// The files that the state names, any that a reader may yet open, and any being written without a pin.
+    /// The files that the state names, any that a reader may yet open, and any being written
+    /// without a pin.
     fn files_in_use(&self) -> Vec<FilePath>;
 
     /// Captures the replicated state. It runs under the slice's lock, so it must be cheap.
@@ -63,12 +67,17 @@ pub trait Machine: Sized + Send + 'static {
     fn encode(snapshot: Self::Snapshot) -> Bytes;
 
     /// The inverse of [`encode`](Self::encode). Like [`apply`](Self::apply), it opens no file.
-    fn restore(context: &Self::Context, slice: SliceId, encoded: Bytes) -> Result<Self, MachineError>;
+    fn restore(
+        context: &Self::Context,
+        slice: SliceId,
+        encoded: Bytes,
+    ) -> Result<Self, MachineError>;
 
     /// A hash of everything in the snapshot, the contents of its files included. Runs off the lock.
     fn digest(context: &Self::Context, snapshot: Self::Snapshot) -> Result<u64, MachineError>;
 
-    /// Whether the file is there and passes its own checksums. Runs off the lock, and reads all of it.
+    /// Whether the file is there and passes its own checksums. Runs off the lock, and reads all of
+    /// it.
     fn is_intact(_context: &Self::Context, _file: &str) -> bool {
         true
     }

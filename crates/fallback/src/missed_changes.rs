@@ -1,8 +1,9 @@
 //! The missed-change record: what a copy that writes alone keeps for its absent peer.
 //!
-//! The record is the slice's entries since the last one that both copies had made durable. They are in the
-//! physical log already, synced with each commit, so keeping the record means not trimming them. It needs no
-//! files: a returning copy replays the entries, and then fetches only the files that its state still names.
+//! The record is the slice's entries since the last one that both copies had made durable. They are
+//! in the physical log already, synced with each commit, so keeping the record means not trimming
+//! them. It needs no files: a returning copy replays the entries, and then fetches only the files
+//! that its state still names.
 //!
 //! A third worker stores the record too, with its files, in case this copy is lost: see
 //! `third_copy`.
@@ -20,7 +21,8 @@ use understudy_placement::Position;
 /// Logged with every entry, so that it outlives a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MissedChanges {
-    /// The peer has the entries up to `after`. The later ones that were written alone come to `bytes`.
+    /// The peer has the entries up to `after`. The later ones that were written alone come to
+    /// `bytes`.
     Kept {
         after: Position,
         bytes: u64,

@@ -2,10 +2,10 @@
 //! complete.
 //!
 //! The slice's witness does this work, and the entries arrive with its notes. It refuses a note
-//! until the record holds all of the note's entries and their files, so every committed entry is in the
-//! record. Usually the entries continue the record, and their files were shipped ahead. Otherwise,
-//! as when the worker is newly appointed, it *backfills*: it fetches what it lacks from the
-//! survivor, while the survivor sends the note again.
+//! until the record holds all of the note's entries and their files, so every committed entry is in
+//! the record. Usually the entries continue the record, and their files were shipped ahead.
+//! Otherwise, as when the worker is newly appointed, it *backfills*: it fetches what it lacks from
+//! the survivor, while the survivor sends the note again.
 //!
 //! A record that does not fit the budget, or that the survivor can no longer supply, is abandoned.
 //! That fails no write.
@@ -71,7 +71,8 @@ pub(crate) fn store_missed_changes<M: Machine>(
     if copies.abandoned.get(&slice).is_some_and(|epoch| *epoch >= note.epoch) {
         return Err(Refusal::RecordAbandoned);
     }
-    let covers_base = |span: &Span| (span.after.index..=span.last().index).contains(&request.base.index);
+    let covers_base =
+        |span: &Span| (span.after.index..=span.last().index).contains(&request.base.index);
     if !copies.span(slice).is_some_and(covers_base) {
         reset_record(node, copies, slice, Some(request.base));
     }
@@ -84,7 +85,8 @@ pub(crate) fn store_missed_changes<M: Machine>(
         give_up(node, copies, source, OVER_BUDGET);
         return Err(Refusal::RecordAbandoned);
     }
-    let has_files = new.iter().flat_map(Entry::files::<M>).all(|file| copies.files.contains_key(&file));
+    let has_files =
+        new.iter().flat_map(Entry::files::<M>).all(|file| copies.files.contains_key(&file));
     if has_files && (!new.is_empty() || reaches(copies, slice, request.upto)) {
         copies.extend(slice, new);
         return Ok(node.log.append(&Record::ThirdCopyNote(note.clone())));
@@ -127,11 +129,13 @@ pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
         let slices: Vec<_> = node.third_copies.lock().records.keys().copied().collect();
         // A worker hears no news of a slice once it is no longer the witness.
         if !slices.is_empty() && node.council.refresh_slices(slices.clone()).await.is_ok() {
-            futures::future::join_all(slices.into_iter().map(|slice| review_record(node, slice))).await;
+            futures::future::join_all(slices.into_iter().map(|slice| review_record(node, slice)))
+                .await;
         }
         let stored = node.third_copies.lock().files.keys().cloned().collect();
-        let is_orphan =
-            |copies: &ThirdCopies, file: &str| !copies.records.keys().any(|slice| is_of(*slice, file));
+        let is_orphan = |copies: &ThirdCopies, file: &str| {
+            !copies.records.keys().any(|slice| is_of(*slice, file))
+        };
         delete_stored_files(node, stored, is_orphan).await;
     }
 }
@@ -139,14 +143,21 @@ pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
 /// True if the record holds the entry at `upto`. Comparing positions is enough, because only the
 /// sender wrote entries in that epoch.
 fn reaches(copies: &ThirdCopies, slice: SliceId, upto: Position) -> bool {
-    copies.span(slice).is_some_and(|span| span.last().epoch >= upto.epoch && span.last().index >= upto.index)
+    copies
+        .span(slice)
+        .is_some_and(|span| span.last().epoch >= upto.epoch && span.last().index >= upto.index)
 }
 
 fn is_of(slice: SliceId, file: &str) -> bool {
     file.split_once('/').is_some_and(|(directory, _)| directory == directory_of(slice))
 }
 
-pub(crate) fn reset_record(node: &Node, copies: &mut ThirdCopies, slice: SliceId, after: Option<Position>) {
+pub(crate) fn reset_record(
+    node: &Node,
+    copies: &mut ThirdCopies,
+    slice: SliceId,
+    after: Option<Position>,
+) {
     copies.reset(slice, after);
     node.log.append(&Record::ThirdCopyReset { slice, after });
 }
@@ -180,7 +191,8 @@ async fn backfill<M: Machine>(
     request: RecordRequest,
 ) -> Result<(), Failure> {
     let Source { slice, survivor, epoch } = source;
-    let first_in_note = note.entries.first().map_or(request.upto.index + 1, |entry| entry.position.index);
+    let first_in_note =
+        note.entries.first().map_or(request.upto.index + 1, |entry| entry.position.index);
     let mut has_restarted = false;
     loop {
         let last = {
@@ -230,11 +242,21 @@ async fn backfill<M: Machine>(
 
 /// Downloads those of the files that the survivor still has. Later entries have dropped the
 /// others.
-async fn fetch_for_record(node: &Node, source: Source, mut files: Vec<FilePath>) -> Result<(), Failure> {
+async fn fetch_for_record(
+    node: &Node,
+    source: Source,
+    mut files: Vec<FilePath>,
+) -> Result<(), Failure> {
     files.retain(|file| is_of(source.slice, file));
     let retained = ask_retained(node, source, files).await.ok_or(Failure::Transient)?;
-    let fetch = |(file, bytes): (FilePath, u64)| async move { store_file(node, source, &file, bytes).await };
-    stream::iter(retained.files).map(fetch).buffer_unordered(MAX_CONCURRENT_DOWNLOADS).try_collect().await
+    let fetch = |(file, bytes): (FilePath, u64)| async move {
+        store_file(node, source, &file, bytes).await
+    };
+    stream::iter(retained.files)
+        .map(fetch)
+        .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
+        .try_collect()
+        .await
 }
 
 async fn ask_retained(node: &Node, source: Source, files: Vec<FilePath>) -> Option<Retained> {
@@ -265,7 +287,8 @@ async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Resu
     let (path, partial) = (stored_path(file), partial_path(&stored_path(file)));
     let stored = async {
         let progress = |length| node.third_copies.lock().fetched_bytes += length;
-        transfer::download(node, source.survivor.worker, source.slice, file, &partial, progress).await?;
+        transfer::download(node, source.survivor.worker, source.slice, file, &partial, progress)
+            .await?;
         transfer::publish(node, &partial, &path).await
     };
     match stored.await {
@@ -276,7 +299,11 @@ async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Resu
         }
         Err(error) => {
             _ = node.host.disk.remove(&partial);
-            Err(if matches!(error, FileError::DiskFull(_)) { DISK_FULL } else { Failure::Transient })
+            Err(if matches!(error, FileError::DiskFull(_)) {
+                DISK_FULL
+            } else {
+                Failure::Transient
+            })
         }
     }
 }
@@ -290,7 +317,12 @@ async fn review_record(node: &Node, slice: SliceId) -> Option<()> {
             reset_record(node, copies, slice, None);
             return None;
         }
-        copies.files.keys().filter(|file| roles.epoch == epoch && is_of(slice, file)).cloned().collect()
+        copies
+            .files
+            .keys()
+            .filter(|file| roles.epoch == epoch && is_of(slice, file))
+            .cloned()
+            .collect()
     };
     if stored.is_empty() {
         return None;
@@ -300,8 +332,11 @@ async fn review_record(node: &Node, slice: SliceId) -> Option<()> {
     // that of all its compactions.
     let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
     let retained =
-        timeout(node.settings.heartbeat_timeout, ask_retained(node, source, stored.clone())).await.ok()??;
-    let dropped: Vec<_> = stored.into_iter().filter(|file| !retained.files.contains_key(file)).collect();
+        timeout(node.settings.heartbeat_timeout, ask_retained(node, source, stored.clone()))
+            .await
+            .ok()??;
+    let dropped: Vec<_> =
+        stored.into_iter().filter(|file| !retained.files.contains_key(file)).collect();
     if !dropped.is_empty() {
         sleep(node.settings.tick()).await;
         let is_dropped = |copies: &ThirdCopies, _: &str| reaches(copies, slice, retained.as_of);
@@ -328,7 +363,8 @@ async fn delete_stored_files(
     probe!("a third worker deletes files");
     node.log.sync_all().await;
     for file in &files {
-        let (_reserved, disk, path) = (Reservation(node, file), node.host.disk.clone(), stored_path(file));
+        let (_reserved, disk, path) =
+            (Reservation(node, file), node.host.disk.clone(), stored_path(file));
         if let Err(error) = node.host.compute(move || disk.remove(&path)).await {
             tracing::warn!(%error, "cannot delete the third copy of {file}");
         }

@@ -1,4 +1,5 @@
-//! Runs the target named in `FUZZ_TARGET` under libFuzzer, or writes its seeds if `FUZZ_SEEDS` names a directory.
+//! Runs the target named in `FUZZ_TARGET` under libFuzzer, or writes its seeds if `FUZZ_SEEDS`
+//! names a directory.
 
 #![no_main]
 
@@ -16,7 +17,8 @@ fn prepare() {
     keep_files_in(&std::env::temp_dir().join(format!("understudy-fuzz-{}", TARGET.name)));
     let Some(directory) = std::env::var_os("FUZZ_SEEDS") else { return };
     for (number, seed) in (TARGET.seeds)().iter().enumerate() {
-        std::fs::write(Path::new(&directory).join(format!("seed-{number}")), seed).expect("it is writable");
+        std::fs::write(Path::new(&directory).join(format!("seed-{number}")), seed)
+            .expect("it is writable");
     }
     std::process::exit(0);
 }

@@ -1,4 +1,5 @@
-//! What a client can send. Where a target has variants, the first byte of its input chooses among them.
+//! What a client can send. Where a target has variants, the first byte of its input chooses among
+//! them.
 
 use std::path::Path;
 use std::sync::LazyLock;
@@ -10,10 +11,13 @@ use understudy_dialect::{ColumnDecoder, ColumnEncoder, Context, Format, SqlType}
 
 use crate::rig::RIG;
 
-const SAMPLE: &str = "CREATE TABLE sample (k int PRIMARY KEY, flag boolean, small smallint, big bigint, ratio float4,
-        precise float8, price numeric(12,2), free numeric, note varchar(20), code char(3), raw bytea, day date,
+const SAMPLE: &str = "CREATE TABLE sample (k int PRIMARY KEY, flag boolean, small smallint, big \
+                      bigint, ratio float4,
+        precise float8, price numeric(12,2), free numeric, note varchar(20), code char(3), raw \
+        bytea, day date,
         moment time, local timestamp, instant timestamptz, span interval);
-    INSERT INTO sample VALUES (1, true, -2, 3, 0.5, 'NaN', 12.34, 1e-30, 'a \"b\", c', 'x', '\\x00ff', '2024-02-29',
+    INSERT INTO sample VALUES (1, true, -2, 3, 0.5, 'NaN', 12.34, 1e-30, 'a \"b\", c', 'x', \
+    '\\x00ff', '2024-02-29',
         '12:34:56.789', '2024-02-29 01:02:03', '2024-02-29 01:02:03+02', '1 year -2 days 00:00:03');
     INSERT INTO sample (k) VALUES (2);
     CREATE TABLE copied AS SELECT * FROM sample WHERE false;
@@ -34,16 +38,20 @@ static SCRIPTS: LazyLock<Vec<Vec<String>>> = LazyLock::new(|| {
         directory.read_dir().expect("the tests are there").flatten().map(|it| it.path()).collect();
     files.sort();
     let statement = |record: &str| {
-        let mut lines =
-            record.lines().skip_while(|line| !line.starts_with("statement") && !line.starts_with("query"));
-        lines.next().map(|_| lines.take_while(|line| *line != "----").collect::<Vec<_>>().join("\n"))
+        let mut lines = record
+            .lines()
+            .skip_while(|line| !line.starts_with("statement") && !line.starts_with("query"));
+        lines
+            .next()
+            .map(|_| lines.take_while(|line| *line != "----").collect::<Vec<_>>().join("\n"))
     };
     let texts = files.iter().filter_map(|file| std::fs::read_to_string(file).ok());
-    let scripts: Vec<Vec<_>> = texts.map(|text| text.split("\n\n").filter_map(statement).collect()).collect();
+    let scripts: Vec<Vec<_>> =
+        texts.map(|text| text.split("\n\n").filter_map(statement).collect()).collect();
     for (number, script) in scripts.iter().enumerate() {
-        let making = script
-            .iter()
-            .filter(|sql| ["CREATE TABLE", "CREATE VIEW", "INSERT"].iter().any(|it| sql.starts_with(it)));
+        let making = script.iter().filter(|sql| {
+            ["CREATE TABLE", "CREATE VIEW", "INSERT"].iter().any(|it| sql.starts_with(it))
+        });
         // Thousands of rows would only slow every input down.
         let making = making.filter(|sql| !sql.contains("000)"));
         let schema = format!("CREATE SCHEMA s{number}; SET search_path = s{number}");
@@ -68,15 +76,19 @@ fn conversation(user: &str, middle: impl FnOnce(&mut BytesMut) -> std::io::Resul
 
 /// Sends each as a simple query, and gives the gateway's answer.
 pub fn run<'s>(statements: impl IntoIterator<Item = &'s str>) -> Vec<u8> {
-    let said =
-        conversation("understudy", |out| statements.into_iter().try_for_each(|sql| say::query(sql, out)));
+    let said = conversation("understudy", |out| {
+        statements.into_iter().try_for_each(|sql| say::query(sql, out))
+    });
     RIG.converse(&said, false)
 }
 
 /// Sends one statement in a transaction that never commits, so that the tables stay as they are.
 fn attempt(sql: &str, schema: &str, then: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) {
     let said = conversation("understudy", |out| {
-        say::query(&format!("SET search_path = {schema}; SET statement_timeout = '500ms'; BEGIN"), out)?;
+        say::query(
+            &format!("SET search_path = {schema}; SET statement_timeout = '500ms'; BEGIN"),
+            out,
+        )?;
         say::parse("", sql, [], out)?;
         bind("", &[], 0, out);
         say::execute("", 0, out)?;
@@ -139,7 +151,8 @@ pub fn conversations() -> Vec<Vec<u8>> {
     let (mut cancel, mut options) = (BytesMut::new(), BytesMut::new());
     say::cancel_request(1, 2, &mut cancel);
     say::ssl_request(&mut options);
-    let parameters = [("user", "understudy"), ("options", "-c search_path=a --TimeZone=+3"), ("_pq_.x", "y")];
+    let parameters =
+        [("user", "understudy"), ("options", "-c search_path=a --TimeZone=+3"), ("_pq_.x", "y")];
     _ = say::startup_message(parameters, &mut options);
     let simple = conversation("understudy", |out| say::query("SELECT 1; SHOW TimeZone", out));
     vec![
@@ -154,7 +167,9 @@ pub fn conversations() -> Vec<Vec<u8>> {
 }
 
 pub fn sql(bytes: &[u8]) {
-    if let Some((&script, Ok(sql))) = bytes.split_first().map(|(script, sql)| (script, str::from_utf8(sql))) {
+    if let Some((&script, Ok(sql))) =
+        bytes.split_first().map(|(script, sql)| (script, str::from_utf8(sql)))
+    {
         attempt(sql, &format!("s{}", usize::from(script) % SCRIPTS.len()), |_| Ok(()));
     }
 }
@@ -162,7 +177,9 @@ pub fn sql(bytes: &[u8]) {
 pub fn statements() -> Vec<Vec<u8>> {
     let scripts = (0..).zip(SCRIPTS.iter());
     scripts
-        .flat_map(|(number, script)| script.iter().map(move |sql| [&[number], sql.as_bytes()].concat()))
+        .flat_map(|(number, script)| {
+            script.iter().map(move |sql| [&[number], sql.as_bytes()].concat())
+        })
         .collect()
 }
 
@@ -170,7 +187,10 @@ pub fn statements() -> Vec<Vec<u8>> {
 pub fn copy(bytes: &[u8]) {
     LazyLock::force(&SAMPLE_MADE);
     let Some((&[variant, size], data)) = bytes.split_first_chunk() else { return };
-    let sql = format!("COPY copied FROM STDIN ({})", COPY_OPTIONS[usize::from(variant) % COPY_OPTIONS.len()]);
+    let sql = format!(
+        "COPY copied FROM STDIN ({})",
+        COPY_OPTIONS[usize::from(variant) % COPY_OPTIONS.len()]
+    );
     attempt(&sql, "public", |out| {
         for chunk in data.chunks(usize::from(size) + 1) {
             say::CopyData::new(chunk)?.write(out);
@@ -183,9 +203,11 @@ pub fn copy(bytes: &[u8]) {
 pub fn copies() -> Vec<Vec<u8>> {
     LazyLock::force(&SAMPLE_MADE);
     let copy_out = |(variant, options)| {
-        let data =
-            bodies(&run([&*format!("COPY (SELECT * FROM sample ORDER BY k) TO STDOUT ({options})")]), b'd')
-                .concat();
+        let data = bodies(
+            &run([&*format!("COPY (SELECT * FROM sample ORDER BY k) TO STDOUT ({options})")]),
+            b'd',
+        )
+        .concat();
         assert!(!data.is_empty(), "nothing was copied with {options}");
         [vec![variant, 99], data].concat()
     };
@@ -193,12 +215,16 @@ pub fn copies() -> Vec<Vec<u8>> {
 }
 
 static TYPES: LazyLock<Vec<SqlType>> = LazyLock::new(|| {
-    let sized =
-        [SqlType::Decimal { precision: 38, scale: 4 }, SqlType::Varchar(Some(5)), SqlType::Char(Some(5))];
+    let sized = [
+        SqlType::Decimal { precision: 38, scale: 4 },
+        SqlType::Varchar(Some(5)),
+        SqlType::Char(Some(5)),
+    ];
     sized.into_iter().chain((0..5_000).filter_map(SqlType::from_oid)).collect()
 });
 
-/// A parameter of any type and format. Whatever is accepted must be fit to send back, in both formats.
+/// A parameter of any type and format. Whatever is accepted must be fit to send back, in both
+/// formats.
 pub fn value(bytes: &[u8]) {
     let Some((&variant, bytes)) = bytes.split_first() else { return };
     let (formats, context) = ([Format::Text, Format::Binary], Context::default());
@@ -206,14 +232,17 @@ pub fn value(bytes: &[u8]) {
     let mut decoder = ColumnDecoder::new(sql_type, formats[usize::from(variant % 2)], context);
     if decoder.push(Some(bytes)).is_ok() {
         let column = decoder.finish();
-        let encoders = formats.map(|format| ColumnEncoder::new(&column, sql_type, format, context.time_zone));
+        let encoders =
+            formats.map(|format| ColumnEncoder::new(&column, sql_type, format, context.time_zone));
         encoders.iter().flatten().for_each(|encoder| encoder.write(0, &mut BytesMut::new()));
     }
 }
 
 pub fn samples() -> Vec<Vec<u8>> {
-    let texts = "t;-12;1.50e-7;Infinity;\\x00ff;a\\\\b;2024-02-29;Jan 8, 1999 BC;12:34:56.789 PM;P1Y2M3DT4H5.5S;\
-        2024-02-29T01:02:03+02:30;1999-01-08 04:05 Europe/London;1 year -2.5 days 00:00:03 ago;{1,NULL,\"2\"};\
+    let texts = "t;-12;1.50e-7;Infinity;\\x00ff;a\\\\b;2024-02-29;Jan 8, 1999 BC;12:34:56.789 \
+                 PM;P1Y2M3DT4H5.5S;\
+        2024-02-29T01:02:03+02:30;1999-01-08 04:05 Europe/London;1 year -2.5 days 00:00:03 \
+        ago;{1,NULL,\"2\"};\
         a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11;{\"a\": [1, 2.5e3, null, \"\\u00e9\"]}";
     let mut seeds = Vec::new();
     for (variant, &sql_type) in (0..).step_by(2).zip(TYPES.iter()) {
@@ -221,8 +250,12 @@ pub fn samples() -> Vec<Vec<u8>> {
             let (context, mut binary) = (Context::default(), BytesMut::from(&[variant + 1][..]));
             let mut decoder = ColumnDecoder::new(sql_type, Format::Text, context);
             if decoder.push(Some(text)).is_ok()
-                && let Ok(encoder) =
-                    ColumnEncoder::new(&decoder.finish(), sql_type, Format::Binary, context.time_zone)
+                && let Ok(encoder) = ColumnEncoder::new(
+                    &decoder.finish(),
+                    sql_type,
+                    Format::Binary,
+                    context.time_zone,
+                )
             {
                 encoder.write(0, &mut binary);
                 seeds.extend([[&[variant], text].concat(), binary.to_vec()]);

@@ -1,11 +1,13 @@
-//! Feeds every decoder with mutations of real input. Nothing may panic, hang or allocate without bound.
+//! Feeds every decoder with mutations of real input. Nothing may panic, hang or allocate without
+//! bound.
 //!
-//! `scripts/fuzz` runs the targets for long, guided by coverage. The tests run each briefly and blindly, on the same
-//! inputs every time, and replay what has been found: any file in `findings/TARGET/`.
+//! `scripts/fuzz` runs the targets for long, guided by coverage. The tests run each briefly and
+//! blindly, on the same inputs every time, and replay what has been found: any file in
+//! `findings/TARGET/`.
 //!
-//! A client is not trusted at all, so its bytes go the whole way through a running system. Nodes and disks are
-//! trusted behind their certificates and checksums, so their bytes are only decoded: a node that is given a
-//! well-formed lie halts, and is meant to.
+//! A client is not trusted at all, so its bytes go the whole way through a running system. Nodes
+//! and disks are trusted behind their certificates and checksums, so their bytes are only decoded:
+//! a node that is given a well-formed lie halts, and is meant to.
 
 #![recursion_limit = "256"]
 

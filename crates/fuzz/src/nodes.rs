@@ -1,5 +1,5 @@
-//! What nodes send each other and keep on disk. The seeds come from the simulator, so they follow every change of
-//! format and are the same in every run.
+//! What nodes send each other and keep on disk. The seeds come from the simulator, so they follow
+//! every change of format and are the same in every run.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -25,7 +25,8 @@ fn files(is_wanted: impl Fn(&str) -> bool) -> Vec<Vec<u8>> {
 
 /// An even sample of those that are small enough to be run quickly.
 fn some_of(all: impl IntoIterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
-    let small: BTreeSet<_> = all.into_iter().filter(|seed| (1..=SEED_BYTES).contains(&seed.len())).collect();
+    let small: BTreeSet<_> =
+        all.into_iter().filter(|seed| (1..=SEED_BYTES).contains(&seed.len())).collect();
     assert!(!small.is_empty(), "the simulator left nothing of this kind");
     let step = small.len().div_ceil(MAX_SEEDS);
     small.into_iter().step_by(step).collect()
@@ -39,8 +40,8 @@ pub fn message(bytes: &[u8]) {
     understudy_query::fuzzing::messages(bytes);
 }
 
-/// The query engine does not run in the simulator. But a tag and then small numbers are most often a whole message,
-/// since they pass for any variant, length or integer.
+/// The query engine does not run in the simulator. But a tag and then small numbers are most often
+/// a whole message, since they pass for any variant, length or integer.
 pub fn messages() -> Vec<Vec<u8>> {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let invented = (0..MAX_SEEDS).map(|number| {
@@ -48,7 +49,13 @@ pub fn messages() -> Vec<Vec<u8>> {
         let rest = (0..200).map(|_| random.random_range(0..=greatest));
         [number as u8 % 16].into_iter().chain(rest).collect()
     });
-    SPECIMENS.messages.iter().filter(|message| message.len() <= SEED_BYTES).cloned().chain(invented).collect()
+    SPECIMENS
+        .messages
+        .iter()
+        .filter(|message| message.len() <= SEED_BYTES)
+        .cloned()
+        .chain(invented)
+        .collect()
 }
 
 pub fn log(bytes: &[u8]) {
@@ -60,7 +67,9 @@ pub fn log(bytes: &[u8]) {
 pub fn logs() -> Vec<Vec<u8>> {
     let mut batches = Vec::new();
     for file in files(|path| path.starts_with("log/")) {
-        let Some(marker) = file.first_chunk::<8>().filter(|marker| **marker != [0; 8]) else { continue };
+        let Some(marker) = file.first_chunk::<8>().filter(|marker| **marker != [0; 8]) else {
+            continue;
+        };
         let starts: Vec<_> = (0..file.len()).filter(|&at| file[at..].starts_with(marker)).collect();
         batches.extend(starts.windows(2).map(|batch| file[batch[0]..batch[1]].to_vec()));
     }

@@ -21,7 +21,8 @@ const KEPT_BYTES: u64 = 1 << 20;
 
 static DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 
-/// Empties the directory. The system lasts as long as the process, and would halt it if its files were removed sooner.
+/// Empties the directory. The system lasts as long as the process, and would halt it if its files
+/// were removed sooner.
 pub fn keep_files_in(directory: &Path) {
     _ = std::fs::remove_dir_all(directory);
     DIRECTORY.set(directory.to_owned()).expect("it is called once");
@@ -36,8 +37,11 @@ pub struct Rig {
 
 impl Rig {
     fn start() -> Rig {
-        let runtime =
-            Builder::new_multi_thread().worker_threads(2).thread_stack_size(STACK_BYTES).enable_all().build();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(2)
+            .thread_stack_size(STACK_BYTES)
+            .enable_all()
+            .build();
         let runtime = runtime.expect("threads start");
         let directory = DIRECTORY.get().expect("`keep_files_in` is called first");
         let nodes: [NodeId; 4] =
@@ -51,8 +55,10 @@ impl Rig {
             let path = directory.join(node.to_string());
             real::open(node, &path, &peers.addresses[&node], peers.clone()).await.expect("it opens")
         };
-        let council =
-            Config { members: 1, layout: Arc::new(Layout::even(2, 2).expect("two make a cluster")) };
+        let council = Config {
+            members: 1,
+            layout: Arc::new(Layout::even(2, 2).expect("two make a cluster")),
+        };
         let spill_directory = directory.join("spill");
         let database = runtime.block_on(async {
             understudy_council::serve(&open(nodes[0]).await, council.clone());
@@ -62,8 +68,9 @@ impl Rig {
             settings.fallback.log_bytes = 32 << 10;
             let mut workers = Vec::new();
             for &node in &nodes[1..3] {
-                let worker =
-                    Worker::start(open(node).await, settings.clone()).await.expect("a worker starts");
+                let worker = Worker::start(open(node).await, settings.clone())
+                    .await
+                    .expect("a worker starts");
                 let spill_directory = spill_directory.join(node.to_string());
                 let queries = understudy_query::Settings {
                     memory_bytes: MEMORY_BYTES,
@@ -87,17 +94,20 @@ impl Rig {
                 default_variables: Vec::new(),
             };
             let host = open(nodes[3]).await;
-            Database::start(&host, Client::new(&host, council), settings).await.expect("the gateway starts")
+            Database::start(&host, Client::new(&host, council), settings)
+                .await
+                .expect("the gateway starts")
         });
         Rig { runtime, gateway: Gateway { database, access: None, throttle: Default::default() } }
     }
 
-    /// Sends everything that a client has to say, and gives the answer. Only a client that `hangs_up` need not end
-    /// with a `Terminate`, and its statements are cut short.
+    /// Sends everything that a client has to say, and gives the answer. Only a client that
+    /// `hangs_up` need not end with a `Terminate`, and its statements are cut short.
     pub fn converse(&self, said: &[u8], hangs_up: bool) -> Vec<u8> {
         let ((ours, theirs), gateway) = (tokio::io::duplex(1 << 16), self.gateway.clone());
-        let serving =
-            self.runtime.spawn(async move { understudy_gateway::serve_one(theirs, &gateway).await });
+        let serving = self
+            .runtime
+            .spawn(async move { understudy_gateway::serve_one(theirs, &gateway).await });
         let ((mut source, mut sink), mut answer) = (tokio::io::split(ours), Vec::new());
         let say = async {
             if sink.write_all(said).await.is_ok() && hangs_up {
@@ -108,7 +118,9 @@ impl Rig {
             _ = (&mut source).take(KEPT_BYTES).read_to_end(&mut answer).await;
             _ = tokio::io::copy(&mut source, &mut tokio::io::sink()).await;
         };
-        self.runtime.block_on(async { tokio::join!(say, listen, serving).2 }).expect("the gateway panicked");
+        self.runtime
+            .block_on(async { tokio::join!(say, listen, serving).2 })
+            .expect("the gateway panicked");
         answer
     }
 }

@@ -1,4 +1,5 @@
-//! A short, seeded run of every target, everything that longer runs have found, and statements nested too deeply.
+//! A short, seeded run of every target, everything that longer runs have found, and statements
+//! nested too deeply.
 //!
 //! `FUZZ_SEED=N` chooses other mutations.
 
@@ -18,7 +19,8 @@ static PANICKED: AtomicBool = AtomicBool::new(false);
 fn mutation(seeds: &[Vec<u8>], random: &mut ChaCha8Rng) -> Vec<u8> {
     let [mut bytes, donor] = [(); 2].map(|()| seeds.choose(random).unwrap().clone());
     for _ in 0..random.random_range(1..4) {
-        let (at, from) = (random.random_range(0..=bytes.len()), random.random_range(0..=donor.len()));
+        let (at, from) =
+            (random.random_range(0..=bytes.len()), random.random_range(0..=donor.len()));
         let removed = at..bytes.len().min(at + random.random_range(0..3));
         let inserted = match random.random_range(0..3) {
             0 => vec![random.random()],
@@ -32,7 +34,8 @@ fn mutation(seeds: &[Vec<u8>], random: &mut ChaCha8Rng) -> Vec<u8> {
 
 fn findings(target: &str) -> impl Iterator<Item = Vec<u8>> {
     let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("findings").join(target).read_dir();
-    let paths: BTreeSet<_> = entries.into_iter().flatten().map(|entry| entry.unwrap().path()).collect();
+    let paths: BTreeSet<_> =
+        entries.into_iter().flatten().map(|entry| entry.unwrap().path()).collect();
     paths.into_iter().map(|path| std::fs::read(path).unwrap())
 }
 
@@ -69,7 +72,8 @@ const NESTINGS: [[&str; 4]; 26] = [
 /// One test, because the system lasts as long as the process, and so does the hook.
 #[test]
 fn no_decoder_panics() {
-    let seed = std::env::var("FUZZ_SEED").map_or(1, |seed| seed.parse().expect("FUZZ_SEED is a number"));
+    let seed =
+        std::env::var("FUZZ_SEED").map_or(1, |seed| seed.parse().expect("FUZZ_SEED is a number"));
     keep_files_in(&Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("fuzz-{seed}")));
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -94,7 +98,10 @@ fn no_decoder_panics() {
         for depth in [10, 45, 190, 490, 5_000, 50_000] {
             let sql = [first, &before.repeat(depth), middle, &after.repeat(depth)].concat();
             run([sql.as_str()]);
-            assert!(!PANICKED.load(Relaxed), "{first}{before}{middle}{after}, to a depth of {depth}");
+            assert!(
+                !PANICKED.load(Relaxed),
+                "{first}{before}{middle}{after}, to a depth of {depth}"
+            );
         }
     }
 }

@@ -10,10 +10,12 @@ use understudy_sql::{ADMINISTRATOR, Account, Actor, Database};
 use crate::Gateway;
 use crate::scram::{self, Verifier};
 
-/// Hashing a password takes milliseconds, and anybody can ask for it, so it gets only so many cores.
+/// Hashing a password takes milliseconds, and anybody can ask for it, so it gets only so many
+/// cores.
 const MAX_CONCURRENT_HASHES: usize = 2;
 
-/// What a gateway with credentials demands of clients: TLS, and a password. Without, it is on loopback.
+/// What a gateway with credentials demands of clients: TLS, and a password. Without, it is on
+/// loopback.
 #[derive(Clone)]
 pub struct Access {
     pub tls: Arc<ServerConfig>,
@@ -24,8 +26,13 @@ pub struct Access {
 
 impl Access {
     /// `shared_secret` must be the same at every gateway of the system, and impossible to guess.
-    pub fn new(tls: Arc<ServerConfig>, administrator_password: &str, shared_secret: &[u8]) -> Access {
-        let verifier = postgres_protocol::password::scram_sha_256(administrator_password.as_bytes());
+    pub fn new(
+        tls: Arc<ServerConfig>,
+        administrator_password: &str,
+        shared_secret: &[u8],
+    ) -> Access {
+        let verifier =
+            postgres_protocol::password::scram_sha_256(administrator_password.as_bytes());
         Access {
             tls,
             administrator_verifier: verifier.into(),
@@ -38,8 +45,8 @@ impl Access {
         Verifier::decoy(&self.shared_secret, user)
     }
 
-    /// For a client that sends its password whole, as a browser does. Until the gateway has a database, it knows
-    /// only the administrator.
+    /// For a client that sends its password whole, as a browser does. Until the gateway has a
+    /// database, it knows only the administrator.
     pub async fn admit(
         &self,
         database: Option<&Database>,
@@ -51,17 +58,20 @@ impl Access {
                 Some((Actor::administrator(), self.administrator_verifier.to_string()))
             }
             Some(database) => {
-                let account = database.account(user).await?.filter(|account| account.may_log_in().is_ok());
+                let account =
+                    database.account(user).await?.filter(|account| account.may_log_in().is_ok());
                 account.and_then(|account| Some((account.actor, account.verifier?)))
             }
             None => None,
         };
-        // The same work is done for a stranger, so that the time taken does not tell which users exist.
+        // The same work is done for a stranger, so that the time taken does not tell which users
+        // exist.
         let (actor, verifier) = known.unzip();
         let verifier = verifier.unwrap_or_else(|| self.administrator_verifier.to_string());
         let permit = self.hashers.clone().acquire_owned().await.map_err(SqlError::internal)?;
-        let check =
-            tokio::task::spawn_blocking(move || (scram::password_matches(&verifier, &password), permit).0);
+        let check = tokio::task::spawn_blocking(move || {
+            (scram::password_matches(&verifier, &password), permit).0
+        });
         let matches = check.await.map_err(SqlError::internal)?;
         Ok(actor.filter(|_| matches))
     }

@@ -1,7 +1,7 @@
 //! Counting and logging the statements that fail.
 //!
-//! A line of the log is short, holds no password, and is paid for from its user's allowance, so that
-//! nobody can fill the disk or crowd out the failures of others. The counts leave nothing out.
+//! A line of the log is short, holds no password, and is paid for from its user's allowance, so
+//! that nobody can fill the disk or crowd out the failures of others. The counts leave nothing out.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -27,7 +27,8 @@ const OPERATIONAL_CLASSES: [&str; 5] = ["25", "40", "53", "57", "58"];
 
 // The log and the metrics are the process's own, and so are these.
 static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
-static ALLOWANCES: LazyLock<Cache<String, Arc<Mutex<Allowance>>>> = LazyLock::new(|| Cache::new(MAX_USERS));
+static ALLOWANCES: LazyLock<Cache<String, Arc<Mutex<Allowance>>>> =
+    LazyLock::new(|| Cache::new(MAX_USERS));
 
 /// How many statements have failed in this process, by the first two characters of their SQLSTATE.
 pub fn errors_by_class() -> BTreeMap<String, u64> {
@@ -72,7 +73,8 @@ pub fn record(user: &str, statement: &Excerpt, error: &SqlError) {
     let Some(omitted) = allowance.lock().spend(Instant::now()) else { return };
     let (text, is_whole) = statement.redacted();
     // A message may quote the part of the statement that is withheld.
-    let reason = (is_whole || OPERATIONAL_CLASSES.contains(&class)).then(|| truncated(&error.message));
+    let reason =
+        (is_whole || OPERATIONAL_CLASSES.contains(&class)).then(|| truncated(&error.message));
     let statement = if is_whole { text.to_owned() } else { format!("{text} ...") };
     tracing::warn!(user, sqlstate, statement, reason, omitted, "a statement failed");
 }

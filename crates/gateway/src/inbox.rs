@@ -42,7 +42,8 @@ impl Inbox {
         Inbox { source, buffer: unread.into() }
     }
 
-    /// The next message of a client that has logged in. One that there is no memory for is read and thrown away.
+    /// The next message of a client that has logged in. One that there is no memory for is read and
+    /// thrown away.
     pub async fn next_request(&mut self) -> Result<std::result::Result<Message, Oversized>> {
         let length = self.next_length(Stage::LoggedIn).await?;
         if length > READ_AHEAD_BYTES {
@@ -84,7 +85,8 @@ impl Inbox {
         let limit = if stage == Stage::LoggedIn { MAX_MESSAGE_BYTES } else { MAX_GREETING_BYTES };
         self.fill(type_bytes + 4).await?;
         let length =
-            u32::from_be_bytes(self.buffer[type_bytes..][..4].try_into().expect("four bytes")) as usize;
+            u32::from_be_bytes(self.buffer[type_bytes..][..4].try_into().expect("four bytes"))
+                as usize;
         if !(4..=limit).contains(&length) {
             return Err(violation(format!("invalid message length {length}")));
         }
@@ -134,9 +136,11 @@ fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
     context.awaiting_frontend_ssl = false;
     if stage != Stage::Greeting {
         require_utf8(&bytes)?;
-        pass_fields(bytes[0], &bytes[5..]).ok_or_else(|| violation("insufficient data left in message"))?;
+        pass_fields(bytes[0], &bytes[5..])
+            .ok_or_else(|| violation("insufficient data left in message"))?;
     }
-    let message = Message::decode(&mut bytes, &context).map_err(|error| violation(error.to_string()))?;
+    let message =
+        Message::decode(&mut bytes, &context).map_err(|error| violation(error.to_string()))?;
     message.ok_or_else(|| violation("insufficient data left in message"))
 }
 
@@ -145,7 +149,8 @@ fn pass_fields(kind: u8, mut body: &[u8]) -> Option<()> {
     fn take<const N: usize>(body: &mut &[u8]) -> Option<[u8; N]> {
         body.split_off(..N)?.try_into().ok()
     }
-    let text = |body: &mut &[u8]| body.split_off(..=body.iter().position(|&byte| byte == 0)?).map(drop);
+    let text =
+        |body: &mut &[u8]| body.split_off(..=body.iter().position(|&byte| byte == 0)?).map(drop);
     let list = |body: &mut &[u8], width: usize| {
         let count = usize::from(u16::from_be_bytes(take(body)?));
         body.split_off(..count * width).map(drop)
@@ -167,7 +172,8 @@ fn pass_fields(kind: u8, mut body: &[u8]) -> Option<()> {
     }
 }
 
-/// The library would quietly replace bad bytes in a statement's text, and they would be stored that way.
+/// The library would quietly replace bad bytes in a statement's text, and they would be stored that
+/// way.
 fn require_utf8(message: &[u8]) -> Result {
     let texts = match message[0] {
         b'Q' => 1,

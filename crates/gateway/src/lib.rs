@@ -1,7 +1,8 @@
 //! The PostgreSQL protocol: from a client's bytes to calls on a SQL session, and back.
 //!
-//! `pgwire` encodes and decodes the messages. The conversation is held here and not by its handlers, so that
-//! a connection owns its session outright, and a client that hangs up stops its statement at once.
+//! `pgwire` encodes and decodes the messages. The conversation is held here and not by its
+//! handlers, so that a connection owns its session outright, and a client that hangs up stops its
+//! statement at once.
 
 mod access;
 mod connection;
@@ -56,7 +57,8 @@ pub struct Gateway {
 
 /// Serves one client that has no network in between, until it leaves.
 pub async fn serve_one(socket: impl Socket, gateway: &Gateway) {
-    _ = connection::converse(socket, None, gateway, &Arrival::new((Ipv4Addr::LOCALHOST, 0).into())).await;
+    _ = connection::converse(socket, None, gateway, &Arrival::new((Ipv4Addr::LOCALHOST, 0).into()))
+        .await;
 }
 
 /// Serves clients for ever.
@@ -65,7 +67,8 @@ pub async fn serve(listener: TcpListener, limits: LoginLimits, gateway: Gateway)
         let (gateway, client) = (gateway.clone(), arrival.address);
         async move {
             // The throttle has logged a wrong password already, in case the client hung up on it.
-            let refusals = [SqlState::INVALID_AUTHORIZATION_SPECIFICATION, SqlState::TOO_MANY_CONNECTIONS];
+            let refusals =
+                [SqlState::INVALID_AUTHORIZATION_SPECIFICATION, SqlState::TOO_MANY_CONNECTIONS];
             let descriptor = Some(socket.as_raw_fd());
             match connection::converse(socket, descriptor, &gateway, &arrival).await {
                 Err(Interruption::Fatal(error)) if refusals.contains(&error.state) => {

@@ -70,7 +70,8 @@ pub async fn accept_clients<Serving: Future<Output = ()> + Send>(
                 continue;
             }
         };
-        let (mut slot, logging_in, serve) = (silent.enter(address.ip()), logging_in.clone(), serve.clone());
+        let (mut slot, logging_in, serve) =
+            (silent.enter(address.ip()), logging_in.clone(), serve.clone());
         tokio::spawn(async move {
             let (mut deadline, mut first_byte) = (pin!(sleep(limits.timeout)), [0]);
             tokio::select! {
@@ -124,8 +125,14 @@ impl ConnectionPool {
     pub fn new(description: &'static str, capacity: usize) -> ConnectionPool {
         assert!(capacity > 0, "a pool must have room for a newcomer");
         let by_address = BTreeMap::new();
-        let members =
-            Members { description, capacity, count: 0, by_address, arrivals: 0, last_warning: None };
+        let members = Members {
+            description,
+            capacity,
+            count: 0,
+            by_address,
+            arrivals: 0,
+            last_warning: None,
+        };
         ConnectionPool(Arc::new(Mutex::new(members)))
     }
 
@@ -157,7 +164,8 @@ impl Members {
         self.remove(address, number);
         if self.last_warning.is_none_or(|last| last.elapsed() >= MIN_WARNING_INTERVAL) {
             self.last_warning = Some(Instant::now());
-            tracing::warn!(most_from = %address, "closing some of too many connections {}", self.description);
+            tracing::warn!(most_from = %address, "closing some of too many connections \
+                {}", self.description);
         }
     }
 
@@ -196,7 +204,10 @@ mod tests {
         let mut flood: Vec<_> = (0..10).map(|_| pool.enter([10, 0, 0, 2].into())).collect();
         let is_evicted = |slot: &mut Slot| slot.evicted().now_or_never().is_some();
         assert!(!is_evicted(&mut bystander));
-        assert_eq!(Vec::from_iter(flood.iter_mut().map(is_evicted)), [&[true; 7][..], &[false; 3]].concat());
+        assert_eq!(
+            Vec::from_iter(flood.iter_mut().map(is_evicted)),
+            [&[true; 7][..], &[false; 3]].concat()
+        );
         drop((bystander, flood));
         assert_eq!(pool.0.lock().count, 0);
     }

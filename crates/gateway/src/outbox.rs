@@ -1,5 +1,5 @@
-//! Messages to the client. They are gathered until the client is waiting for them, or there are many, and a
-//! client that reads slowly holds back its own query and nothing else.
+//! Messages to the client. They are gathered until the client is waiting for them, or there are
+//! many, and a client that reads slowly holds back its own query and nothing else.
 
 use std::io;
 use std::ops::Range;

@@ -6,7 +6,8 @@ use std::net::IpAddr;
 use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::startup::{
-    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
+    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey,
+    Startup,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
@@ -22,9 +23,12 @@ const PROTOCOL_3_0: i32 = 3 << 16;
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 const KERBEROS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x30];
 
-/// Answers any requests for encryption, and says whether it was agreed. It reads not a byte more than those,
-/// so nothing sent in the clear can pass for having been sent under TLS.
-pub async fn secure(mut socket: impl Socket, access: Option<&Access>) -> io::Result<(Inbox, Outbox, bool)> {
+/// Answers any requests for encryption, and says whether it was agreed. It reads not a byte more
+/// than those, so nothing sent in the clear can pass for having been sent under TLS.
+pub async fn secure(
+    mut socket: impl Socket,
+    access: Option<&Access>,
+) -> io::Result<(Inbox, Outbox, bool)> {
     let halves = |socket: Box<dyn Socket>, unread: &[u8], encrypted| {
         let (source, sink) = tokio::io::split(socket);
         Ok((Inbox::new(source, unread), Outbox::new(sink), encrypted))
@@ -73,7 +77,8 @@ impl Newcomer<'_> {
         };
         let account = self.identify(&login.user, gateway).await?;
         let user = login.user.clone();
-        let session = gateway.database.connect(login, account).await.map_err(Interruption::Fatal)?;
+        let session =
+            gateway.database.connect(login, account).await.map_err(Interruption::Fatal)?;
         let CancelKey { process_id, secret } = session.cancel_key();
         self.outbox.put(Authentication::Ok)?;
         self.outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
@@ -89,9 +94,14 @@ impl Newcomer<'_> {
         let account = gateway.account(user).await.map_err(Interruption::Fatal)?;
         let verifier = account.as_ref().and_then(|account| account.verifier.as_deref());
         if gateway.access.is_some() || verifier.is_some() {
-            let decoy =
-                || gateway.access.as_ref().map_or_else(|| Verifier::decoy(&[], user), |it| it.decoy(user));
-            let proof = self.authenticate(verifier.and_then(Verifier::parse).unwrap_or_else(decoy)).await?;
+            let decoy = || {
+                gateway
+                    .access
+                    .as_ref()
+                    .map_or_else(|| Verifier::decoy(&[], user), |it| it.decoy(user))
+            };
+            let proof =
+                self.authenticate(verifier.and_then(Verifier::parse).unwrap_or_else(decoy)).await?;
             gateway.throttle.delay_verdict(self.address, user, proof.is_some()).await;
             let Some(proof) = proof else {
                 return refuse(
@@ -105,8 +115,12 @@ impl Newcomer<'_> {
     }
 
     fn negotiate(&mut self, startup: Startup) -> Result<Login> {
-        let Startup { protocol_number_major: major, protocol_number_minor: minor, mut parameters, .. } =
-            startup;
+        let Startup {
+            protocol_number_major: major,
+            protocol_number_minor: minor,
+            mut parameters,
+            ..
+        } = startup;
         if major != 3 {
             return Err(Interruption::Fatal(SqlError::unsupported(format!(
                 "protocol version {major}.{minor}"
@@ -131,11 +145,13 @@ impl Newcomer<'_> {
     async fn authenticate(&mut self, verifier: Verifier) -> Result<Option<String>> {
         let first = self.ask(Authentication::SASL(vec![MECHANISM.to_owned()])).await?;
         // The mechanism's name ends with a zero, and the message follows its own length.
-        let first =
-            first.strip_prefix(MECHANISM.as_bytes()).and_then(|rest| rest.get(1 + size_of::<u32>()..));
+        let first = first
+            .strip_prefix(MECHANISM.as_bytes())
+            .and_then(|rest| rest.get(1 + size_of::<u32>()..));
         let exchange = first.and_then(|first| verifier.challenge(str::from_utf8(first).ok()?));
         let Some(exchange) = exchange else { return Ok(None) };
-        let last = self.ask(Authentication::SASLContinue(exchange.challenge.clone().into())).await?;
+        let last =
+            self.ask(Authentication::SASLContinue(exchange.challenge.clone().into())).await?;
         Ok(str::from_utf8(&last).ok().and_then(|last| exchange.conclude(last)))
     }
 

@@ -51,10 +51,13 @@ impl Throttle {
         } else {
             let user = &user[..user.floor_char_boundary(64)];
             tracing::warn!(%client, user, reason = "wrong password", "a login was refused");
-            let new =
-                || Record { last_failure: Mutex::default(), delays: Semaphore::new(MAX_CONCURRENT_DELAYS) };
-            let Ok(record) =
-                self.records.get_or_insert_with(&key, || Ok::<_, std::convert::Infallible>(Arc::new(new())));
+            let new = || Record {
+                last_failure: Mutex::default(),
+                delays: Semaphore::new(MAX_CONCURRENT_DELAYS),
+            };
+            let Ok(record) = self
+                .records
+                .get_or_insert_with(&key, || Ok::<_, std::convert::Infallible>(Arc::new(new())));
             record
         };
         if let Some(delay) = record.note_attempt(is_right) {
@@ -68,7 +71,8 @@ impl Throttle {
 }
 
 impl Record {
-    /// Gives the attempt's delay. After a failure it does not depend on whether the attempt is right.
+    /// Gives the attempt's delay. After a failure it does not depend on whether the attempt is
+    /// right.
     fn note_attempt(&self, is_right: bool) -> Option<Duration> {
         let mut last_failure = self.last_failure.lock();
         let recent = last_failure.filter(|(_, when)| when.elapsed() < FAILURE_MEMORY);
@@ -104,14 +108,19 @@ mod tests {
         }
         assert_eq!(wait(&throttle, GUESSER, "bob", true).await, 0);
         assert_eq!(wait(&throttle, [10, 0, 0, 2], "ann", true).await, 0);
-        assert_eq!(wait(&throttle, GUESSER, "ann", true).await, 1000, "the time does not give it away");
+        assert_eq!(
+            wait(&throttle, GUESSER, "ann", true).await,
+            1000,
+            "the time does not give it away"
+        );
         assert_eq!(wait(&throttle, GUESSER, "ann", true).await, 0);
     }
 
     #[tokio::test(start_paused = true)]
     async fn guessing_on_many_connections_is_little_faster() {
         let throttle = Throttle::default();
-        let guesses = (0..10 * MAX_CONCURRENT_DELAYS).map(|_| wait(&throttle, GUESSER, "ann", false));
+        let guesses =
+            (0..10 * MAX_CONCURRENT_DELAYS).map(|_| wait(&throttle, GUESSER, "ann", false));
         assert_eq!(join_all(guesses).await.into_iter().max(), Some(10_000));
     }
 }

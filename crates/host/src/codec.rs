@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// Raised whenever any message or file changes its encoding. Nodes refuse peers and files of another version.
+/// Raised whenever any message or file changes its encoding. Nodes refuse peers and files of
+/// another version.
 pub const FORMAT_VERSION: u32 = 4;
 
 const USUAL_MESSAGE_BYTES: usize = 256;
@@ -29,8 +30,9 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(bytes)?)
 }
 
-/// For `#[serde(deserialize_with)]` on a map from `imbl`, which would reserve room for as many entries as the bytes
-/// claim. A map is encoded like a list of pairs, and a list is not so trusting.
+/// For `#[serde(deserialize_with)]` on a map from `imbl`, which would reserve room for as many
+/// entries as the bytes claim. A map is encoded like a list of pairs, and a list is not so
+/// trusting.
 pub fn untrusting_map<'de, D, Key, Value, Map>(deserializer: D) -> Result<Map, D::Error>
 where
     D: Deserializer<'de>,
@@ -40,7 +42,8 @@ where
     Vec::deserialize(deserializer).map(Map::from)
 }
 
-/// Decodes bytes that may be anything, for the fuzzer. Whatever they turn out to hold must encode again.
+/// Decodes bytes that may be anything, for the fuzzer. Whatever they turn out to hold must encode
+/// again.
 pub fn exercise<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
     _ = decode::<T>(bytes).map(|value| encode(&value));
 }

@@ -1,8 +1,8 @@
 //! A node's directory.
 //!
 //! Nothing written is durable until it is synced: a file's bytes by [`File::sync`], and its name by
-//! [`Disk::sync_directory`]. A power cut keeps any subset of the rest, and may tear a write. Calls that
-//! normally touch only the page cache are synchronous; those that wait for the device are not.
+//! [`Disk::sync_directory`]. A power cut keeps any subset of the rest, and may tear a write. Calls
+//! that normally touch only the page cache are synchronous; those that wait for the device are not.
 
 use std::io;
 use std::sync::Arc;
@@ -39,8 +39,8 @@ pub trait Disk: Send + Sync {
         }
     }
 
-    /// Durably replaces a whole file: after a crash it holds the old bytes or the new. A crash may also
-    /// leave a file named `path` + `.new`.
+    /// Durably replaces a whole file: after a crash it holds the old bytes or the new. A crash may
+    /// also leave a file named `path` + `.new`.
     async fn replace(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         let temporary = format!("{path}.new");
         self.create(&temporary)?.write_and_sync(0, bytes).await?;

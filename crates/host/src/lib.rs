@@ -1,7 +1,8 @@
 //! Everything that a node gets from its machine: a disk, a network, tasks and randomness.
 //!
-//! Code that takes these from a [`Host`], and time from `tokio::time`, runs unchanged on a real machine
-//! and in the seeded simulator. No protocol here depends on a clock for safety, so there is no wall clock.
+//! Code that takes these from a [`Host`], and time from `tokio::time`, runs unchanged on a real
+//! machine and in the seeded simulator. No protocol here depends on a clock for safety, so there is
+//! no wall clock.
 
 pub mod codec;
 mod disk;
@@ -35,7 +36,8 @@ pub use testing::{Bug, note_probe};
 pub trait Tasks: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
 
-    /// For a task that only sends pings, and must not queue behind the node's work. Nor do their answers.
+    /// For a task that only sends pings, and must not queue behind the node's work. Nor do their
+    /// answers.
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
         self.spawn(task)
     }
@@ -98,7 +100,8 @@ impl Host {
         self.result_of(work, |work| self.tasks.compute(work)).await
     }
 
-    /// For work that goes once through so many items, and is not worth another thread if they are few.
+    /// For work that goes once through so many items, and is not worth another thread if they are
+    /// few.
     pub async fn compute_over<T: Send + 'static>(
         &self,
         items: usize,
@@ -108,24 +111,30 @@ impl Host {
         if items <= FEW { work() } else { self.compute(work).await }
     }
 
-    /// Like [`compute`](Self::compute), for a step of a large write, which [makes way](Self::make_way).
-    pub async fn compute_in_bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+    /// Like [`compute`](Self::compute), for a step of a large write, which [makes
+    /// way](Self::make_way).
+    pub async fn compute_in_bulk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let turn = self.bulk_steps.clone().acquire_owned().await;
         self.result_of(move || (work(), turn).0, |work| self.tasks.compute_in_bulk(work)).await
     }
 
-    /// How many such steps may run at once, since each holds its rows several times over. Call it before the first.
+    /// How many such steps may run at once, since each holds its rows several times over. Call it
+    /// before the first.
     pub fn limit_bulk_steps(&self, most: usize) {
         self.bulk_steps.forget_permits(self.bulk_steps.available_permits().saturating_sub(most));
     }
 
-    /// Tells large writes that somebody is waiting for a quick answer, and that more such will probably follow.
+    /// Tells large writes that somebody is waiting for a quick answer, and that more such will
+    /// probably follow.
     pub fn note_short_request(&self) {
         self.tasks.note_short_request();
     }
 
-    /// Keeps the calling thread to a few of the machine's cores while short requests are arriving. Only for a thread
-    /// that does nothing but large writes, which calls it before each step.
+    /// Keeps the calling thread to a few of the machine's cores while short requests are arriving.
+    /// Only for a thread that does nothing but large writes, which calls it before each step.
     pub fn make_way(&self) {
         self.tasks.make_way();
     }
@@ -143,8 +152,8 @@ impl Host {
         }
     }
 
-    /// Ends the node because it cannot safely go on, as after a failed fsync. Its peers take over, and its
-    /// next incarnation believes only what it finds on disk.
+    /// Ends the node because it cannot safely go on, as after a failed fsync. Its peers take over,
+    /// and its next incarnation believes only what it finds on disk.
     pub async fn halt<T>(&self, reason: impl std::fmt::Display) -> T {
         tracing::error!(node = %self.node, %reason, "halting");
         self.tasks.halt();
@@ -155,8 +164,9 @@ impl Host {
         self.random.lock().next_u64()
     }
 
-    /// Whether the simulator planted this bug, to show that its checkers catch it. Only a simulated host can
-    /// have one, and in a build without the `simulated` feature the guarded code is compiled out.
+    /// Whether the simulator planted this bug, to show that its checkers catch it. Only a simulated
+    /// host can have one, and in a build without the `simulated` feature the guarded code is
+    /// compiled out.
     pub fn planted(&self, bug: Bug) -> bool {
         cfg!(feature = "simulated") && self.planted == Some(bug)
     }

@@ -61,7 +61,9 @@ impl Host {
             loop {
                 match self.network.call(node, Service::Ping, Bytes::new()).await {
                     Ok(_) => return Ok(began.elapsed()),
-                    Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => sleep(RECONNECT_DELAY).await,
+                    Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => {
+                        sleep(RECONNECT_DELAY).await
+                    }
                     Err(_) => return Err(Unanswered::Dead),
                 }
             }
@@ -104,13 +106,15 @@ impl Host {
 
     /// Whether the link to any of `nodes` is lossy. It returns as soon as one is.
     pub async fn has_any_lossy_link(&self, nodes: &[NodeId]) -> bool {
-        let links: FuturesUnordered<_> = nodes.iter().map(|&node| self.has_lossy_link(node)).collect();
+        let links: FuturesUnordered<_> =
+            nodes.iter().map(|&node| self.has_lossy_link(node)).collect();
         links.any(std::future::ready).await
     }
 
     /// Whether the link to any of `nodes` is steady. It returns as soon as one is.
     pub async fn has_any_steady_link(&self, nodes: &[NodeId]) -> bool {
-        let links: FuturesUnordered<_> = nodes.iter().map(|&node| self.has_steady_link(node)).collect();
+        let links: FuturesUnordered<_> =
+            nodes.iter().map(|&node| self.has_steady_link(node)).collect();
         links.any(std::future::ready).await
     }
 

@@ -1,8 +1,9 @@
 //! Which nodes this one cannot hear: the only ground on which a request is refused.
 //!
-//! A slow answer says nothing, since either end may be short of the processor. So whoever has been kept waiting asks
-//! here, and the node is *watched*: pinged from the heartbeats' thread to the heartbeats' thread, where no work queues.
-//! Nothing is watched until somebody asks, and all who ask about one node share one watch.
+//! A slow answer says nothing, since either end may be short of the processor. So whoever has been
+//! kept waiting asks here, and the node is *watched*: pinged from the heartbeats' thread to the
+//! heartbeats' thread, where no work queues. Nothing is watched until somebody asks, and all who
+//! ask about one node share one watch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId};
 
 use crate::{Host, STALL, Service, codec};
 
-/// A node that has been silent for this long is down. That is twice what the council takes to evict a worker, and leaves
-/// room under the promised 10 s for a request that first waited for something else.
+/// A node that has been silent for this long is down. That is twice what the council takes to evict
+/// a worker, and leaves room under the promised 10 s for a request that first waited for something
+/// else.
 pub const DOWN_AFTER: Duration = Duration::from_secs(4);
 
 /// How long a slice's only current copy may be absent while the evicted copy is up. That copy must
@@ -45,7 +47,8 @@ pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>);
 
 #[derive(Clone, Copy)]
 struct Watch {
-    /// Time since the watch began, less any in which the watcher itself did not run or could not hear.
+    /// Time since the watch began, less any in which the watcher itself did not run or could not
+    /// hear.
     clock: Duration,
     incarnation: Incarnation,
     /// By `clock`: until when that incarnation is known to have lived, and the one before it.
@@ -55,7 +58,8 @@ struct Watch {
 }
 
 impl Host {
-    /// For how long `node` has left pings unanswered. It counts from the first asking, and asking keeps it going.
+    /// For how long `node` has left pings unanswered. It counts from the first asking, and asking
+    /// keeps it going.
     pub fn silence_of(&self, node: NodeId) -> Duration {
         let watch = self.watch(node);
         watch.clock - watch.alive_until
@@ -73,9 +77,11 @@ impl Host {
     pub fn is_slice_down(&self, map: &Map, slice: SliceId) -> bool {
         let roles = map.roles(slice);
         let absence = roles.copies().map(|copy| self.absence_of(copy)).min().unwrap_or_default();
-        let evicted = roles.standby.is_none().then(|| map.layout.slice(slice).peer_of(roles.acting.worker));
+        let evicted =
+            roles.standby.is_none().then(|| map.layout.slice(slice).peer_of(roles.acting.worker));
         // Asked from the first, because silence counts only from then.
-        let may_take_over = evicted.is_some_and(|evicted| self.silence_of(evicted.into()) < DOWN_AFTER / 2);
+        let may_take_over =
+            evicted.is_some_and(|evicted| self.silence_of(evicted.into()) < DOWN_AFTER / 2);
         absence >= if may_take_over { TAKEOVER_TIMEOUT } else { DOWN_AFTER }
     }
 
@@ -107,7 +113,13 @@ impl Host {
         let watch = watches.entry(node).or_insert_with(|| {
             self.spawn_heartbeats(self.clone().keep_watch(node));
             let incarnation = Incarnation::default();
-            Watch { clock: zero, incarnation, alive_until: zero, predecessor_alive_until: zero, asked }
+            Watch {
+                clock: zero,
+                incarnation,
+                alive_until: zero,
+                predecessor_alive_until: zero,
+                asked,
+            }
         });
         watch.asked = asked;
         *watch
@@ -130,9 +142,11 @@ impl Host {
         }
     }
 
-    /// Time is counted in short waits, so that a watcher which was itself paused or starved blames nobody for it.
+    /// Time is counted in short waits, so that a watcher which was itself paused or starved blames
+    /// nobody for it.
     async fn ping(&self, node: NodeId) -> Option<Incarnation> {
-        let (mut reply, sent) = (self.network.call(node, Service::Ping, Bytes::new()), Instant::now());
+        let (mut reply, sent) =
+            (self.network.call(node, Service::Ping, Bytes::new()), Instant::now());
         for _ in 0..WAITS_PER_PING {
             let began = Instant::now();
             let has_failed = match timeout(WAIT, &mut reply).await {

@@ -1,9 +1,9 @@
 //! Calls between nodes: a request of bytes, and a reply.
 //!
-//! The calls from one node to one service of another reach its handler in the order in which they were
-//! made, except that a broken connection loses some. A call has no deadline of its own, so one to a paused
-//! or cut-off node waits until its caller gives up. A call that failed or was dropped may still have run,
-//! or run later.
+//! The calls from one node to one service of another reach its handler in the order in which they
+//! were made, except that a broken connection loses some. A call has no deadline of its own, so one
+//! to a paused or cut-off node waits until its caller gives up. A call that failed or was dropped
+//! may still have run, or run later.
 
 use std::future::Future;
 use std::sync::Arc;
@@ -19,7 +19,8 @@ use crate::{Host, codec};
 /// Each service has connections of its own, so that a heartbeat never queues behind a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Service {
-    /// Liveness: heartbeats between peers, and probes. To an empty request a worker replies with its incarnation.
+    /// Liveness: heartbeats between peers, and probes. To an empty request a worker replies with
+    /// its incarnation.
     Ping,
     /// Between council members.
     Raft,
@@ -57,8 +58,9 @@ pub enum NetworkError {
     Garbled(NodeId),
 }
 
-/// Is called in order of arrival, on the connection's task, and so must not block. The future that it
-/// returns runs to its end even if the caller goes away. `None` means that the request was garbled.
+/// Is called in order of arrival, on the connection's task, and so must not block. The future that
+/// it returns runs to its end even if the caller goes away. `None` means that the request was
+/// garbled.
 pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
 /// Tells whether two nodes share a machine, and so a network interface and a power supply.

@@ -49,7 +49,8 @@ impl Host {
     pub(crate) fn doubts_own_network(&self) -> bool {
         let mut findings = self.self_check.0.lock();
         self.start_checking(&mut findings);
-        is_within(findings.late_answer_at, DOUBTED_FOR) && !is_within(findings.steady_at, 2 * CHECK_PERIOD)
+        is_within(findings.late_answer_at, DOUBTED_FOR)
+            && !is_within(findings.steady_at, 2 * CHECK_PERIOD)
     }
 
     /// `node` has answered a ping, but only after a stall.
@@ -102,7 +103,8 @@ impl Host {
         }
         let own = self.network.machine_of(self.node);
         by_machine.remove(&own);
-        let neighbours = by_machine.range(own..).chain(by_machine.range(..own)).take(MACHINES_COMPARED);
+        let neighbours =
+            by_machine.range(own..).chain(by_machine.range(..own)).take(MACHINES_COMPARED);
         neighbours.flat_map(|(_, nodes)| nodes.iter().copied().take(2)).collect()
     }
 }

@@ -14,7 +14,8 @@ pub enum Bug {
     TrustLenders,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
-    /// Readers do not declare their reads, so a commit can be backdated to before one that missed it.
+    /// Readers do not declare their reads, so a commit can be backdated to before one that missed
+    /// it.
     HideReads,
     /// A last copy does not wait for the third worker, so an evicted copy may take over without its
     /// commits.

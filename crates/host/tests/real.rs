@@ -87,9 +87,11 @@ async fn a_node_that_cannot_be_reached_is_called_through_another_machine() {
         Peers { system: 1, addresses: Arc::new(addresses.into()), tls: None }
     };
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let worker = real::open(WORKER, directories[0].path(), &address, peers(&address)).await.unwrap();
+    let worker =
+        real::open(WORKER, directories[0].path(), &address, peers(&address)).await.unwrap();
     worker.serve(Service::Admin, |from, ()| async move { from });
-    let _relay = real::open(RELAY, directories[1].path(), &relay_address, peers(&address)).await.unwrap();
+    let _relay =
+        real::open(RELAY, directories[1].path(), &relay_address, peers(&address)).await.unwrap();
 
     // TCP can never reach a multicast address.
     let caller = real::operator(directories[0].path(), peers("224.0.0.1:7400")).unwrap();
@@ -106,8 +108,10 @@ async fn another_format_is_refused_by_name_on_disk_and_on_the_wire() {
     let _worker = open().await.unwrap();
 
     let version = 999_u32.to_le_bytes();
-    let greeting = [&8_u32.to_le_bytes()[..], &[0; 9], &version, &crc32fast::hash(&version).to_le_bytes()];
-    let (mut socket, mut answer) = (tokio::net::TcpStream::connect(&address).await.unwrap(), Vec::new());
+    let greeting =
+        [&8_u32.to_le_bytes()[..], &[0; 9], &version, &crc32fast::hash(&version).to_le_bytes()];
+    let (mut socket, mut answer) =
+        (tokio::net::TcpStream::connect(&address).await.unwrap(), Vec::new());
     socket.write_all(&greeting.concat()).await.unwrap();
     socket.read_to_end(&mut answer).await.unwrap();
     assert!(String::from_utf8_lossy(&answer).contains("written in format 999"));
@@ -127,7 +131,8 @@ async fn a_node_that_has_been_replaced_is_no_longer_heard() {
     worker.serve(Service::Admin, |_, ()| async {});
     let before = real::open(MOVER, directories[1].path(), &old, peers(&old)).await.unwrap();
     let after = real::open(MOVER, directories[2].path(), &new, peers(&new)).await.unwrap();
-    let is_heard = async |host: &Host| host.call::<_, ()>(WORKER, Service::Admin, &()).await.is_ok();
+    let is_heard =
+        async |host: &Host| host.call::<_, ()>(WORKER, Service::Admin, &()).await.is_ok();
     assert!(is_heard(&before).await && !is_heard(&after).await);
     book.replace(peers(&new));
     assert!(is_heard(&after).await && !is_heard(&before).await);

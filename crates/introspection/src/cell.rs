@@ -40,7 +40,8 @@ impl<T: Cell> Cell for Option<T> {
 /// An array.
 impl<T: Cell> Cell for Vec<T> {
     fn text(&self) -> Option<String> {
-        let quoted = |text: String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
+        let quoted =
+            |text: String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
         let elements: Vec<_> =
             self.iter().map(|cell| cell.text().map_or("NULL".to_owned(), quoted)).collect();
         Some(format!("{{{}}}", elements.join(",")))

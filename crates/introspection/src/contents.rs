@@ -96,7 +96,8 @@ pub enum Kind {
         query: String,
         uses: Vec<Oid>,
     },
-    /// A system table outside `pg_catalog`, so that tools do not take it for one of the user's tables.
+    /// A system table outside `pg_catalog`, so that tools do not take it for one of the user's
+    /// tables.
     SystemView,
     MaterializedView {
         query: String,
@@ -216,7 +217,9 @@ impl Relation {
     /// A view's query as it was written, with a semicolon.
     pub fn definition(&self) -> Option<String> {
         match &self.kind {
-            Kind::View { query, .. } | Kind::MaterializedView { query, .. } => Some(format!(" {query};")),
+            Kind::View { query, .. } | Kind::MaterializedView { query, .. } => {
+                Some(format!(" {query};"))
+            }
             _ => None,
         }
     }
@@ -235,9 +238,9 @@ impl Relation {
     }
 
     pub fn references(&self) -> impl Iterator<Item = &Reference> {
-        self.constraints
-            .iter()
-            .filter_map(|it| if let Rule::ForeignKey(reference) = &it.rule { Some(reference) } else { None })
+        self.constraints.iter().filter_map(|it| {
+            if let Rule::ForeignKey(reference) = &it.rule { Some(reference) } else { None }
+        })
     }
 
     pub fn column(&self, number: usize) -> Option<&Column> {

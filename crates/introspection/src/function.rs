@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
 };
 use understudy_dialect::{ForeignFunction, Result, SqlType};
 use understudy_rows::{Value, value_at};
@@ -92,13 +93,20 @@ impl ScalarUDFImpl for Body {
         Ok(self.returns.arrow())
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
+    fn invoke_with_args(
+        &self,
+        call: ScalarFunctionArgs,
+    ) -> datafusion::common::Result<ColumnarValue> {
         let columns = call.args.iter().map(|value| value.to_array(call.number_rows));
         let columns = columns.collect::<datafusion::common::Result<Vec<_>>>()?;
         let answer = |row| {
             let values: Vec<_> =
                 columns.iter().map(|column| value_at(column, row)).collect::<Result<_, _>>()?;
-            if values.first().is_some_and(Value::is_null) { Ok(None) } else { (self.run)(&Arguments(values)) }
+            if values.first().is_some_and(Value::is_null) {
+                Ok(None)
+            } else {
+                (self.run)(&Arguments(values))
+            }
         };
         Ok(ColumnarValue::Array(cell::array(self.returns, (0..call.number_rows).map(answer))?))
     }

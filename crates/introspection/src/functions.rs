@@ -1,7 +1,8 @@
-//! The functions that look things up in the catalog. As in PostgreSQL, an oid that names nothing gives null.
+//! The functions that look things up in the catalog. As in PostgreSQL, an oid that names nothing
+//! gives null.
 //!
-//! The planner turns a cast between text and `regclass` into a call of `regclassin` or `regclassout`, and likewise
-//! for the other aliases of `oid`.
+//! The planner turns a cast between text and `regclass` into a call of `regclassin` or
+//! `regclassout`, and likewise for the other aliases of `oid`.
 
 use std::sync::Arc;
 
@@ -9,7 +10,9 @@ use datafusion::logical_expr::Volatility;
 use understudy_dialect::SqlType::{
     self, Bool, Int4, Int8, Name, RegClass, RegNamespace, RegRole, RegType, Text,
 };
-use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier};
+use understudy_dialect::{
+    ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier,
+};
 
 use crate::inventory::Class;
 use crate::{Arguments, Cell, Inventory, Kind, Oid, Rule, SystemCatalog, function, tables};
@@ -26,15 +29,25 @@ const DEFINITIONS: &[Definition] = &[
     Definition("regclassin", &[Text], 0, RegClass, |all, it| {
         required(it, "relation", all.relation_named(it.text(0))?)
     }),
-    Definition("regtypein", &[Text], 0, RegType, |_, it| required(it, "type", type_named(it.text(0)))),
+    Definition("regtypein", &[Text], 0, RegType, |_, it| {
+        required(it, "type", type_named(it.text(0)))
+    }),
     Definition("regnamespacein", &[Text], 0, RegNamespace, |all, it| {
         required(it, "schema", all.schema_named(it.text(0))?)
     }),
-    Definition("regrolein", &[Text], 0, RegRole, |all, it| required(it, "role", all.role_named(it.text(0))?)),
-    Definition("regprocin", &[Text], 0, Name, |_, it| answer(it.text(0).trim_start_matches("pg_catalog."))),
-    Definition("to_regclass", &[Text], 0, RegClass, |all, it| answer(all.relation_named(it.text(0))?)),
+    Definition("regrolein", &[Text], 0, RegRole, |all, it| {
+        required(it, "role", all.role_named(it.text(0))?)
+    }),
+    Definition("regprocin", &[Text], 0, Name, |_, it| {
+        answer(it.text(0).trim_start_matches("pg_catalog."))
+    }),
+    Definition("to_regclass", &[Text], 0, RegClass, |all, it| {
+        answer(all.relation_named(it.text(0))?)
+    }),
     Definition("to_regtype", &[Text], 0, RegType, |_, it| answer(type_named(it.text(0)))),
-    Definition("to_regnamespace", &[Text], 0, RegNamespace, |all, it| answer(all.schema_named(it.text(0))?)),
+    Definition("to_regnamespace", &[Text], 0, RegNamespace, |all, it| {
+        answer(all.schema_named(it.text(0))?)
+    }),
     Definition("to_regrole", &[Text], 0, RegRole, |all, it| answer(all.role_named(it.text(0))?)),
     Definition("regclassout", &[RegClass], 0, Text, |all, it| {
         or_number(it, all.class(it).map(|class| all.short_name(class)))
@@ -54,13 +67,17 @@ const DEFINITIONS: &[Definition] = &[
         answer(all.class(it).and_then(|view| view.definition()))
     }),
     Definition("pg_get_ruledef", &[OID, Bool], 1, Text, |all, it| answer(rule_definition(all, it))),
-    Definition("pg_get_indexdef", &[OID, Int4, Bool], 2, Text, |all, it| answer(index_definition(all, it))),
+    Definition("pg_get_indexdef", &[OID, Int4, Bool], 2, Text, |all, it| {
+        answer(index_definition(all, it))
+    }),
     Definition("pg_get_constraintdef", &[OID, Bool], 1, Text, |all, it| {
         answer(constraint_definition(all, it))
     }),
     Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, serial_sequence),
     Definition("pg_get_userbyid", &[OID], 0, Name, |all, it| {
-        answer(all.role_name(it).map_or_else(|| format!("unknown (OID={})", it.oid(0)), str::to_owned))
+        answer(
+            all.role_name(it).map_or_else(|| format!("unknown (OID={})", it.oid(0)), str::to_owned),
+        )
     }),
     Definition("pg_encoding_to_char", &[Int4], 0, Name, |_, it| match it.integer(0) {
         Some(tables::UTF8) => answer("UTF8"),
@@ -77,7 +94,12 @@ const DEFINITIONS: &[Definition] = &[
     }),
     Definition("pg_type_is_visible", &[OID], 0, Bool, |_, it| answer(type_of(it).map(|_| true))),
     Definition("pg_collation_is_visible", &[OID], 0, Bool, |_, it| {
-        answer(tables::COLLATIONS.iter().any(|collation| it.oid(0) == Oid::from(collation.0)).then_some(true))
+        answer(
+            tables::COLLATIONS
+                .iter()
+                .any(|collation| it.oid(0) == Oid::from(collation.0))
+                .then_some(true),
+        )
     }),
     Definition("pg_relation_is_publishable", &[RegClass], 0, Bool, |all, it| {
         answer(all.class(it).map(|_| false))
@@ -88,9 +110,13 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_is_other_temp_schema", &[OID], 0, Bool, |all, it| {
         answer(all.schema(it.oid(0)).is_some_and(|schema| all.is_others_temporary(&schema.name)))
     }),
-    Definition("has_table_privilege has_any_column_privilege", &[RegClass, Text], 0, Bool, |all, it| {
-        all.may_use_table(it, 0)
-    }),
+    Definition(
+        "has_table_privilege has_any_column_privilege",
+        &[RegClass, Text],
+        0,
+        Bool,
+        |all, it| all.may_use_table(it, 0),
+    ),
     Definition(
         "has_table_privilege has_any_column_privilege",
         &[Name, RegClass, Text],
@@ -99,9 +125,15 @@ const DEFINITIONS: &[Definition] = &[
         |all, it| all.may_use_table(it, 1),
     ),
     Definition("has_schema_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 0)),
-    Definition("has_schema_privilege", &[Name, Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 1)),
-    Definition("has_database_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_database(it, 0)),
-    Definition("has_database_privilege", &[Name, Text, Text], 0, Bool, |all, it| all.may_use_database(it, 1)),
+    Definition("has_schema_privilege", &[Name, Text, Text], 0, Bool, |all, it| {
+        all.may_use_schema(it, 1)
+    }),
+    Definition("has_database_privilege", &[Text, Text], 0, Bool, |all, it| {
+        all.may_use_database(it, 0)
+    }),
+    Definition("has_database_privilege", &[Name, Text, Text], 0, Bool, |all, it| {
+        all.may_use_database(it, 1)
+    }),
     Definition("pg_is_in_recovery", &[], 0, Bool, |_, _| answer(false)),
     Definition("pg_size_pretty", &[Int8], 0, Text, |_, it| answer(it.integer(0).map(pretty_size))),
     // A gateway does not know how many bytes the workers hold.
@@ -137,13 +169,18 @@ pub fn catalog_function(
     arguments: usize,
     catalog: impl FnOnce() -> Result<Arc<SystemCatalog>>,
 ) -> Result<Option<ForeignFunction>> {
-    let found = DEFINITIONS.iter().filter(|definition| definition.0.split(' ').any(|known| known == name));
+    let found =
+        DEFINITIONS.iter().filter(|definition| definition.0.split(' ').any(|known| known == name));
     let found = found.min_by_key(|definition| definition.1.len().abs_diff(arguments));
     let Some(&Definition(_, parameters, optional, returns, run)) = found else { return Ok(None) };
     let inventory = catalog()?.inventory.clone();
-    Ok(Some(function(name, (parameters, optional), returns, Volatility::Stable, move |arguments| {
-        run(&inventory, arguments)
-    })))
+    Ok(Some(function(
+        name,
+        (parameters, optional),
+        returns,
+        Volatility::Stable,
+        move |arguments| run(&inventory, arguments),
+    )))
 }
 
 fn answer(cell: impl Cell) -> Result<Option<String>> {
@@ -167,7 +204,11 @@ fn required(name: &Arguments, kind: &str, found: Option<Oid>) -> Result<Option<S
 }
 
 fn or_number(oid: &Arguments, name: Option<String>) -> Result<Option<String>> {
-    answer(name.unwrap_or_else(|| if oid.oid(0) == 0 { "-".to_owned() } else { oid.oid(0).to_string() }))
+    answer(
+        name.unwrap_or_else(
+            || if oid.oid(0) == 0 { "-".to_owned() } else { oid.oid(0).to_string() },
+        ),
+    )
 }
 
 impl Inventory {
@@ -194,7 +235,8 @@ impl Inventory {
 }
 
 fn type_named(text: &str) -> Option<Oid> {
-    let spelling = text.strip_prefix('_').map_or_else(|| text.to_owned(), |element| format!("{element}[]"));
+    let spelling =
+        text.strip_prefix('_').map_or_else(|| text.to_owned(), |element| format!("{element}[]"));
     SqlType::from_name(&spelling).ok().map(|found| found.oid().into())
 }
 
@@ -204,9 +246,10 @@ fn type_of(oid: &Arguments) -> Option<SqlType> {
 
 fn format_type(arguments: &Arguments) -> String {
     match (type_of(arguments), arguments.integer(1)) {
-        (Some(time @ (SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz)), Some(precision @ 0..)) => {
-            time.to_string().replacen(' ', &format!("({precision}) "), 1)
-        }
+        (
+            Some(time @ (SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz)),
+            Some(precision @ 0..),
+        ) => time.to_string().replacen(' ', &format!("({precision}) "), 1),
         (Some(SqlType::Char(_)), Some(-1)) => "bpchar".to_owned(),
         (Some(found), modifier) => {
             found.with_typmod(modifier.map_or(-1, |modifier| modifier.max(-1) as i32)).to_string()
@@ -239,8 +282,8 @@ fn index_definition(inventory: &Inventory, arguments: &Arguments) -> Option<Stri
 
 fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
     let table = &inventory.classes[inventory.constrained.get(&arguments.oid(0))?];
-    let constraint =
-        &table.constraints[table.constraint_oids.iter().position(|&oid| oid == arguments.oid(0))?];
+    let constraint = &table.constraints
+        [table.constraint_oids.iter().position(|&oid| oid == arguments.oid(0))?];
     Some(match &constraint.rule {
         Rule::PrimaryKey => format!("PRIMARY KEY ({})", table.column_list(&constraint.columns)),
         Rule::Unique { nulls_are_distinct } => {
@@ -254,9 +297,13 @@ fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option
             let parent = inventory.classes.get(&reference.table)?;
             let (ours, theirs) =
                 (table.column_list(&constraint.columns), parent.column_list(&reference.columns));
-            let mut text =
-                format!("FOREIGN KEY ({ours}) REFERENCES {}({theirs})", inventory.short_name(parent));
-            for (event, reaction) in [("UPDATE", reference.on_update), ("DELETE", reference.on_delete)] {
+            let mut text = format!(
+                "FOREIGN KEY ({ours}) REFERENCES {}({theirs})",
+                inventory.short_name(parent)
+            );
+            for (event, reaction) in
+                [("UPDATE", reference.on_update), ("DELETE", reference.on_delete)]
+            {
                 text.extend((reaction != "NO ACTION").then(|| format!(" ON {event} {reaction}")));
             }
             text + if reference.is_deferred { " DEFERRABLE INITIALLY DEFERRED" } else { "" }
@@ -270,8 +317,10 @@ fn serial_sequence(inventory: &Inventory, names: &Arguments) -> Result<Option<St
     let Some(table) = inventory.relation_named(names.text(0))? else {
         return required(names, "relation", None);
     };
-    let position = inventory.classes[&table].columns.iter().position(|column| column.name == names.text(1));
-    let missing = || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", names.text(1)));
+    let position =
+        inventory.classes[&table].columns.iter().position(|column| column.name == names.text(1));
+    let missing =
+        || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", names.text(1)));
     answer(inventory.sequence_of(table, position.ok_or_else(missing)? + 1).map(Class::full_name))
 }
 
@@ -290,6 +339,7 @@ fn object_comment(inventory: &Inventory, arguments: &Arguments) -> Option<String
 fn pretty_size(bytes: i64) -> String {
     let in_unit = |power: u32| (bytes as f64 / 1024f64.powi(power as i32)).round();
     let mut units = (0..).zip(["bytes", "kB", "MB", "GB", "TB"]);
-    let (power, unit) = units.find(|&(power, _)| in_unit(power).abs() < 10240.0).unwrap_or((5, "PB"));
+    let (power, unit) =
+        units.find(|&(power, _)| in_unit(power).abs() < 10240.0).unwrap_or((5, "PB"));
     format!("{} {unit}", in_unit(power))
 }

@@ -17,8 +17,12 @@ use crate::{Access, Column, Contents, Index, Kind, ObjectAccess, Oid, Relation, 
 pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "understudy"];
 
 pub(crate) const CATALOG_SCHEMA: Oid = 11;
-const BUILT_IN_SCHEMAS: [(Oid, &str); 4] =
-    [(CATALOG_SCHEMA, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (13001, "understudy")];
+const BUILT_IN_SCHEMAS: [(Oid, &str); 4] = [
+    (CATALOG_SCHEMA, "pg_catalog"),
+    (2200, "public"),
+    (13000, "information_schema"),
+    (13001, "understudy"),
+];
 
 pub(crate) const PG_CLASS: Oid = 1259;
 pub(crate) const PG_NAMESPACE: Oid = 2615;
@@ -85,8 +89,11 @@ impl Inventory {
         contents: Contents,
         system_tables: impl Iterator<Item = (TableName, &'t [RelationColumn])>,
     ) -> Inventory {
-        let built_in =
-            BUILT_IN_SCHEMAS.map(|(oid, name)| Schema { oid, name: name.to_owned(), comment: None });
+        let built_in = BUILT_IN_SCHEMAS.map(|(oid, name)| Schema {
+            oid,
+            name: name.to_owned(),
+            comment: None,
+        });
         let schemas = built_in.into_iter().chain(contents.schemas);
         let mut inventory = Inventory {
             database: contents.database,
@@ -100,7 +107,12 @@ impl Inventory {
             constrained: BTreeMap::new(),
             by_name: BTreeMap::new(),
             hashed: BTreeSet::new(),
-            referenced: contents.relations.iter().flat_map(Relation::references).map(|it| it.table).collect(),
+            referenced: contents
+                .relations
+                .iter()
+                .flat_map(Relation::references)
+                .map(|it| it.table)
+                .collect(),
         };
         for (name, columns) in system_tables {
             inventory.add_system_table(name, columns);
@@ -111,14 +123,18 @@ impl Inventory {
 
     fn add_system_table(&mut self, (schema, name): TableName, columns: &[RelationColumn]) {
         let known = WELL_KNOWN_TABLES.iter().find(|known| known.1 == name);
-        let oid = known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
+        let oid =
+            known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
         self.add(Relation {
             rows: None,
             oid,
             schema: schema.to_owned(),
             name: name.to_owned(),
             kind: if schema == "pg_catalog" { Kind::Table } else { Kind::SystemView },
-            columns: columns.iter().map(|column| Column::new(&column.name, column.sql_type)).collect(),
+            columns: columns
+                .iter()
+                .map(|column| Column::new(&column.name, column.sql_type))
+                .collect(),
             constraints: Vec::new(),
             indexes: Vec::new(),
             comment: None,
@@ -131,15 +147,18 @@ impl Inventory {
             let (oid, name) = (self.hashed_oid(&relation.schema), relation.schema.clone());
             self.schemas.insert(name.clone(), Schema { oid, name, comment: None });
         }
-        let mut part = |kind: &str, name: &str| self.hashed_oid(&format!("{} {kind} {name}", relation.oid));
+        let mut part =
+            |kind: &str, name: &str| self.hashed_oid(&format!("{} {kind} {name}", relation.oid));
         let constraint_oids: Vec<_> =
             relation.constraints.iter().map(|each| part("constraint", &each.name)).collect();
-        let default = |column: &Column| column.default.as_ref().map_or(0, |_| part("default", &column.name));
+        let default =
+            |column: &Column| column.default.as_ref().map_or(0, |_| part("default", &column.name));
         let default_oids = relation.columns.iter().map(default).collect();
         self.constrained.extend(constraint_oids.iter().map(|&oid| (oid, relation.oid)));
         for each in &relation.indexes {
             // A constraint's index shares its name and its oid.
-            let shared = relation.constraints.iter().position(|constraint| constraint.name == each.name);
+            let shared =
+                relation.constraints.iter().position(|constraint| constraint.name == each.name);
             let oid = shared.map_or_else(
                 || self.hashed_oid(&format!("{} index {}", relation.oid, each.name)),
                 |at| constraint_oids[at],
@@ -151,9 +170,12 @@ impl Inventory {
         if !relation.is_index() || !self.by_name.contains_key(&name) {
             self.by_name.insert(name, relation.oid);
         }
-        let owned = if let Kind::Index { table, .. } = relation.kind { table } else { relation.oid };
-        let (namespace, owner) =
-            (self.schemas[&relation.schema].oid, self.owner(self.access.relations.get(&owned)).clone());
+        let owned =
+            if let Kind::Index { table, .. } = relation.kind { table } else { relation.oid };
+        let (namespace, owner) = (
+            self.schemas[&relation.schema].oid,
+            self.owner(self.access.relations.get(&owned)).clone(),
+        );
         self.classes.insert(
             relation.oid,
             Arc::new(Class {
@@ -177,7 +199,9 @@ impl Inventory {
 
     pub(crate) fn owner(&self, object: Option<&ObjectAccess>) -> &Role {
         let roles = &self.access.roles;
-        object.and_then(|object| roles.iter().find(|role| role.oid == object.owner)).unwrap_or(&roles[0])
+        object
+            .and_then(|object| roles.iter().find(|role| role.oid == object.owner))
+            .unwrap_or(&roles[0])
     }
 
     pub(crate) fn classes_where(&self, wanted: impl Fn(&Class) -> bool) -> Vec<Arc<Class>> {
@@ -194,8 +218,9 @@ impl Inventory {
 
     /// The relation that a name means in a query.
     pub(crate) fn find(&self, name: &[String]) -> Option<Oid> {
-        let within =
-            |schema: &String, name: &String| self.by_name.get(&(schema.clone(), name.clone())).copied();
+        let within = |schema: &String, name: &String| {
+            self.by_name.get(&(schema.clone(), name.clone())).copied()
+        };
         match name {
             [name] => self.search_path.iter().find_map(|schema| within(schema, name)),
             [schema, name] if schema == "pg_temp" => within(&self.temporary_schema, name),
@@ -207,8 +232,9 @@ impl Inventory {
 
     /// The sequence that a column owns.
     pub(crate) fn sequence_of(&self, table: Oid, column: usize) -> Option<&Class> {
-        let is_it =
-            |class: &&Class| class.sequence().is_some_and(|sequence| sequence.owner == Some((table, column)));
+        let is_it = |class: &&Class| {
+            class.sequence().is_some_and(|sequence| sequence.owner == Some((table, column)))
+        };
         self.classes.values().map(|class| &**class).find(is_it)
     }
 
@@ -253,9 +279,13 @@ impl Class {
         let (name, keys) = (quote_identifier(&self.name), index.keys.join(", "));
         let unique = if index.is_unique { "UNIQUE " } else { "" };
         let nulls = if index.nulls_are_distinct { "" } else { " NULLS NOT DISTINCT" };
-        let predicate =
-            index.predicate.as_ref().map_or(String::new(), |predicate| format!(" WHERE {predicate}"));
-        format!("CREATE {unique}INDEX {name} ON {table_name} USING btree ({keys}){nulls}{predicate}")
+        let predicate = index
+            .predicate
+            .as_ref()
+            .map_or(String::new(), |predicate| format!(" WHERE {predicate}"));
+        format!(
+            "CREATE {unique}INDEX {name} ON {table_name} USING btree ({keys}){nulls}{predicate}"
+        )
     }
 }
 

@@ -22,8 +22,8 @@ mod tables;
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
-    Access, Column, Constraint, Contents, Index, Kind, ObjectAccess, Oid, Reference, Relation, Role,
-    RoleVariables, Rule, Schema, Sequence,
+    Access, Column, Constraint, Contents, Index, Kind, ObjectAccess, Oid, Reference, Relation,
+    Role, RoleVariables, Rule, Schema, Sequence,
 };
 pub use function::{Arguments, function};
 pub use functions::catalog_function;

@@ -26,14 +26,22 @@ impl Inventory {
                 Some(access) => self.holds_any(&access.privileges, arguments, first),
                 None => self.holds_any(&["USAGE", "CREATE"], arguments, first),
             },
-            name => Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{name}\" does not exist"))),
+            name => {
+                Err(SqlState::INVALID_SCHEMA_NAME
+                    .error(format!("schema \"{name}\" does not exist")))
+            }
         }
     }
 
     pub(crate) fn may_use_database(&self, arguments: &Arguments, first: usize) -> Answer {
         match arguments.text(first) {
-            name if name == self.database => self.holds_any(&self.access.database, arguments, first),
-            name => Err(SqlState::INVALID_CATALOG_NAME.error(format!("database \"{name}\" does not exist"))),
+            name if name == self.database => {
+                self.holds_any(&self.access.database, arguments, first)
+            }
+            name => {
+                Err(SqlState::INVALID_CATALOG_NAME
+                    .error(format!("database \"{name}\" does not exist")))
+            }
         }
     }
 
@@ -41,7 +49,8 @@ impl Inventory {
         if first > 0 && arguments.text(0) != self.user {
             return Err(SqlError::unsupported("asking about another user's privileges"));
         }
-        let is_held = |wanted: &str| held.iter().any(|held| held.eq_ignore_ascii_case(wanted.trim()));
+        let is_held =
+            |wanted: &str| held.iter().any(|held| held.eq_ignore_ascii_case(wanted.trim()));
         Ok(arguments.text(first + 1).split(',').any(is_held).text())
     }
 }

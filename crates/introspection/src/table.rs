@@ -121,7 +121,10 @@ impl<T: Send> SystemTable for Table<T> {
     async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch> {
         let rows = (self.list)(inventory).await?;
         let array = |&position: &usize| {
-            cell::array(self.columns[position].sql_type, rows.iter().map(&self.readers[position]).map(Ok))
+            cell::array(
+                self.columns[position].sql_type,
+                rows.iter().map(&self.readers[position]).map(Ok),
+            )
         };
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;
         let schema = Arc::new(arrow_schema(&self.columns).project(columns)?);
@@ -175,7 +178,8 @@ impl TableProvider for Source {
         _: &[Expr],
         _: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
-        let columns = projection.cloned().unwrap_or_else(|| (0..self.table.columns().len()).collect());
+        let columns =
+            projection.cloned().unwrap_or_else(|| (0..self.table.columns().len()).collect());
         let batch = self.table.read(self.inventory.clone(), &columns).await?;
         let schema = batch.schema();
         Ok(MemorySourceConfig::try_new_exec(&[vec![batch]], schema, None)?)

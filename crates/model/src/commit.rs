@@ -1,7 +1,9 @@
-//! Transactions: prepare, propose, decide, resolve, forget. A gateway that dies is one that takes no further step.
+//! Transactions: prepare, propose, decide, resolve, forget. A gateway that dies is one that takes
+//! no further step.
 //!
-//! A writer with no reads to check is stamped and decided in one step at the council. One with reads, as each of two
-//! rivals is, takes its timestamp first, checks them there, and then asks the council to decide.
+//! A writer with no reads to check is stamped and decided in one step at the council. One with
+//! reads, as each of two rivals is, takes its timestamp first, checks them there, and then asks the
+//! council to decide.
 
 use crate::log::Record::{Aborted, Blank, Committed, Prepared};
 use crate::log::Writer;
@@ -10,8 +12,9 @@ use crate::{Design, Rule, Second, Taken, require};
 
 /// The copy, if it believes that it may write the log.
 fn acting(state: &mut State, side: Side) -> Option<&mut SliceCopy> {
-    Some(&mut state[side])
-        .filter(|copy| copy.role == Role::Acting && copy.primary_state.gate != Gate::AskedToHandBack)
+    Some(&mut state[side]).filter(|copy| {
+        copy.role == Role::Acting && copy.primary_state.gate != Gate::AskedToHandBack
+    })
 }
 
 impl Design {
@@ -20,13 +23,18 @@ impl Design {
     }
 
     fn is_prepared(&self, state: &State, writer: Writer) -> bool {
-        let counts = state.commit_index.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
+        let counts =
+            state.commit_index.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
         self.writes(writer) && state[writer].phase == Phase::Preparing && counts
     }
 
     pub(crate) fn prepare(&self, state: &mut State, writer: Writer, side: Side) -> Taken {
         let copy = acting(state, side)?;
-        require(self.writes(writer) && !copy.log.holds(Prepared(writer)) && !copy.log.has_resolved(writer))?;
+        require(
+            self.writes(writer)
+                && !copy.log.holds(Prepared(writer))
+                && !copy.log.has_resolved(writer),
+        )?;
         copy.append(Prepared(writer));
         Some(())
     }
@@ -36,7 +44,8 @@ impl Design {
         match self.bounds.second {
             Second::Rival => {
                 let stamped = Phase::Stamped { epoch: state.roles.epoch };
-                state[writer].phase = if self.keeps(Rule::CheckReads) { stamped } else { Phase::Checked };
+                state[writer].phase =
+                    if self.keeps(Rule::CheckReads) { stamped } else { Phase::Checked };
                 state.lower_timestamp.get_or_insert(writer);
             }
             Second::Reader => {
@@ -69,7 +78,10 @@ impl Design {
     pub(crate) fn read(&self, state: &mut State, reader: Writer, side: Side) -> Taken {
         let Phase::Stamped { epoch } = state[reader].phase else { return None };
         let (copy, writer) = (state[side], reader.other());
-        require(copy.is_current() && (copy.roles.epoch >= epoch || !self.keeps(Rule::ReadInTheStampsEpoch)))?;
+        require(
+            copy.is_current()
+                && (copy.roles.epoch >= epoch || !self.keeps(Rule::ReadInTheStampsEpoch)),
+        )?;
         let mut seen = false;
         if state.lower_timestamp == Some(writer) {
             let is_in_doubt = copy.log.holds(Prepared(writer)) && !copy.log.has_resolved(writer);
@@ -87,8 +99,9 @@ impl Design {
         Some(())
     }
 
-    /// Whether the writer committed, or `None` if the reader must wait, or have it settled. Of a proposal, its gateway
-    /// knows what came with its latest timestamp, and what is not listed there lies after that timestamp.
+    /// Whether the writer committed, or `None` if the reader must wait, or have it settled. Of a
+    /// proposal, its gateway knows what came with its latest timestamp, and what is not listed
+    /// there lies after that timestamp.
     fn ask_gateway(&self, state: &State, writer: Writer) -> Option<bool> {
         match (state[writer].phase, state[writer].decision) {
             (_, Decision::Forgotten) => None,
@@ -101,7 +114,8 @@ impl Design {
         }
     }
 
-    /// A copy logs the first transaction's outcome, because the gateway told it or because it asked the council.
+    /// A copy logs the first transaction's outcome, because the gateway told it or because it asked
+    /// the council.
     pub(crate) fn resolve(&self, state: &mut State, side: Side) -> Taken {
         let writer = Writer::First;
         let log = acting(state, side)?.log;
@@ -138,7 +152,9 @@ impl Design {
     /// A rival adds nothing to the races of forgetting a commit, so they are searched without one.
     pub(crate) fn forget(&self, state: &mut State) -> Taken {
         let writer = Writer::First;
-        require(self.bounds.second == Second::Reader && state[writer].decision == Decision::Committed)?;
+        require(
+            self.bounds.second == Second::Reader && state[writer].decision == Decision::Committed,
+        )?;
         let is_logged = |copy: &SliceCopy| copy.log.holds(Committed(writer));
         require(match self.keeps(Rule::ForgetLast) {
             true => state.commit_index.holds(Committed(writer)),
@@ -150,8 +166,8 @@ impl Design {
 }
 
 impl State {
-    /// The reader takes the very next timestamp. An earlier one has nothing to see, and a later one comes with a newer
-    /// map, so it may only ask fewer copies.
+    /// The reader takes the very next timestamp. An earlier one has nothing to see, and a later one
+    /// comes with a newer map, so it may only ask fewer copies.
     fn stamp_before_the_reader(&mut self) {
         self.lower_timestamp = Some(Writer::First);
         self[Writer::Second].phase = Phase::Stamped { epoch: self.roles.epoch };

@@ -1,18 +1,21 @@
-//! Changes of roles: a copy asks, the council compares and swaps, and each copy hears of it when it does.
+//! Changes of roles: a copy asks, the council compares and swaps, and each copy hears of it when it
+//! does.
 
 use crate::log::Record;
 use crate::state::{Gate, PrimaryState, Request, Role, Roles, Side, State};
 use crate::{Design, Rule, Taken, require};
 
 impl Design {
-    /// The witness stays, so the floor can too. This is also how a primary withdraws any other request:
-    /// whichever is swapped first ends the epoch.
+    /// The witness stays, so the floor can too. This is also how a primary withdraws any other
+    /// request: whichever is swapped first ends the epoch.
     pub(crate) fn ask_to_serve_alone(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
         let sealed = copy.roles.epoch < state.witness.sealed_below;
         require(
             copy.is_current()
-                && (copy.roles.standby.is_some() || copy.primary_state.gate != Gate::Open || sealed),
+                && (copy.roles.standby.is_some()
+                    || copy.primary_state.gate != Gate::Open
+                    || sealed),
         )?;
         self.ask(state, side, Roles { acting: copy.member, standby: None, ..copy.roles })
     }
@@ -20,7 +23,9 @@ impl Design {
     pub(crate) fn ask_to_hand_back(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
         require(
-            side == Side::Fallback && copy.role == Role::Acting && copy.primary_state.gate == Gate::Open,
+            side == Side::Fallback
+                && copy.role == Role::Acting
+                && copy.primary_state.gate == Gate::Open,
         )?;
         require(copy.primary_state.replicated == copy.length() && state.commit_index == copy.log)?;
         state[side].primary_state.gate = Gate::AskedToHandBack;
@@ -28,7 +33,8 @@ impl Design {
         self.ask(state, side, Roles { acting, standby, floor: copy.replicated(), ..copy.roles })
     }
 
-    /// A witness may be replaced although it lives, so the old one is lost only once this is swapped.
+    /// A witness may be replaced although it lives, so the old one is lost only once this is
+    /// swapped.
     pub(crate) fn ask_for_new_witness(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
         require(copy.role == Role::Acting && copy.primary_state.gate == Gate::Open)?;
@@ -36,7 +42,8 @@ impl Design {
         if self.keeps(Rule::PauseForNewWitness) {
             state[side].primary_state.gate = Gate::Asked;
         }
-        let floor = if self.keeps(Rule::FloorsAreDurable) { copy.replicated() } else { copy.log.end() };
+        let floor =
+            if self.keeps(Rule::FloorsAreDurable) { copy.replicated() } else { copy.log.end() };
         self.ask(state, side, Roles { witness: copy.roles.witness + 1, floor, ..copy.roles })
     }
 
@@ -62,7 +69,8 @@ impl Design {
         Some(())
     }
 
-    /// The council's comparisons. A request that fails one fails it for ever, so it need not wait its turn.
+    /// The council's comparisons. A request that fails one fails it for ever, so it need not wait
+    /// its turn.
     pub(crate) fn drop_hopeless_requests(&self, state: &mut State) {
         let may_succeed = |Request { from, roles }: &Request| {
             let is_entitled =
@@ -79,7 +87,8 @@ impl Design {
         require(roles.epoch > copy.roles.epoch)?;
         copy.roles = roles;
         if roles.acting != copy.member {
-            copy.role = if roles.standby == Some(copy.member) { Role::Standby } else { Role::Stale };
+            copy.role =
+                if roles.standby == Some(copy.member) { Role::Standby } else { Role::Stale };
             copy.primary_state = PrimaryState::default();
         } else if copy.role == Role::Acting {
             let acknowledged = roles.standby.map_or(0, |_| copy.primary_state.acknowledged);
@@ -93,8 +102,12 @@ impl Design {
             copy.role = Role::Acting;
             copy.append(Record::Blank);
             let (replicated, opening) = (copy.synced, copy.length());
-            copy.primary_state =
-                PrimaryState { follower: roles.standby, replicated, opening, ..PrimaryState::default() };
+            copy.primary_state = PrimaryState {
+                follower: roles.standby,
+                replicated,
+                opening,
+                ..PrimaryState::default()
+            };
         }
         Some(())
     }

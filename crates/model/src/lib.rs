@@ -1,19 +1,21 @@
 //! A model of commit, failover and rejoin together, small enough to check exhaustively.
 //!
-//! There is one slice with two copies, its witness, the council, and two transactions. The first writes to the
-//! slice, and the council decides it. The other either reads the first one's row at a
-//! snapshot, or is its rival in a write skew. [`Bounds`] limit the faults. Within them every order of every
-//! [`Step`] is tried, and the four promises are checked in every state. Each [`Rule`] can be left out, to show
-//! that the checker then finds the race that the rule is for.
+//! There is one slice with two copies, its witness, the council, and two transactions. The first
+//! writes to the slice, and the council decides it. The other either reads the first one's row at a
+//! snapshot, or is its rival in a write skew. [`Bounds`] limit the faults. Within them every order
+//! of every [`Step`] is tried, and the four promises are checked in every state. Each [`Rule`] can
+//! be left out, to show that the checker then finds the race that the rule is for.
 //!
-//! A call is one step at its receiver, and the caller acts on the reply in a later step, or never. Any request
-//! may be made again at any time, of any copy. That covers messages that are delayed, repeated or lost, and
-//! nodes that pause or are cut off, without a queue to multiply the states. Requests to the council do wait in
-//! a queue, because they outlive both their sender's intent and its process. Nothing here knows who is alive:
-//! any copy may report its peer as failed whenever it likes.
+//! A call is one step at its receiver, and the caller acts on the reply in a later step, or never.
+//! Any request may be made again at any time, of any copy. That covers messages that are delayed,
+//! repeated or lost, and nodes that pause or are cut off, without a queue to multiply the states.
+//! Requests to the council do wait in a queue, because they outlive both their sender's intent and
+//! its process. Nothing here knows who is alive: any copy may report its peer as failed whenever it
+//! likes.
 //!
-//! Left out: locks and loans, the horizon, files and compaction, and the council's own replication. The simulator has them.
-//! Locks, a second slice and the catalog have a model of their own, in [`isolation`].
+//! Left out: locks and loans, the horizon, files and compaction, and the council's own replication.
+//! The simulator has them. Locks, a second slice and the catalog have a model of their own, in
+//! [`isolation`].
 
 mod commit;
 mod failover;
@@ -152,13 +154,16 @@ impl Model for Design {
                 steps.extend([Prepare, Read].map(|step| step(writer, side)));
             }
             steps.extend(
-                [Resolve, Ship, CollectAcknowledgement, TellWitnessEarly, Count].map(|step| step(side)),
+                [Resolve, Ship, CollectAcknowledgement, TellWitnessEarly, Count]
+                    .map(|step| step(side)),
             );
             steps.extend(
-                [AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil].map(|step| step(side)),
+                [AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil]
+                    .map(|step| step(side)),
             );
             steps.extend(
-                [ReclaimByWitness, ReclaimByPeer, TakeOver, Join, AskToPromote].map(|step| step(side)),
+                [ReclaimByWitness, ReclaimByPeer, TakeOver, Join, AskToPromote]
+                    .map(|step| step(side)),
             );
             steps.extend((0..=state[side].log.len()).map(|kept| Crash(side, kept)));
             steps.push(RestoreDivergedDisk(side));
@@ -172,8 +177,9 @@ impl Model for Design {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         self.take(&mut next, step)?;
-        (next != *state && next.requests.iter().all(|request| request.roles.epoch <= self.bounds.epochs))
-            .then_some(next)
+        (next != *state
+            && next.requests.iter().all(|request| request.roles.epoch <= self.bounds.epochs))
+        .then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Design>> {

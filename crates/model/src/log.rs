@@ -17,7 +17,8 @@ impl Writer {
     }
 }
 
-/// A list that needs no allocation. Places past its end hold the default, so equal lists hash alike.
+/// A list that needs no allocation. Places past its end hold the default, so equal lists hash
+/// alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Few<T, const CAPACITY: usize> {
     items: [T; CAPACITY],
@@ -96,6 +97,7 @@ impl Log {
     }
 
     pub fn end(&self) -> Position {
-        self.last().map_or(Position::default(), |last| Position { epoch: last.epoch, index: self.length })
+        self.last()
+            .map_or(Position::default(), |last| Position { epoch: last.epoch, index: self.length })
     }
 }

@@ -22,7 +22,9 @@ impl Promise {
     pub fn name(self) -> &'static str {
         match self {
             Promise::Durable => "an acknowledged commit is durable on every current copy",
-            Promise::Serializable => "transactions are atomic, and reads see exactly the commits below them",
+            Promise::Serializable => {
+                "transactions are atomic, and reads see exactly the commits below them"
+            }
             Promise::Available => "either copy can carry on without the other",
             Promise::CaughtUp => "a copy serves only once it holds all that has commit_index",
         }
@@ -51,7 +53,9 @@ fn is_durable(state: &State) -> bool {
     Writer::BOTH.into_iter().all(|writer| match state[writer].decision {
         Decision::Undecided | Decision::Aborted => true,
         Decision::Committed => everywhere(Record::Prepared(writer)),
-        Decision::Forgotten => everywhere(Record::Prepared(writer)) && everywhere(Record::Committed(writer)),
+        Decision::Forgotten => {
+            everywhere(Record::Prepared(writer)) && everywhere(Record::Committed(writer))
+        }
     })
 }
 
@@ -63,19 +67,26 @@ fn is_serializable(state: &State) -> bool {
 }
 
 fn is_caught_up(state: &State) -> bool {
-    let serving = |side: &Side| state[*side].is_current() && state[*side].roles.epoch == state.roles.epoch;
-    Side::BOTH.into_iter().filter(serving).all(|side| state[side].log.starts_with(&state.commit_index))
+    let serving =
+        |side: &Side| state[*side].is_current() && state[*side].roles.epoch == state.roles.epoch;
+    Side::BOTH
+        .into_iter()
+        .filter(serving)
+        .all(|side| state[side].log.starts_with(&state.commit_index))
 }
 
-/// Whichever worker dies now, if the other holds a current copy then that one can settle the first transaction.
-/// A copy that has restarted is excused if its disk is bad, or if there is no witness left to vouch for it.
-/// So can a copy that was evicted, unless a new witness has yet to be given the record.
+/// Whichever worker dies now, if the other holds a current copy then that one can settle the first
+/// transaction. A copy that has restarted is excused if its disk is bad, or if there is no witness
+/// left to vouch for it. So can a copy that was evicted, unless a new witness has yet to be given
+/// the record.
 fn is_available(design: &Design, state: &State) -> bool {
-    let vouched_for = |side| state.bad_disk != Some(side) && state.witness.number == state.roles.witness;
+    let vouched_for =
+        |side| state.bad_disk != Some(side) && state.witness.number == state.roles.witness;
     let has_record =
         !state.witness.has_old_disk && (state.witness.number == 0 || !state.witness.log.is_empty());
-    let must_survive =
-        |&side: &Side| state.is_named(side) || (vouched_for(side) && (state.roles.names(side) || has_record));
+    let must_survive = |&side: &Side| {
+        state.is_named(side) || (vouched_for(side) && (state.roles.names(side) || has_record))
+    };
     Side::BOTH.into_iter().filter(must_survive).all(|side| carries_on_alone(design, *state, side))
 }
 
@@ -84,10 +95,13 @@ fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
     if state.witness.has_old_disk {
         state.replace_witness();
     }
-    let design =
-        Design { bounds: Bounds { witness_losses: state.witness.number, ..design.bounds }, ..*design };
+    let design = Design {
+        bounds: Bounds { witness_losses: state.witness.number, ..design.bounds },
+        ..*design
+    };
     let round = [HearFromCouncil(side), Resolve(side), Count(side)];
-    let appeals = [AskToServeAlone(side), ReclaimByWitness(side), TakeOver(side), AskForNewWitness(side)];
+    let appeals =
+        [AskToServeAlone(side), ReclaimByWitness(side), TakeOver(side), AskForNewWitness(side)];
     for _ in 0..4 {
         round.into_iter().for_each(|step| _ = design.take(&mut state, step));
         let copy = state[side];

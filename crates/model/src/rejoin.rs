@@ -31,7 +31,9 @@ impl Design {
         let (old, roles) = (state[side], state.roles);
         let member = Member { side, incarnation: old.member.incarnation + 1 };
         state[side] = match self.keeps(Rule::RestartsAreStale) {
-            true => SliceCopy { member, roles, log, diverged: old.diverged, ..SliceCopy::default() },
+            true => {
+                SliceCopy { member, roles, log, diverged: old.diverged, ..SliceCopy::default() }
+            }
             false => SliceCopy { log, ..old },
         };
         state[side].sync();
@@ -55,7 +57,8 @@ impl Design {
         require(self.bounds.witness_losses > 0 && state.crashes == 0)?;
         state.crashes = self.bounds.crashes;
         let number = state.witness.number;
-        state.witness = Witness { number, sealed_below: u8::MAX, has_old_disk: true, ..Witness::default() };
+        state.witness =
+            Witness { number, sealed_below: u8::MAX, has_old_disk: true, ..Witness::default() };
         Some(())
     }
 
@@ -63,13 +66,16 @@ impl Design {
     pub(crate) fn reclaim_by_witness(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
         require(
-            copy.role == Role::Stale && copy.roles.names(side) && copy.roles.witness == state.witness.number,
+            copy.role == Role::Stale
+                && copy.roles.names(side)
+                && copy.roles.witness == state.witness.number,
         )?;
         if self.keeps(Rule::SealTheWitness) {
             state.witness.sealed_below = state.witness.sealed_below.max(copy.roles.epoch + 1);
         }
         let witness = state.witness;
-        let lacks_only_the_tail = copy.log.end() >= witness.replicated && witness.log.continues(&copy.log);
+        let lacks_only_the_tail =
+            copy.log.end() >= witness.replicated && witness.log.continues(&copy.log);
         if lacks_only_the_tail && self.keeps(Rule::CompleteFromTheWitness) {
             state[side].log = witness.log;
             state[side].sync();
@@ -80,7 +86,8 @@ impl Design {
         Some(())
     }
 
-    /// Both were current, and both restarted. At most one disk is bad, so the longer log holds all that committed.
+    /// Both were current, and both restarted. At most one disk is bad, so the longer log holds all
+    /// that committed.
     pub(crate) fn reclaim_by_peer(&self, state: &mut State, side: Side) -> Taken {
         let (copy, peer) = (state[side], state[side.peer()]);
         require(copy.role == Role::Stale && peer.role == Role::Stale && copy.roles == peer.roles)?;
@@ -108,12 +115,15 @@ impl Design {
     /// old disk's, which allows more takeovers than can really happen.
     pub(crate) fn take_over(&self, state: &mut State, side: Side) -> Taken {
         let (copy, witness) = (state[side], state.witness);
-        require(!copy.is_current() && !copy.roles.names(side) && copy.roles.witness == witness.number)?;
+        require(
+            !copy.is_current() && !copy.roles.names(side) && copy.roles.witness == witness.number,
+        )?;
         require(!witness.has_old_disk || !self.keeps(Rule::DistrustRestartedWitness))?;
         if self.keeps(Rule::FenceTheSurvivor) {
             state.witness.sealed_below = witness.sealed_below.max(copy.roles.epoch + 1);
         }
-        let is_kept = copy.log.end() >= witness.replicated || self.keeps(Rule::ThirdWorkerKeepsTheRecord);
+        let is_kept =
+            copy.log.end() >= witness.replicated || self.keeps(Rule::ThirdWorkerKeepsTheRecord);
         let leads_on = witness.log.continues(&copy.log) || self.keeps(Rule::TruncateBeforeTakeover);
         if copy.log.end() < witness.log.end() && is_kept && leads_on {
             state[side].log = witness.log;
@@ -122,18 +132,24 @@ impl Design {
         state[side].sync();
         let floor = copy.roles.floor.max(witness.log.end());
         if state[side].log.end() >= floor {
-            self.ask(state, side, Roles { acting: copy.member, standby: None, floor, ..copy.roles });
+            self.ask(
+                state,
+                side,
+                Roles { acting: copy.member, standby: None, floor, ..copy.roles },
+            );
         }
         Some(())
     }
 
-    /// A returner whose log is a prefix of the survivor's is shipped the rest, from the missed-change record.
-    /// Any other takes a snapshot.
+    /// A returner whose log is a prefix of the survivor's is shipped the rest, from the
+    /// missed-change record. Any other takes a snapshot.
     pub(crate) fn join(&self, state: &mut State, side: Side) -> Taken {
         let may_be_restored = state.crashes < self.bounds.crashes && state.bad_disk.is_none();
         let [returner, survivor] = state.pair(side);
         require(
-            returner.role == Role::Stale && survivor.role == Role::Acting && survivor.roles.standby.is_none(),
+            returner.role == Role::Stale
+                && survivor.role == Role::Acting
+                && survivor.roles.standby.is_none(),
         )?;
         let primary_state = survivor.primary_state;
         require(
@@ -147,7 +163,8 @@ impl Design {
             returner.sync();
         }
         returner.role = Role::Joining;
-        (survivor.primary_state.follower, survivor.primary_state.acknowledged) = (Some(returner.member), 0);
+        (survivor.primary_state.follower, survivor.primary_state.acknowledged) =
+            (Some(returner.member), 0);
         Some(())
     }
 
@@ -177,7 +194,11 @@ impl Design {
         self.ask(
             state,
             side,
-            Roles { standby: Some(copy.primary_state.follower?), floor: copy.replicated(), ..copy.roles },
+            Roles {
+                standby: Some(copy.primary_state.follower?),
+                floor: copy.replicated(),
+                ..copy.roles
+            },
         )
     }
 }

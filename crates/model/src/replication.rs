@@ -1,4 +1,5 @@
-//! The log's way from the acting primary to counting: shipped, synced on both copies, and witnessed.
+//! The log's way from the acting primary to counting: shipped, synced on both copies, and
+//! witnessed.
 
 use crate::log::Writer;
 use crate::log::{Log, Record};
@@ -31,19 +32,24 @@ impl Design {
         Some(())
     }
 
-    /// Entries go to the witness at the same moment as to the standby, so it may be ahead of both disks.
+    /// Entries go to the witness at the same moment as to the standby, so it may be ahead of both
+    /// disks.
     pub(crate) fn tell_witness_early(&self, state: &mut State, side: Side) -> Taken {
         let log = state[side].log;
         tell_witness(state, side, log)
     }
 
-    /// The primary syncs, and what is then durable on every current copy is committed if the witness takes it.
+    /// The primary syncs, and what is then durable on every current copy is committed if the
+    /// witness takes it.
     pub(crate) fn count(&self, state: &mut State, side: Side) -> Taken {
-        let accusing =
-            state.requests.iter().any(|request| request.from == side && request.roles.standby.is_none());
+        let accusing = state
+            .requests
+            .iter()
+            .any(|request| request.from == side && request.roles.standby.is_none());
         let copy = &mut state[side];
         require(copy.role == Role::Acting && copy.primary_state.gate == Gate::Open)?;
-        let alone = copy.roles.standby.is_none() || (accusing && !self.keeps(Rule::RemovalComesFirst));
+        let alone =
+            copy.roles.standby.is_none() || (accusing && !self.keeps(Rule::RemovalComesFirst));
         let replicated = if alone { copy.length() } else { copy.primary_state.acknowledged };
         require(replicated >= copy.primary_state.opening.max(copy.primary_state.replicated))?;
         copy.sync();
@@ -54,7 +60,8 @@ impl Design {
                 state[writer].seen_committed |= log.holds(Record::Committed(writer));
                 state[writer].seen_aborted |= log.holds(Record::Aborted(writer));
             }
-            state.commit_index = if log.len() > state.commit_index.len() { log } else { state.commit_index };
+            state.commit_index =
+                if log.len() > state.commit_index.len() { log } else { state.commit_index };
         }
         Some(())
     }
@@ -62,9 +69,12 @@ impl Design {
 
 fn tell_witness(state: &mut State, side: Side, log: Log) -> Taken {
     let (copy, witness) = (state[side], &mut state.witness);
-    require(copy.role == Role::Acting && copy.primary_state.replicated >= copy.primary_state.opening)?;
     require(
-        witness.number == copy.roles.witness && copy.roles.epoch >= witness.sealed_below.max(witness.epoch),
+        copy.role == Role::Acting && copy.primary_state.replicated >= copy.primary_state.opening,
+    )?;
+    require(
+        witness.number == copy.roles.witness
+            && copy.roles.epoch >= witness.sealed_below.max(witness.epoch),
     )?;
     if copy.roles.epoch > witness.epoch || log.len() > witness.log.len() {
         witness.log = log;

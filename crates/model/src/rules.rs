@@ -1,4 +1,5 @@
-//! The rules that the design rests on. The model can do without any one of them, and must then fail.
+//! The rules that the design rests on. The model can do without any one of them, and must then
+//! fail.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -16,7 +17,8 @@ pub enum Rule {
     ReadInTheStampsEpoch,
     /// A proposal is stamped when the council's log applies it, and not when it arrives.
     StampInTheLog,
-    /// A gateway that says that a proposal lies after a snapshot has heard of all its commits below it.
+    /// A gateway that says that a proposal lies after a snapshot has heard of all its commits below
+    /// it.
     TimestampsBringCommits,
     /// The council does not commit what it has aborted.
     FirstOutcomeStands,
@@ -42,8 +44,8 @@ pub enum Rule {
     DistrustRestartedWitness,
     /// It gives up a tail that the survivor overwrote, so that the record leads on from its log.
     TruncateBeforeTakeover,
-    /// A copy that starts to serve alone raises the floor only to what may have committed, which its
-    /// peer can reach.
+    /// A copy that starts to serve alone raises the floor only to what may have committed, which
+    /// its peer can reach.
     FloorIsWhatCounted,
     /// A floor is durable on every copy that the new roles name.
     FloorsAreDurable,

@@ -62,7 +62,8 @@ pub enum Role {
     Acting,
 }
 
-/// What an acting primary has stopped doing, until the epoch changes, because of what it asked the council.
+/// What an acting primary has stopped doing, until the epoch changes, because of what it asked the
+/// council.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Gate {
     #[default]
@@ -190,7 +191,13 @@ impl State {
         let roles = Roles { acting, standby: Some(standby), ..Roles::default() };
         let primary_state = PrimaryState { follower: Some(standby), ..PrimaryState::default() };
         let copies = [
-            SliceCopy { member: acting, role: Role::Acting, roles, primary_state, ..SliceCopy::default() },
+            SliceCopy {
+                member: acting,
+                role: Role::Acting,
+                roles,
+                primary_state,
+                ..SliceCopy::default()
+            },
             SliceCopy { member: standby, role: Role::Standby, roles, ..SliceCopy::default() },
         ];
         State { copies, roles, ..State::default() }
@@ -198,7 +205,9 @@ impl State {
 
     /// The copy on `side`, and its peer.
     pub fn pair(&mut self, side: Side) -> [&mut SliceCopy; 2] {
-        self.copies.get_disjoint_mut([side as usize, side.peer() as usize]).expect("the sides differ")
+        self.copies
+            .get_disjoint_mut([side as usize, side.peer() as usize])
+            .expect("the sides differ")
     }
 
     /// Whether the council names this very incarnation as a current copy.

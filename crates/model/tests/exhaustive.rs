@@ -1,4 +1,5 @@
-//! The design keeps its promises in every state within the bounds, and breaks one without any of its rules.
+//! The design keeps its promises in every state within the bounds, and breaks one without any of
+//! its rules.
 //!
 //! With `--nocapture` the tests print the sizes of the searches, and the steps of each race.
 
@@ -10,7 +11,8 @@ use understudy_model::{Bounds, Design, Promise, Rule, Second};
 const THREADS: usize = 4;
 
 const REJOIN: Bounds = Bounds { second: Second::Reader, epochs: 3, crashes: 1, witness_losses: 0 };
-const COLD_START: Bounds = Bounds { second: Second::Reader, epochs: 2, crashes: 2, witness_losses: 0 };
+const COLD_START: Bounds =
+    Bounds { second: Second::Reader, epochs: 2, crashes: 2, witness_losses: 0 };
 const WITNESS: Bounds = Bounds { second: Second::Reader, epochs: 2, crashes: 1, witness_losses: 1 };
 const RIVALS: Bounds = Bounds { second: Second::Rival, epochs: 1, crashes: 1, witness_losses: 0 };
 
@@ -19,7 +21,11 @@ fn keeps_every_promise(bounds: Bounds) {
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{bounds:?}: {} states", checker.unique_state_count());
     for promise in Promise::ALL {
-        assert_eq!(checker.discovery(promise.name()).map(|path| path.into_actions()), None, "{promise:?}");
+        assert_eq!(
+            checker.discovery(promise.name()).map(|path| path.into_actions()),
+            None,
+            "{promise:?}"
+        );
     }
     checker.assert_properties();
 }
@@ -90,8 +96,10 @@ fn every_rule_is_needed() {
     ];
     for (rule, bounds, promise) in races {
         let broken = HasDiscoveries::AnyOf(BTreeSet::from([promise.name()]));
-        let checker = Design { bounds, without: Some(rule) }.checker().finish_when(broken).spawn_bfs().join();
-        let race = checker.discovery(promise.name()).unwrap_or_else(|| panic!("{rule:?} is not needed"));
+        let checker =
+            Design { bounds, without: Some(rule) }.checker().finish_when(broken).spawn_bfs().join();
+        let race =
+            checker.discovery(promise.name()).unwrap_or_else(|| panic!("{rule:?} is not needed"));
         let steps = race.into_actions();
         println!("without {rule:?}, not {promise:?} after {} steps: {steps:?}", steps.len());
     }

@@ -55,7 +55,8 @@ fn every_rule_is_needed() {
         let broken = HasDiscoveries::AnyOf(BTreeSet::from([guarantee.name()]));
         let model = Isolation { statements: &[3, 3], without: Some(rule) };
         let checker = model.checker().finish_when(broken).spawn_bfs().join();
-        let race = checker.discovery(guarantee.name()).unwrap_or_else(|| panic!("{rule:?} is not needed"));
+        let race =
+            checker.discovery(guarantee.name()).unwrap_or_else(|| panic!("{rule:?} is not needed"));
         let steps = race.into_actions();
         println!("without {rule:?}, not {guarantee:?} after {} steps: {steps:?}", steps.len());
     }

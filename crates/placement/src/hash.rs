@@ -27,11 +27,9 @@ pub fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> Bucket {
 
 /// The bucket of the row with this primary key.
 pub fn bucket_of_key(shape: &TableShape, key: &[Value]) -> Bucket {
-    bucket_of(
-        shape.distribution.iter().map(|&position| {
-            shape.key_value(key, position).expect("distribution columns are part of the key")
-        }),
-    )
+    bucket_of(shape.distribution.iter().map(|&position| {
+        shape.key_value(key, position).expect("distribution columns are part of the key")
+    }))
 }
 
 /// The bucket of each row, given its distribution columns as arrays.
@@ -85,7 +83,10 @@ fn word_of(value: &Value) -> u64 {
     }
 }
 
-fn absorb_integers<T: ArrowPrimitiveType<Native: Into<i64>>>(states: &mut [u64], column: &ArrayRef) {
+fn absorb_integers<T: ArrowPrimitiveType<Native: Into<i64>>>(
+    states: &mut [u64],
+    column: &ArrayRef,
+) {
     let column = column.as_primitive::<T>();
     if column.null_count() == 0 {
         absorb_all(states, column.values().iter().map(|&integer| integer.into() as u64));

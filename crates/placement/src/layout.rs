@@ -13,7 +13,8 @@ use crate::{BUCKETS, Bucket, ClusterId, SliceId, WorkerId, bucket_of, bucket_of_
 /// The most workers that a cluster may have. Its slices grow with the square of this number.
 pub const MAX_CLUSTER_SIZE: usize = 16;
 
-/// Past this many combinations of distribution values, hashing each costs more than visiting every slice.
+/// Past this many combinations of distribution values, hashing each costs more than visiting every
+/// slice.
 const MAX_PRUNING_COMBINATIONS: usize = 10_000;
 
 /// A range of buckets, and the two workers that hold a copy of it.
@@ -65,7 +66,9 @@ pub fn even_clusters(workers: usize, size: usize) -> Result<Vec<Vec<WorkerId>>, 
     }
     let count = workers.div_ceil(size).min(workers / 2);
     let first = |cluster: usize| (cluster * workers).div_ceil(count) as u32;
-    Ok((0..count).map(|cluster| (first(cluster)..first(cluster + 1)).map(WorkerId).collect()).collect())
+    Ok((0..count)
+        .map(|cluster| (first(cluster)..first(cluster + 1)).map(WorkerId).collect())
+        .collect())
 }
 
 impl Layout {
@@ -126,7 +129,8 @@ impl Layout {
 
     /// Partition pruning: the slices that can hold a row that passes `filter`, in order.
     pub fn slices_for_filter(&self, shape: &TableShape, filter: &Filter) -> Vec<SliceId> {
-        let Some(combinations) = filter.combinations(shape, &shape.distribution, MAX_PRUNING_COMBINATIONS)
+        let Some(combinations) =
+            filter.combinations(shape, &shape.distribution, MAX_PRUNING_COMBINATIONS)
         else {
             return self.slices.iter().map(|slice| slice.id).collect();
         };
@@ -155,12 +159,23 @@ impl TryFrom<Vec<Vec<WorkerId>>> for Layout {
             }
             let peers = members.len() as u64 - 1;
             for &primary in members {
-                *cluster_by_worker.get_mut(primary.0 as usize).ok_or(LayoutError::Numbering)? = Some(cluster);
-                for (nth, &fallback) in (0..).zip(members.iter().filter(|&&member| member != primary)) {
-                    // Every worker gets an equal share of the buckets, whatever the size of its cluster.
-                    let first = u64::from(BUCKETS) * (placed * peers + nth) / (workers as u64 * peers);
+                *cluster_by_worker.get_mut(primary.0 as usize).ok_or(LayoutError::Numbering)? =
+                    Some(cluster);
+                for (nth, &fallback) in
+                    (0..).zip(members.iter().filter(|&&member| member != primary))
+                {
+                    // Every worker gets an equal share of the buckets, whatever the size of its
+                    // cluster.
+                    let first =
+                        u64::from(BUCKETS) * (placed * peers + nth) / (workers as u64 * peers);
                     let id = SliceId(slices.len() as u32);
-                    slices.push(Slice { id, cluster, primary, fallback, first_bucket: Bucket(first as u32) });
+                    slices.push(Slice {
+                        id,
+                        cluster,
+                        primary,
+                        fallback,
+                        first_bucket: Bucket(first as u32),
+                    });
                 }
                 placed += 1;
             }

@@ -20,7 +20,9 @@ pub struct Member {
 
 /// The position of an entry in a slice's log. Only one primary writes in each epoch, so a position
 /// identifies one entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Position {
     pub epoch: Epoch,
     pub index: u64,

@@ -21,7 +21,10 @@ pub struct Watermark {
 impl Watermark {
     /// Covers every transaction before `below`, except those that are `open`.
     pub fn new(below: u64, open: impl IntoIterator<Item = u64>) -> Watermark {
-        Watermark { below, still_open: open.into_iter().filter(|&sequence| sequence < below).collect() }
+        Watermark {
+            below,
+            still_open: open.into_iter().filter(|&sequence| sequence < below).collect(),
+        }
     }
 
     /// Whether the transaction is known to be over.
@@ -31,7 +34,8 @@ impl Watermark {
 
     /// Takes the transactions that it covers out of a set of sequence numbers.
     pub fn remove_covered(&self, sequences: &mut RoaringTreemap) {
-        let kept = Vec::from_iter(self.exceptions().filter(|&sequence| sequences.contains(sequence)));
+        let kept =
+            Vec::from_iter(self.exceptions().filter(|&sequence| sequences.contains(sequence)));
         sequences.remove_range(..self.below);
         sequences.extend(kept);
     }
@@ -43,7 +47,9 @@ impl Watermark {
 
     /// Makes this the union of both watermarks, so that they may arrive in any order.
     pub fn merge(&mut self, other: &Watermark) {
-        self.still_open.extract_if(..other.below, |sequence| other.covers(*sequence)).for_each(drop);
+        self.still_open
+            .extract_if(..other.below, |sequence| other.covers(*sequence))
+            .for_each(drop);
         self.still_open.extend(other.still_open.range(self.below..));
         self.below = self.below.max(other.below);
     }

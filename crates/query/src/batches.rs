@@ -14,8 +14,11 @@ pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 /// A batch that stands for more than this, and for much more than it occupies, is cut up.
 pub(crate) const MAX_EXPANDED_BYTES: usize = 4 << 20;
 
-/// The same rows, with a checkpoint before each batch, and room in the budget to make a full copy of it.
-pub(crate) fn in_safe_batches(mut batches: Batches) -> impl Stream<Item = Result<RecordBatch>> + Send {
+/// The same rows, with a checkpoint before each batch, and room in the budget to make a full copy
+/// of it.
+pub(crate) fn in_safe_batches(
+    mut batches: Batches,
+) -> impl Stream<Item = Result<RecordBatch>> + Send {
     // The parts of a batch that are still to come, last first.
     let mut parts = Vec::new();
     futures::stream::poll_fn(move |context| {
@@ -30,13 +33,17 @@ pub(crate) fn in_safe_batches(mut batches: Batches) -> impl Stream<Item = Result
     })
 }
 
-fn first_safe_part(mut batch: RecordBatch, later_parts: &mut Vec<RecordBatch>) -> Result<RecordBatch> {
+fn first_safe_part(
+    mut batch: RecordBatch,
+    later_parts: &mut Vec<RecordBatch>,
+) -> Result<RecordBatch> {
     loop {
         let expanded_bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
         if expanded_bytes <= MAX_EXPANDED_BYTES {
             return Ok(checkpoint().map(|()| batch)?);
         }
-        // DataFusion charges each part for all the buffers that it shares, so real bytes are left together.
+        // DataFusion charges each part for all the buffers that it shares, so real bytes are left
+        // together.
         if batch.num_rows() == 1 || expanded_bytes <= 2 * batch.get_array_memory_size() {
             return Ok(reserve(expanded_bytes).map(|()| batch)?);
         }

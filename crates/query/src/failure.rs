@@ -48,7 +48,11 @@ impl Failure {
 
     /// An error in reading `worker`'s own copy of a slice.
     pub fn reading(worker: WorkerId, error: TransactionError) -> Failure {
-        if error.try_other_copy() { Failure::Refused(worker, error) } else { Failure::Transaction(error) }
+        if error.try_other_copy() {
+            Failure::Refused(worker, error)
+        } else {
+            Failure::Transaction(error)
+        }
     }
 
     pub fn internal(message: impl std::fmt::Display) -> Failure {

@@ -1,7 +1,7 @@
 //! A node's memory for queries, shared so that the large cannot starve the small.
 //!
-//! Operators that can spill are refused first, which leaves room for joins, which cannot. Joins are refused
-//! before the pool is empty, which leaves room for short queries.
+//! Operators that can spill are refused first, which leaves room for joins, which cannot. Joins are
+//! refused before the pool is empty, which leaves room for short queries.
 //!
 //! Memory cannot be taken back from an operator, so one user's queries could still fill the pool. A
 //! user who holds less than another may therefore overdraw it, by up to a quarter. While it is
@@ -40,15 +40,19 @@ impl QueryMemory {
         QueryMemory { node, capacity, reserved: AtomicUsize::new(0), consumers: Mutex::default() }
     }
 
-    /// How far past its ceiling the reservation may take the pool: as far as the user who holds most
-    /// has filled it, unless this reservation's user would then be that one.
+    /// How far past its ceiling the reservation may take the pool: as far as the user who holds
+    /// most has filled it, unless this reservation's user would then be that one.
     fn overdraft(&self, reservation: &MemoryReservation, additional: usize) -> usize {
         let consumers = self.consumers.lock();
         let Some(&(user, _)) = consumers.get(&reservation.consumer().id()) else { return 0 };
         let mut held = HashMap::<UserId, usize>::new();
         consumers.values().for_each(|&(user, bytes)| *held.entry(user).or_default() += bytes);
         let own = held.remove(&user).unwrap_or_default().saturating_add(additional);
-        held.into_values().filter(|&other| other > own).max().unwrap_or_default().min(self.capacity / 4)
+        held.into_values()
+            .filter(|&other| other > own)
+            .max()
+            .unwrap_or_default()
+            .min(self.capacity / 4)
     }
 
     fn account(&self, reservation: &MemoryReservation, change: impl FnOnce(usize) -> usize) {
@@ -77,7 +81,9 @@ impl MemoryPool for QueryMemory {
 
     fn register(&self, consumer: &MemoryConsumer) {
         // The table outlives the statement, which must not be charged for it.
-        understudy_budget::uncounted(|| self.consumers.lock().insert(consumer.id(), (UserId::current(), 0)));
+        understudy_budget::uncounted(|| {
+            self.consumers.lock().insert(consumer.id(), (UserId::current(), 0))
+        });
     }
 
     fn unregister(&self, consumer: &MemoryConsumer) {
@@ -110,11 +116,13 @@ impl MemoryPool for QueryMemory {
         }
         let ceiling = self.ceiling(reservation, additional);
         let grow_upto = |ceiling: usize| {
-            let grown = |reserved: usize| reserved.checked_add(additional).filter(|&total| total <= ceiling);
+            let grown = |reserved: usize| {
+                reserved.checked_add(additional).filter(|&total| total <= ceiling)
+            };
             self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown)
         };
-        let grown =
-            grow_upto(ceiling).or_else(|_| grow_upto(ceiling + self.overdraft(reservation, additional)));
+        let grown = grow_upto(ceiling)
+            .or_else(|_| grow_upto(ceiling + self.overdraft(reservation, additional)));
         grown.map(|_| self.account(reservation, |bytes| bytes + additional)).map_err(|_| {
             let is_modest = reservation.size().saturating_add(additional) < self.capacity / 2;
             let cause = if is_modest { CROWDED_OUT } else { "and one operator wants most of it" };
@@ -137,7 +145,8 @@ impl MemoryPool for QueryMemory {
 
 impl fmt::Display for QueryMemory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (reserved, capacity) = (human_readable_size(self.reserved()), human_readable_size(self.capacity));
+        let (reserved, capacity) =
+            (human_readable_size(self.reserved()), human_readable_size(self.capacity));
         write!(formatter, "{reserved} of {capacity} in use")
     }
 }
@@ -149,8 +158,8 @@ pub(crate) enum MemoryMode {
     InMemory,
     /// It has run out, so large joins go through the disk, and the query waits with the heavy ones.
     Spilling,
-    /// It has run out again, so the query runs beside none of its user's others but short ones. It also
-    /// waits a while for other users' to end, but never holds those up.
+    /// It has run out again, so the query runs beside none of its user's others but short ones. It
+    /// also waits a while for other users' to end, but never holds those up.
     Exclusive,
 }
 

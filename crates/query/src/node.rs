@@ -32,7 +32,8 @@ pub struct Settings {
     pub disk_reserve: u64,
     /// Threads for each pool. None starts before it is needed.
     pub threads: usize,
-    /// Waits for a worker that is merely late. Tests of plans need that, whose shapes would else depend on the load.
+    /// Waits for a worker that is merely late. Tests of plans need that, whose shapes would else
+    /// depend on the load.
     #[cfg(test)]
     pub patient: bool,
 }
@@ -66,12 +67,25 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// `physical_rules` replace DataFusion's physical optimizer. A worker plans nothing, and has none.
-    pub fn new(host: Host, council: Client, settings: Settings, physical_rules: PhysicalRules) -> Arc<Node> {
-        let spills = Spills::new(host.clone(), settings.spill_directory.clone(), settings.disk_reserve);
-        let quick = if matches!(host.node, NodeId::Worker(_)) { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
-        let (pools, peers) =
-            (PriorityPools::new(settings.threads, quick), Peers::new(host.clone(), council.clone()));
+    /// `physical_rules` replace DataFusion's physical optimizer. A worker plans nothing, and has
+    /// none.
+    pub fn new(
+        host: Host,
+        council: Client,
+        settings: Settings,
+        physical_rules: PhysicalRules,
+    ) -> Arc<Node> {
+        let spills =
+            Spills::new(host.clone(), settings.spill_directory.clone(), settings.disk_reserve);
+        let quick = if matches!(host.node, NodeId::Worker(_)) {
+            QUICK_FOR_A_TASK
+        } else {
+            QUICK_FOR_A_QUERY
+        };
+        let (pools, peers) = (
+            PriorityPools::new(settings.threads, quick),
+            Peers::new(host.clone(), council.clone()),
+        );
         Arc::new(Node {
             host,
             council,
@@ -104,8 +118,8 @@ impl Node {
         self.state().config().clone().with_extension(self.clone())
     }
 
-    /// A context to run a plan in. It lists no functions, since copying them would take longer than a short
-    /// task does.
+    /// A context to run a plan in. It lists no functions, since copying them would take longer than
+    /// a short task does.
     pub fn context(&self, config: SessionConfig) -> Arc<TaskContext> {
         let runtime = self.state().runtime_env().clone();
         let (scalar, higher_order, aggregate, window) = Default::default();
@@ -124,7 +138,8 @@ impl Node {
     fn session(&self) -> &(SessionState, Arc<TaskContext>) {
         self.session.get_or_init(|| {
             let memory_bytes = self.settings.memory_bytes;
-            let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(self.spills.clone()));
+            let disk =
+                DiskManagerBuilder::default().with_temp_file_factory(Arc::new(self.spills.clone()));
             let runtime = RuntimeEnvBuilder::new()
                 .with_memory_pool(Arc::new(QueryMemory::new(self.host.node, memory_bytes)))
                 .with_disk_manager_builder(disk)
@@ -134,7 +149,8 @@ impl Node {
             let mut config = SessionConfig::new().with_target_partitions(1);
             let options = config.options_mut();
             options.optimizer.enable_dynamic_filter_pushdown = false;
-            // A join on one integer looks its keys up in an array, even if a filter has left few of them.
+            // A join on one integer looks its keys up in an array, even if a filter has left few of
+            // them.
             options.execution.perfect_hash_join_small_build_threshold = 1 << 16;
             options.execution.perfect_hash_join_min_key_density = 0.03;
             options.execution.sort_spill_reservation_bytes = (memory_bytes / 64).min(8 << 20);
@@ -152,7 +168,11 @@ impl Node {
 
 /// Something that whoever started the plan put in its context.
 pub(crate) fn provided<T: Send + Sync + 'static>(context: &TaskContext) -> Result<Arc<T>> {
-    let missing =
-        || internal_datafusion_err!("an operator that needs {} ran elsewhere", std::any::type_name::<T>());
+    let missing = || {
+        internal_datafusion_err!(
+            "an operator that needs {} ran elsewhere",
+            std::any::type_name::<T>()
+        )
+    };
     context.session_config().get_extension().ok_or_else(missing)
 }

@@ -1,5 +1,5 @@
-//! The two functions that a writing query needs where its rows are produced: one names the rows of a table
-//! without a key, and one enforces a table's constraints.
+//! The two functions that a writing query needs where its rows are produced: one names the rows of
+//! a table without a key, and one enforces a table's constraints.
 
 use std::sync::{Arc, LazyLock};
 
@@ -15,7 +15,8 @@ use understudy_dialect::{SqlError, SqlState};
 
 static ROW_ID: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(RowId(Signature::nullary(Volatility::Volatile)).into()));
-// Volatile, so that the optimizer neither drops it nor runs it on constants for a query that has no rows.
+// Volatile, so that the optimizer neither drops it nor runs it on constants for a query that has no
+// rows.
 static REQUIRE: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Require(Signature::variadic_any(Volatility::Volatile)).into()));
 
@@ -23,12 +24,14 @@ pub(crate) fn all() -> [Arc<ScalarUDF>; 2] {
     [ROW_ID.clone(), REQUIRE.clone()]
 }
 
-/// Ids for new rows, made with no coordination: consecutive 96-bit numbers from a random start. They fit
-/// inside an Arrow view and compress well. Should two runs ever overlap, the insert fails on a duplicate key.
+/// Ids for new rows, made with no coordination: consecutive 96-bit numbers from a random start.
+/// They fit inside an Arrow view and compress well. Should two runs ever overlap, the insert fails
+/// on a duplicate key.
 pub fn row_ids(count: usize) -> ArrayRef {
     let start: u128 = rand::random();
-    let id =
-        |offset| <[u8; 12]>::try_from(&start.wrapping_add(offset).to_be_bytes()[4..]).expect("twelve bytes");
+    let id = |offset| {
+        <[u8; 12]>::try_from(&start.wrapping_add(offset).to_be_bytes()[4..]).expect("twelve bytes")
+    };
     Arc::new(BinaryViewArray::from_iter_values((0..count as u128).map(id)))
 }
 
@@ -37,8 +40,8 @@ pub fn new_row_id() -> Expr {
     ROW_ID.call(Vec::new())
 }
 
-/// Gives `value`, but raises a test's error for a row in which that test is false. The error's detail shows
-/// the `naming` columns of the row.
+/// Gives `value`, but raises a test's error for a row in which that test is false. The error's
+/// detail shows the `naming` columns of the row.
 pub fn require(value: Expr, tests: Vec<(Expr, SqlError)>, naming: Vec<(&str, Expr)>) -> Expr {
     if tests.is_empty() {
         return value;
@@ -47,7 +50,9 @@ pub fn require(value: Expr, tests: Vec<(Expr, SqlError)>, naming: Vec<(&str, Exp
     let mut arguments = vec![value, lit(names.join(", ")), lit(named.len() as u64)];
     arguments.extend(named);
     arguments.extend(
-        tests.into_iter().flat_map(|(test, error)| [test, lit(error.state.code()), lit(error.message)]),
+        tests
+            .into_iter()
+            .flat_map(|(test, error)| [test, lit(error.state.code()), lit(error.message)]),
     );
     REQUIRE.call(arguments)
 }
@@ -59,7 +64,9 @@ pub fn required_value(expr: &Expr) -> Option<&Expr> {
 }
 
 /// The same, in a physical plan.
-pub(crate) fn required_argument(expression: &Arc<dyn PhysicalExpr>) -> Option<&Arc<dyn PhysicalExpr>> {
+pub(crate) fn required_argument(
+    expression: &Arc<dyn PhysicalExpr>,
+) -> Option<&Arc<dyn PhysicalExpr>> {
     let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
     call.args().first().filter(|_| call.name() == REQUIRE.name())
 }
@@ -111,10 +118,12 @@ impl ScalarUDFImpl for Require {
         for [test, state, message] in tests.as_chunks().0 {
             let holds = test.to_array(call.number_rows)?;
             if holds.as_boolean().false_count() > 0 {
-                let row = holds.as_boolean().iter().position(|holds| holds == Some(false)).unwrap_or(0);
+                let row =
+                    holds.as_boolean().iter().position(|holds| holds == Some(false)).unwrap_or(0);
                 let values: Vec<_> =
                     named.iter().map(|column| text_at(column, row)).collect::<Result<_>>()?;
-                let detail = format!("Failing row has ({})=({}).", text_at(names, 0)?, values.join(", "));
+                let detail =
+                    format!("Failing row has ({})=({}).", text_at(names, 0)?, values.join(", "));
                 let error = SqlState::new(&text_at(state, 0)?).error(text_at(message, 0)?);
                 return Err(if named.is_empty() { error } else { error.with_detail(detail) }.into());
             }

@@ -1,8 +1,9 @@
 //! Where queries put the rows that do not fit in memory.
 //!
-//! A join partitions its rows to many files, and a worker may be running dozens of such joins. So a file is open only for
-//! the moment of a read or a write: descriptors are few, and commits and scans need them too. They need the disk as
-//! well, so a query that would eat into its reserve is refused first.
+//! A join partitions its rows to many files, and a worker may be running dozens of such joins. So a
+//! file is open only for the moment of a read or a write: descriptors are few, and commits and
+//! scans need them too. They need the disk as well, so a query that would eat into its reserve is
+//! refused first.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufWriter, Write};
@@ -33,7 +34,8 @@ struct Directory {
 }
 
 impl Spills {
-    /// Clears away what an earlier process left. Like a large write, a spill must leave twice the reserve.
+    /// Clears away what an earlier process left. Like a large write, a spill must leave twice the
+    /// reserve.
     pub fn new(host: Host, path: PathBuf, disk_reserve: u64) -> Spills {
         // Usually there is no such directory, and if it cannot be emptied only space is lost.
         let _ = std::fs::remove_dir_all(&path);
@@ -45,7 +47,11 @@ impl Spills {
 impl TempFileFactory for Spills {
     fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
         let path = self.0.path.join(self.0.files_named.fetch_add(1, Relaxed).to_string());
-        Ok(Arc::new(Spill(Arc::new(Written { directory: self.0.clone(), path, bytes: AtomicU64::new(0) }))))
+        Ok(Arc::new(Spill(Arc::new(Written {
+            directory: self.0.clone(),
+            path,
+            bytes: AtomicU64::new(0),
+        }))))
     }
 }
 
@@ -53,7 +59,8 @@ impl Directory {
     fn full(&self) -> io::Error {
         let node = self.host.node;
         let advice = "free some space, lower disk_reserve, or raise worker_memory";
-        let message = format!("the disk of {node} is too full for this query's temporary files: {advice}");
+        let message =
+            format!("the disk of {node} is too full for this query's temporary files: {advice}");
         io::Error::other(SqlState::DISK_FULL.error(message))
     }
 }

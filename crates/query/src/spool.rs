@@ -41,7 +41,8 @@ struct Overflow {
 
 impl Spool {
     pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
-        let reservation = MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
+        let reservation =
+            MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
         let max_bytes_in_memory = MAX_BYTES_IN_MEMORY;
         Spool {
             runtime: runtime.clone(),
@@ -54,7 +55,11 @@ impl Spool {
     }
 
     /// Takes all of `batches`, of which at most `max_bytes_in_memory` stay out of the file.
-    pub(crate) async fn hold(mut self, mut batches: Batches, max_bytes_in_memory: usize) -> Result<Spooled> {
+    pub(crate) async fn hold(
+        mut self,
+        mut batches: Batches,
+        max_bytes_in_memory: usize,
+    ) -> Result<Spooled> {
         self.max_bytes_in_memory = self.max_bytes_in_memory.min(max_bytes_in_memory);
         while let Some(batch) = batches.try_next().await? {
             self.push(crate::batches::compact(&batch)?)?;
@@ -83,7 +88,8 @@ impl Spool {
             }
             none => {
                 let file = self.runtime.disk_manager.create_tmp_file("holding a result")?;
-                let writer = StreamWriter::try_new_buffered(file.open_writer()?, batch.schema_ref())?;
+                let writer =
+                    StreamWriter::try_new_buffered(file.open_writer()?, batch.schema_ref())?;
                 none.insert(Overflow { file, writer })
             }
         };
@@ -97,7 +103,8 @@ impl Spool {
 
     /// The rows, in the order in which they came.
     pub fn drain(self) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
-        let rest = self.rest.map(|overflow| open(&*overflow.finish()?)).transpose()?.into_iter().flatten();
+        let rest =
+            self.rest.map(|overflow| open(&*overflow.finish()?)).transpose()?.into_iter().flatten();
         let reservation = self.reservation;
         let first = self.first.into_iter().map(Ok);
         Ok(first.chain(rest.map(move |batch| {
@@ -120,7 +127,8 @@ impl Spooled {
     pub fn read(self: Arc<Self>, columns: Vec<usize>) -> Result<Batches> {
         let rest = self.rest.as_deref().map(open).transpose()?.into_iter().flatten();
         let first = (0..self.first.len()).map(move |nth| Ok(self.first[nth].clone()));
-        Ok(futures::stream::iter(first.chain(rest).map(move |batch| Ok(batch?.project(&columns)?))).boxed())
+        Ok(futures::stream::iter(first.chain(rest).map(move |batch| Ok(batch?.project(&columns)?)))
+            .boxed())
     }
 }
 

@@ -25,11 +25,13 @@ use crate::transport::{Answer, Page, QueryId, Reply, RowCounts, TaskHandle, Whic
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off, and so has no heartbeat.
+/// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off, and so
+/// has no heartbeat.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 const WATCH_AFTER: Duration = Duration::from_secs(1);
 
-/// Every worker asks one gateway about the same query, so in a large system they ask less often and wait longer.
+/// Every worker asks one gateway about the same query, so in a large system they ask less often and
+/// wait longer.
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(600);
 const SILENCE_PER_WORKER: Duration = Duration::from_millis(5);
 
@@ -45,8 +47,8 @@ pub(crate) struct TaskRegistry {
 struct Query {
     row_counts: Arc<RowCounts>,
     handles: HashMap<u64, Entry>,
-    /// For all of the query's tasks on this worker. It is dropped after the handles, so that a caller who is still
-    /// waiting hears that its task was lost, and not that it was cancelled.
+    /// For all of the query's tasks on this worker. It is dropped after the handles, so that a
+    /// caller who is still waiting hears that its task was lost, and not that it was cancelled.
     budget: StopOnDrop,
     /// Most queries end before anyone need ask about them.
     outlived_an_interval: bool,
@@ -89,8 +91,15 @@ impl TaskRegistry {
         });
         let query = queries.entry(handle.query).or_default();
         let (sender, open) = watch::channel(());
-        query.handles.insert(handle.number, Entry { open: sender, pages: None, materialized: None });
-        OpenHandle { handle, row_counts: query.row_counts.clone(), open, budget: query.budget.budget() }
+        query
+            .handles
+            .insert(handle.number, Entry { open: sender, pages: None, materialized: None });
+        OpenHandle {
+            handle,
+            row_counts: query.row_counts.clone(),
+            open,
+            budget: query.budget.budget(),
+        }
     }
 
     pub fn keep_pages(&self, handle: TaskHandle, pages: Pages) {
@@ -112,7 +121,8 @@ impl TaskRegistry {
         handle: TaskHandle,
         me: WorkerId,
     ) -> impl Future<Output = Answer> + use<> {
-        let taken = self.with_entry(handle, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
+        let taken =
+            self.with_entry(handle, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
         let registry = self.clone();
         async move {
             let (mut pages, mut open) = taken.flatten().ok_or(Failure::Lost(me))?;
@@ -154,7 +164,8 @@ impl TaskRegistry {
                 continue;
             }
             let silence = SILENCE_LIMIT.max(SILENCE_PER_WORKER * self.workers);
-            // Dropping the work of a gateway that is only busy would have it start all of that again.
+            // Dropping the work of a gateway that is only busy would have it start all of that
+            // again.
             let gone = async {
                 sleep(WATCH_AFTER.max(silence / 3)).await;
                 _ = timeout(HUNG_AFTER, self.node.host.until_silent(gateway, silence)).await;
@@ -181,7 +192,8 @@ impl TaskRegistry {
         }
     }
 
-    /// The queries to ask about, or `None` if the gateway has none left here and need not be watched.
+    /// The queries to ask about, or `None` if the gateway has none left here and need not be
+    /// watched.
     fn candidates(&self, gateway: NodeId) -> Option<WhichEnded> {
         let mut gateways = self.gateways.lock();
         let queries = gateways.get_mut(&gateway)?;

@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 /// Identifies a role. Work that is the system's own belongs to the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct UserId(pub u64);
 
 tokio::task_local! {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, PrimitiveArray, RecordBatch, StringViewArray,
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, PrimitiveArray, RecordBatch,
+    StringViewArray,
 };
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit,
-    TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type,
+    Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 
 use crate::{ColumnType, Float, Interval, Row, TableShape, Value};
@@ -46,7 +47,9 @@ pub fn value_at(array: &dyn Array, index: usize) -> Result<Value, ValueError> {
         DataType::BinaryView => Value::Bytes(array.as_binary_view().value(index).to_owned()),
         DataType::Binary => Value::Bytes(array.as_binary::<i32>().value(index).to_owned()),
         DataType::Date32 => Value::Integer(at::<Date32Type>(array, index).into()),
-        DataType::Time64(TimeUnit::Microsecond) => Value::Integer(at::<Time64MicrosecondType>(array, index)),
+        DataType::Time64(TimeUnit::Microsecond) => {
+            Value::Integer(at::<Time64MicrosecondType>(array, index))
+        }
         DataType::Timestamp(TimeUnit::Microsecond, _) => {
             Value::Integer(at::<TimestampMicrosecondType>(array, index))
         }
@@ -74,18 +77,22 @@ pub fn array_of<'v>(
         ColumnType::Timestamp | ColumnType::TimestampTz => {
             builder.primitive::<TimestampMicrosecondType>(integer)
         }
-        ColumnType::Float32 => builder.primitive::<Float32Type>(|value| float(value).map(|wide| wide as f32)),
+        ColumnType::Float32 => {
+            builder.primitive::<Float32Type>(|value| float(value).map(|wide| wide as f32))
+        }
         ColumnType::Float64 => builder.primitive::<Float64Type>(float),
         ColumnType::Numeric { .. } => builder.primitive::<Decimal128Type>(|value| match value {
             Value::Numeric(unscaled) => Some(*unscaled),
             _ => None,
         }),
-        ColumnType::Interval => builder.primitive::<IntervalMonthDayNanoType>(|value| match value {
-            Value::Interval(span) => {
-                Some(IntervalMonthDayNano::new(span.months, span.days, span.nanoseconds))
-            }
-            _ => None,
-        }),
+        ColumnType::Interval => {
+            builder.primitive::<IntervalMonthDayNanoType>(|value| match value {
+                Value::Interval(span) => {
+                    Some(IntervalMonthDayNano::new(span.months, span.days, span.nanoseconds))
+                }
+                _ => None,
+            })
+        }
         ColumnType::Boolean => builder.shared::<BooleanArray, _>(|value| match value {
             Value::Boolean(boolean) => Some(*boolean),
             _ => None,
@@ -108,9 +115,12 @@ pub fn batch_of(shape: &TableShape, rows: &[Row]) -> Result<RecordBatch, ValueEr
         return Err(ValueError::WrongWidth { found: row.len(), expected });
     }
     let arrays = (shape.columns.iter().enumerate())
-        .map(|(position, column)| array_of(column.column_type, rows.iter().map(|row| &row[position])))
+        .map(|(position, column)| {
+            array_of(column.column_type, rows.iter().map(|row| &row[position]))
+        })
         .collect::<Result<_, _>>()?;
-    Ok(RecordBatch::try_new(shape.schema(), arrays).expect("the arrays were built from this schema"))
+    Ok(RecordBatch::try_new(shape.schema(), arrays)
+        .expect("the arrays were built from this schema"))
 }
 
 /// The rows of a batch, as values. This is the inverse of [`batch_of`].
@@ -147,7 +157,9 @@ impl<'v, I: Iterator<Item = &'v Value>> Builder<I> {
         let column_type = self.column_type;
         self.values
             .map(|value| match native(value) {
-                None if !value.is_null() => Err(ValueError::WrongType { value: value.clone(), column_type }),
+                None if !value.is_null() => {
+                    Err(ValueError::WrongType { value: value.clone(), column_type })
+                }
                 native => Ok(native),
             })
             .collect()

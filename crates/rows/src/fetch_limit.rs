@@ -13,7 +13,10 @@ const MAX_FETCHED_BYTES_WHEN_FULL: usize = 128 << 10;
 
 /// The rows are too large to be fetched by key. A query can still read them, in batches.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("rows that are fetched by key may hold at most {MAX_FETCHED_BYTES} bytes, or less if memory is full")]
+#[error(
+    "rows that are fetched by key may hold at most {MAX_FETCHED_BYTES} bytes, or less if memory \
+     is full"
+)]
 pub struct FetchTooLarge;
 
 /// Counts the bytes that one request has fetched.

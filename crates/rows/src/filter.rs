@@ -93,9 +93,10 @@ fn leaves_room(low: Bound<&Value>, high: Bound<&Value>) -> bool {
     match (low, high) {
         (Bound::Unbounded, _) | (_, Bound::Unbounded) => true,
         (Bound::Included(low), Bound::Included(high)) => low <= high,
-        (Bound::Included(low) | Bound::Excluded(low), Bound::Included(high) | Bound::Excluded(high)) => {
-            low < high
-        }
+        (
+            Bound::Included(low) | Bound::Excluded(low),
+            Bound::Included(high) | Bound::Excluded(high),
+        ) => low < high,
     }
 }
 
@@ -126,7 +127,11 @@ impl Filter {
         self.passes_known(shape, |position| shape.key_value(key, position))
     }
 
-    fn passes_known<'v>(&self, shape: &TableShape, known: impl Fn(usize) -> Option<&'v Value>) -> bool {
+    fn passes_known<'v>(
+        &self,
+        shape: &TableShape,
+        known: impl Fn(usize) -> Option<&'v Value>,
+    ) -> bool {
         self.conditions.iter().all(|Condition { column, test }| {
             shape.position_of(*column).and_then(&known).is_none_or(|value| test.passes(value))
         })
@@ -145,16 +150,22 @@ impl Filter {
     /// Every combination of values that a passing row can have in the columns at `positions`.
     /// Returns `None` unless the filter lists values for each of those columns, and they make at
     /// most `limit` combinations. The limit is lower if the values are very long.
-    pub fn combinations(&self, shape: &TableShape, positions: &[usize], limit: usize) -> Option<Vec<Key>> {
-        let lists = positions.iter().map(|&position| self.listed_values(shape.columns[position].id));
+    pub fn combinations(
+        &self,
+        shape: &TableShape,
+        positions: &[usize],
+        limit: usize,
+    ) -> Option<Vec<Key>> {
+        let lists =
+            positions.iter().map(|&position| self.listed_values(shape.columns[position].id));
         // Count the combinations first, so that nothing is built only to be thrown away.
         let longest = |values: &[Value]| values.iter().map(Value::heap_bytes).max().unwrap_or(0);
         let widest: usize = lists.clone().flatten().map(longest).sum();
         let limit = limit.min(MAX_COMBINED_BYTES.div_ceil(widest.max(1)));
         let within_limit = |count: &usize| *count <= limit;
-        lists
-            .clone()
-            .try_fold(1_usize, |count, values| count.checked_mul(values?.len()).filter(within_limit))?;
+        lists.clone().try_fold(1_usize, |count, values| {
+            count.checked_mul(values?.len()).filter(within_limit)
+        })?;
         let mut combinations = vec![Key::new()];
         for values in lists.flatten() {
             combinations = (combinations.iter())
@@ -185,9 +196,11 @@ mod tests {
                 .flat_map(|v| [Bound::Included(v.clone()), Bound::Excluded(v)])
                 .chain([Bound::Unbounded])
         };
-        let ranges = bounds().flat_map(|low| bounds().map(move |high| Test::Between(low.clone(), high)));
-        let lists = (0..16)
-            .map(|bits| Test::one_of((0..4).filter(|n| bits >> n & 1 == 1).map(Value::Integer).collect()));
+        let ranges =
+            bounds().flat_map(|low| bounds().map(move |high| Test::Between(low.clone(), high)));
+        let lists = (0..16).map(|bits| {
+            Test::one_of((0..4).filter(|n| bits >> n & 1 == 1).map(Value::Integer).collect())
+        });
         ranges.chain(lists).collect()
     }
 
@@ -205,8 +218,9 @@ mod tests {
                 assert!(!test.passes_all_within(&least, &greatest) || !passing.contains(&false));
             }
             for other in every_test() {
-                let shared =
-                    (-1..5).map(Value::Integer).any(|value| test.passes(&value) && other.passes(&value));
+                let shared = (-1..5)
+                    .map(Value::Integer)
+                    .any(|value| test.passes(&value) && other.passes(&value));
                 assert!(test.may_overlap(&other) || !shared, "{test:?} and {other:?}");
             }
         }

@@ -107,8 +107,8 @@ pub struct Column {
     pub missing: Value,
 }
 
-/// A table's columns and physical arrangement. The three lists hold positions in `columns`, and name the
-/// same columns for as long as the table keeps its id.
+/// A table's columns and physical arrangement. The three lists hold positions in `columns`, and
+/// name the same columns for as long as the table keeps its id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct TableShape {
@@ -130,7 +130,8 @@ impl TableShape {
     fn flaw(&self) -> Option<&'static str> {
         if self.key.is_empty() {
             Some("a table has no key")
-        } else if self.key.iter().chain(&self.order).any(|&position| position >= self.columns.len()) {
+        } else if self.key.iter().chain(&self.order).any(|&position| position >= self.columns.len())
+        {
             Some("a table's key or order names a column that it lacks")
         } else if !self.distribution.iter().all(|position| self.key.contains(position)) {
             Some("a table is distributed by a column outside its key")

@@ -41,7 +41,8 @@ pub type Row = Vec<Value>;
 /// A value for every key column of a [`TableShape`](crate::TableShape), in the key's order.
 pub type Key = Vec<Value>;
 
-/// A float that compares as in PostgreSQL: the two zeros are equal, and NaN equals itself and is greatest.
+/// A float that compares as in PostgreSQL: the two zeros are equal, and NaN equals itself and is
+/// greatest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Float(pub f64);
 

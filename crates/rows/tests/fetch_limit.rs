@@ -11,7 +11,12 @@ fn rows_allowed(row_bytes: usize) -> usize {
 #[test]
 fn less_is_fetched_while_memory_is_full_but_always_one_row() {
     assert_eq!(rows_allowed(64 << 10), 129);
-    set_memory_limit(MemoryLimit { bytes: 0, node: String::new(), setting: "", trim_above: |_| () });
+    set_memory_limit(MemoryLimit {
+        bytes: 0,
+        node: String::new(),
+        setting: "",
+        trim_above: |_| (),
+    });
     assert_eq!(rows_allowed(64 << 10), 3);
     assert_eq!(rows_allowed(2 * MAX_FETCHED_BYTES), 1);
 }

@@ -3,7 +3,8 @@
 use crate::check::Violation;
 use crate::system::{System, eventually, run_on};
 
-/// Every copy is current and at home, nothing is locked or left to undo or to catch up on, and the copies agree.
+/// Every copy is current and at home, nothing is locked or left to undo or to catch up on, and the
+/// copies agree.
 pub async fn convergence(system: &System) -> Result<(), Violation> {
     eventually(async || {
         system.whole_map().await?;
@@ -34,8 +35,12 @@ pub async fn copies_agree(system: &System) -> Result<(), Violation> {
         for id in system.layout.workers() {
             let worker = system.worker(id).ok_or(format!("{id} has halted"))?;
             let host = worker.host().clone();
-            for (slice, comparison) in run_on(&host, async move { worker.compare_copies().await }).await? {
-                comparisons.push(comparison.map_err(|error| format!("{slice} cannot be compared: {error}"))?);
+            for (slice, comparison) in
+                run_on(&host, async move { worker.compare_copies().await }).await?
+            {
+                comparisons.push(
+                    comparison.map_err(|error| format!("{slice} cannot be compared: {error}"))?,
+                );
             }
         }
         let complete = comparisons.len() == system.layout.slices().len();

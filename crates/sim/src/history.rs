@@ -1,4 +1,5 @@
-//! All that the clients sent and got back. It is written step by step, so it outlives a client's gateway.
+//! All that the clients sent and got back. It is written step by step, so it outlives a client's
+//! gateway.
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -19,8 +20,9 @@ pub enum Step {
         selection: Selection,
         items: Vec<Item>,
     },
-    /// Rows that may not have been committed yet. They must be right where the transaction commits. If it does
-    /// not, its client was told only which keys had one, and that each amount was at least `minimum`.
+    /// Rows that may not have been committed yet. They must be right where the transaction commits.
+    /// If it does not, its client was told only which keys had one, and that each amount was at
+    /// least `minimum`.
     Borrowed {
         table: TableId,
         keys: Selection,
@@ -30,7 +32,8 @@ pub enum Step {
     /// The whole catalog, as `pg_class` would show it. It must agree with the transaction's other
     /// reads, but need not still hold where the transaction commits.
     Listed(Vec<Item>),
-    /// A bulk insert found none of these keys. That must hold where it commits, but it read no snapshot.
+    /// A bulk insert found none of these keys. That must hold where it commits, but it read no
+    /// snapshot.
     Vacant {
         table: TableId,
         keys: Selection,
@@ -78,13 +81,17 @@ pub enum Kind {
     /// Reads only, or writes rows that nobody else touches: it never conflicts.
     Uncontended,
     Contended,
-    /// Writes only a table that it creates. Its reads take their place in the order at its snapshot.
+    /// Writes only a table that it creates. Its reads take their place in the order at its
+    /// snapshot.
     Creating,
 }
 
 impl Record {
     /// If it committed writes. `commit_of` tells the outcomes that clients did not hear.
-    pub fn timestamp(&self, commit_of: impl Fn(TransactionId) -> Option<Timestamp>) -> Option<Timestamp> {
+    pub fn timestamp(
+        &self,
+        commit_of: impl Fn(TransactionId) -> Option<Timestamp>,
+    ) -> Option<Timestamp> {
         match self.ending {
             Ending::Committed(timestamp) => timestamp,
             _ => self.id.filter(|_| self.is_in_doubt()).and_then(commit_of),

@@ -1,8 +1,10 @@
-//! The seeded simulator: a whole system, its clients and its faults, in one thread and in simulated time.
+//! The seeded simulator: a whole system, its clients and its faults, in one thread and in simulated
+//! time.
 //!
-//! The council, fallback, storage, transaction and worker crates run here unchanged. A seed chooses the
-//! system's shape, the work, the faults and every delay, so [`simulate`] gives the same run each time. The
-//! clients record all that they send and get back, and the checkers hold that record against the promises.
+//! The council, fallback, storage, transaction and worker crates run here unchanged. A seed chooses
+//! the system's shape, the work, the faults and every delay, so [`simulate`] gives the same run
+//! each time. The clients record all that they send and get back, and the checkers hold that record
+//! against the promises.
 
 mod check;
 mod clients;
@@ -67,7 +69,8 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             simulated = start.elapsed();
             let history = system.history.finish();
             format!("{history:?}").hash(&mut trace);
-            // A wrong answer matters more than the stall or the disorder that may have come with it.
+            // A wrong answer matters more than the stall or the disorder that may have come with
+            // it.
             let kept_rows = check::unchanged(&history, &system.unchanged.lock());
             check::answers(&history, lived.is_ok()).and(kept_rows).and(lived).and(check::service(
                 &history,
@@ -78,9 +81,17 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
     }));
     let observed = observer::end();
     observed.trace.finish().hash(&mut trace);
-    let verdict = verdict.unwrap_or_else(|_| Err(Violation::Panic(observed.panic.unwrap_or_default())));
-    let logged = observed.unexpected_error.map_or(Ok(()), |error| Err(Violation::LoggedError(error)));
-    Report { seed, verdict: verdict.and(logged), counts: observed.counts, simulated, trace: trace.finish() }
+    let verdict =
+        verdict.unwrap_or_else(|_| Err(Violation::Panic(observed.panic.unwrap_or_default())));
+    let logged =
+        observed.unexpected_error.map_or(Ok(()), |error| Err(Violation::LoggedError(error)));
+    Report {
+        seed,
+        verdict: verdict.and(logged),
+        counts: observed.counts,
+        simulated,
+        trace: trace.finish(),
+    }
 }
 
 async fn live(system: &Arc<System>) -> Result<(), Violation> {

@@ -15,7 +15,8 @@ struct Arguments {
     /// Replay this seed, and print its log
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
-    /// How much of a replay's log to print: `debug` adds every statement, probe and change of roles, and `trace` Raft
+    /// How much of a replay's log to print: `debug` adds every statement, probe and change of
+    /// roles, and `trace` Raft
     #[arg(long, default_value = "info")]
     log: Level,
     /// How many seeds to run
@@ -33,14 +34,18 @@ struct Arguments {
 }
 
 fn bug_named(name: &str) -> Result<Bug, String> {
-    Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == name).ok_or(format!("choose from {:?}", Bug::ALL))
+    Bug::ALL
+        .into_iter()
+        .find(|bug| format!("{bug:?}") == name)
+        .ok_or(format!("choose from {:?}", Bug::ALL))
 }
 
 fn main() -> ExitCode {
     let Arguments { seed, log, seeds, from, threads, plant } = Arguments::parse();
     seed.inspect(|_| print_logs(log));
     let seeds = seed.map_or(from..from + seeds, |seed| seed..seed + 1);
-    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let threads =
+        threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let totals = sweep(seeds, threads, plant, |report| {
         if let Err(violation) = &report.verdict {
             println!("seed {}: {violation}", report.seed);

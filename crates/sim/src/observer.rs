@@ -1,5 +1,5 @@
-//! Listens to the system's own log: counts probes, notices errors, and learns when transactions committed
-//! and who borrowed from whom.
+//! Listens to the system's own log: counts probes, notices errors, and learns when transactions
+//! committed and who borrowed from whom.
 //!
 //! A run has a thread to itself, so what is heard is kept by thread.
 
@@ -53,10 +53,12 @@ fn observed<T>(use_it: impl FnOnce(&mut Observed) -> T) -> Option<T> {
 pub fn begin() {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(|| {
-        tracing::subscriber::set_global_default(Observer).expect("the simulator alone listens to the log");
+        tracing::subscriber::set_global_default(Observer)
+            .expect("the simulator alone listens to the log");
         let print = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            let kept = observed(|observed| _ = observed.panic.get_or_insert_with(|| panic.to_string()));
+            let kept =
+                observed(|observed| _ = observed.panic.get_or_insert_with(|| panic.to_string()));
             if kept.is_none() || PRINTED_LEVEL.get().is_some() {
                 print(panic);
             }
@@ -90,13 +92,15 @@ pub fn commit_of(transaction: TransactionId) -> Option<Timestamp> {
     observed(|observed| observed.commits.get(&transaction.to_string()).copied()).flatten()
 }
 
-/// The SQLSTATE with which the transaction's commit failed, whether or not its client stayed to hear it.
+/// The SQLSTATE with which the transaction's commit failed, whether or not its client stayed to
+/// hear it.
 pub fn failure_of(transaction: TransactionId) -> Option<String> {
     observed(|observed| observed.failed_commits.get(&transaction.to_string()).cloned()).flatten()
 }
 
 pub fn has_lent(lender: TransactionId, borrower: TransactionId) -> bool {
-    observed(|observed| observed.loans.contains(&(lender.to_string(), borrower.to_string()))) == Some(true)
+    observed(|observed| observed.loans.contains(&(lender.to_string(), borrower.to_string())))
+        == Some(true)
 }
 
 /// The next node to take a rare path whose name starts so, within the millisecond in which it does.
@@ -113,15 +117,16 @@ impl Subscriber for Observer {
         let has = |field| metadata.fields().field(field).is_some();
         let wanted = *metadata.level() <= *PRINTED_LEVEL.get().unwrap_or(&Level::ERROR);
         // The libraries' logs are for a close look only: Raft calls every lost message an error.
-        let is_heard =
-            metadata.target().starts_with("understudy") || PRINTED_LEVEL.get() == Some(&Level::TRACE);
+        let is_heard = metadata.target().starts_with("understudy")
+            || PRINTED_LEVEL.get() == Some(&Level::TRACE);
         metadata.is_event()
             && is_heard
             && (wanted || ["probe", "committed_at", "failed_with", "lender"].into_iter().any(has))
     }
 
     fn event(&self, event: &Event<'_>) {
-        let (mut fields, level, node) = (Fields::default(), *event.metadata().level(), current_node());
+        let (mut fields, level, node) =
+            (Fields::default(), *event.metadata().level(), current_node());
         event.record(&mut fields);
         let name = node.map(|node| node.to_string()).unwrap_or_default();
         if let Some(probe) = fields.get("probe") {
@@ -134,10 +139,16 @@ impl Subscriber for Observer {
                 let sprung = observed.ambush.take_if(|(start, _)| probe.starts_with(*start));
                 sprung.map(|(_, ambush)| ambush.send(node));
             }
-            if let Some((transaction, at)) = fields.get("transaction").zip(fields.get("committed_at")) {
-                observed.commits.insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
+            if let Some((transaction, at)) =
+                fields.get("transaction").zip(fields.get("committed_at"))
+            {
+                observed
+                    .commits
+                    .insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
             }
-            if let Some((transaction, state)) = fields.get("transaction").zip(fields.get("failed_with")) {
+            if let Some((transaction, state)) =
+                fields.get("transaction").zip(fields.get("failed_with"))
+            {
                 observed.failed_commits.insert(transaction.to_owned(), state.to_owned());
             }
             if let Some((lender, borrower)) = fields.get("lender").zip(fields.get("borrower")) {
@@ -154,7 +165,11 @@ impl Subscriber for Observer {
             }
             if PRINTED_LEVEL.get().is_some_and(|printed| level <= *printed) {
                 // The reader may have had enough, as `head` does.
-                _ = writeln!(io::stdout(), "{:8.3} {name:9} {level:5}{fields}", elapsed.as_secs_f64());
+                _ = writeln!(
+                    io::stdout(),
+                    "{:8.3} {name:9} {level:5}{fields}",
+                    elapsed.as_secs_f64()
+                );
             }
         });
     }
@@ -195,7 +210,11 @@ impl fmt::Display for Fields {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(name, value)| {
             formatter.write_str(" ")?;
-            if *name == "message" { formatter.write_str(value) } else { write!(formatter, "{name}={value}") }
+            if *name == "message" {
+                formatter.write_str(value)
+            } else {
+                write!(formatter, "{name}={value}")
+            }
         })
     }
 }

@@ -1,4 +1,5 @@
-//! The shape of one run. Each seed leaves out some workloads, so that the rest meet each other more often.
+//! The shape of one run. Each seed leaves out some workloads, so that the rest meet each other more
+//! often.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,10 +12,11 @@ use crate::dice::Dice;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Regime {
-    /// At most one worker is down in each cluster and the council keeps its majority, so clients must
-    /// notice nothing but a short stall.
+    /// At most one worker is down in each cluster and the council keeps its majority, so clients
+    /// must notice nothing but a short stall.
     Tolerated,
-    /// Anything, short of destroying both copies of a row. Answers must be right, and order must return.
+    /// Anything, short of destroying both copies of a row. Answers must be right, and order must
+    /// return.
     Wild,
     /// One machine of several nodes loses many of its packets, and may then die. Clients may have
     /// to wait, but nothing may be refused.
@@ -38,11 +40,14 @@ pub enum Workload {
     LongSnapshots,
     /// Creates, replaces, fills, reads and drops tables.
     Catalog,
-    /// Every kind of statement in any order, on one small table: the ways of locking and writing against each other.
+    /// Every kind of statement in any order, on one small table: the ways of locking and writing
+    /// against each other.
     Medley,
-    /// Mixes DDL, locking reads and writes in one transaction: rows and the catalog as one snapshot.
+    /// Mixes DDL, locking reads and writes in one transaction: rows and the catalog as one
+    /// snapshot.
     Migrations,
-    /// Fills tables from the accounts without locking them, and commits at the snapshot: read-only anomalies.
+    /// Fills tables from the accounts without locking them, and commits at the snapshot: read-only
+    /// anomalies.
     Fills,
 }
 
@@ -98,10 +103,18 @@ impl Plan {
             let (workers, cluster_size) = dice.pick(&[(3, 3), (3, 3), (4, 4), (4, 4), (6, 3)]);
             let (missed_change_budget, undo_budget) = (Plan::AMPLE_BYTES, Plan::AMPLE_BYTES);
             let regime = Regime::WrongEviction;
-            return Plan { regime, workers, cluster_size, missed_change_budget, undo_budget, ..plan };
+            return Plan {
+                regime,
+                workers,
+                cluster_size,
+                missed_change_budget,
+                undo_budget,
+                ..plan
+            };
         }
         // Two workers on each machine, and no two of a cluster on the same one.
-        let (machines, cluster_size, council_members) = dice.pick(&[(3, 3, 3), (4, 4, 3), (6, 4, 5)]);
+        let (machines, cluster_size, council_members) =
+            dice.pick(&[(3, 3, 3), (4, 4, 3), (6, 4, 5)]);
         Plan {
             regime: Regime::LossyMachine,
             workers: 2 * machines as usize,
@@ -146,13 +159,18 @@ impl Plan {
             },
             log_bytes: dice.pick(&[8 << 10, 32 << 10, 256 << 10]),
             missed_change_budget: dice.pick(&[1 << 10, 16 << 10, Plan::AMPLE_BYTES]),
-            undo_budget: if regime == Regime::Wild && dice.percent(10) { 8 << 10 } else { Plan::AMPLE_BYTES },
+            undo_budget: if regime == Regime::Wild && dice.percent(10) {
+                8 << 10
+            } else {
+                Plan::AMPLE_BYTES
+            },
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
         }
     }
 
     pub fn council(&self) -> understudy_council::Config {
-        let layout = Layout::even(self.workers, self.cluster_size).expect("every drawn shape is valid");
+        let layout =
+            Layout::even(self.workers, self.cluster_size).expect("every drawn shape is valid");
         understudy_council::Config { members: self.council_members, layout: Arc::new(layout) }
     }
 
@@ -163,7 +181,8 @@ impl Plan {
         settings.fallback.missed_change_budget = self.missed_change_budget;
         settings.fallback.disk_reserve = 2 << 10;
         settings.fallback.scrub_rest = self.scrub_rest;
-        settings.fallback.machines = (0..self.workers as u32).map(|worker| worker % self.machines).collect();
+        settings.fallback.machines =
+            (0..self.workers as u32).map(|worker| worker % self.machines).collect();
         settings.undo_budget = self.undo_budget;
         settings
     }

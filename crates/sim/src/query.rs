@@ -1,7 +1,7 @@
 //! A stand-in for the query engine: it scans slices on workers, and writes batches from them.
 //!
-//! It is more trusting than the real one. It asks either of a slice's two workers, whatever the map says of
-//! them, so a copy that answers when it should not is soon found out.
+//! It is more trusting than the real one. It asks either of a slice's two workers, whatever the map
+//! says of them, so a copy that answers when it should not is soon found out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,19 +53,26 @@ pub fn serve(worker: &Worker) {
 
 async fn answer(worker: Worker, request: Request) -> Reply {
     match request {
-        Request::Produce(batch) => Reply::Produced(produce(worker.host(), worker.council(), batch).await),
+        Request::Produce(batch) => {
+            Reply::Produced(produce(worker.host(), worker.council(), batch).await)
+        }
         Request::Scan { slice, epoch, view, table, filter } => {
             let opened = worker.open_view(slice, epoch, view, shape(table), &filter).await;
             // A real scan takes time, in which its segments may be compacted away.
             sleep(Duration::from_millis(worker.host().random() % 4)).await;
-            let rows =
-                opened.and_then(|view| view.rows(&filter).map_err(|error| worker.scan_failed(slice, error)));
+            let rows = opened.and_then(|view| {
+                view.rows(&filter).map_err(|error| worker.scan_failed(slice, error))
+            });
             Reply::Scanned(rows.map(|rows| rows.into_iter().map(Item::from_row).collect()))
         }
     }
 }
 
-pub async fn produce(host: &Host, council: &Client, Batch { grant, action, items }: Batch) -> Result<u64> {
+pub async fn produce(
+    host: &Host,
+    council: &Client,
+    Batch { grant, action, items }: Batch,
+) -> Result<u64> {
     let table = Arc::clone(&grant.table);
     let memory_bytes = if host.random().is_multiple_of(3) { 256 } else { 1 << 20 };
     let mut writer = BulkWriter::new(host.clone(), council.clone(), grant, memory_bytes);
@@ -80,7 +87,11 @@ pub async fn produce(host: &Host, council: &Client, Batch { grant, action, items
 }
 
 /// Writes the batch from a worker. `None` if that worker is lost, though it may yet go on writing.
-pub async fn produce_on(worker: WorkerId, gateway: &Coordinator, batch: Batch) -> Option<Result<u64>> {
+pub async fn produce_on(
+    worker: WorkerId,
+    gateway: &Coordinator,
+    batch: Batch,
+) -> Option<Result<u64>> {
     let call = gateway.host().call(worker.into(), Service::Query, &Request::Produce(batch));
     match timeout(PRODUCER_SILENCE, call).await {
         Ok(Ok(Reply::Produced(written))) => Some(written),
@@ -111,7 +122,9 @@ impl Scan<'_> {
     pub async fn run(self) -> Result<Vec<Item>> {
         let layout = self.gateway.council().map().layout.clone();
         let slices = layout.slices_for_filter(&shape(self.table), &self.filter);
-        Ok(try_join_all(slices.into_iter().map(|slice| self.slice(*layout.slice(slice)))).await?.concat())
+        Ok(try_join_all(slices.into_iter().map(|slice| self.slice(*layout.slice(slice))))
+            .await?
+            .concat())
     }
 
     /// Like the real engine, a query outwaits a bad network for as long as a current copy is not
@@ -119,7 +132,8 @@ impl Scan<'_> {
     fn is_worth_waiting_for(&self, slice: SliceId, waited: Duration) -> bool {
         let is_up = |copy| self.gateway.host().absence_of(copy) < DOWN_AFTER;
         let has_copy_up = || self.gateway.council().map().roles(slice).copies().any(is_up);
-        let may_outwait = self.network_is_lossy && matches!(self.copies, Copies::Either) && waited < MAX_WAIT;
+        let may_outwait =
+            self.network_is_lossy && matches!(self.copies, Copies::Either) && waited < MAX_WAIT;
         // The watch on a copy counts from the first asking, so it is asked well before the timeout.
         (may_outwait && waited >= WATCH_AFTER && has_copy_up()) || waited < GIVE_UP_AFTER
     }

@@ -1,4 +1,5 @@
-//! What a simulated system sends and writes, as seeds for the fuzzer: always in today's formats, and always the same.
+//! What a simulated system sends and writes, as seeds for the fuzzer: always in today's formats,
+//! and always the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

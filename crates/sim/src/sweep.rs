@@ -53,14 +53,19 @@ impl Totals {
     fn add(&mut self, report: Report) {
         self.seeds += 1;
         self.simulated += report.simulated;
-        report.counts.into_iter().for_each(|(name, count)| *self.counts.entry(name).or_default() += count);
+        report
+            .counts
+            .into_iter()
+            .for_each(|(name, count)| *self.counts.entry(name).or_default() += count);
         self.failures.extend(report.verdict.err().map(|violation| (report.seed, violation)));
     }
 }
 
 impl fmt::Display for Totals {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.counts.iter().try_for_each(|(name, count)| writeln!(formatter, "{count:>12}  {name}"))?;
+        self.counts
+            .iter()
+            .try_for_each(|(name, count)| writeln!(formatter, "{count:>12}  {name}"))?;
         let Totals { seeds, simulated, failures, .. } = self;
         write!(
             formatter,

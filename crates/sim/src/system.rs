@@ -13,7 +13,9 @@ use tokio::time::{Instant, sleep};
 use understudy_council::{Client, MemberState};
 use understudy_host::Host;
 use understudy_host::simulated::World;
-use understudy_placement::{CouncilId, Epoch, GatewayId, Layout, Map, NodeId, Roles, SliceId, WorkerId};
+use understudy_placement::{
+    CouncilId, Epoch, GatewayId, Layout, Map, NodeId, Roles, SliceId, WorkerId,
+};
 use understudy_transaction::Coordinator;
 use understudy_worker::Worker;
 
@@ -136,17 +138,19 @@ impl System {
         self.follow_roles(&council).await;
     }
 
-    /// A council that forgot a decision would sooner or later give one epoch of a slice two sets of roles.
+    /// A council that forgot a decision would sooner or later give one epoch of a slice two sets of
+    /// roles.
     async fn follow_roles(&self, council: &Client) {
         let mut maps = council.watch_map();
         while maps.changed().await.is_ok() {
             let map = maps.borrow_and_update().clone();
             for slice in self.layout.slices() {
                 let roles = *map.roles(slice.id);
-                let first = *self.roles_seen.lock().entry((slice.id, roles.epoch)).or_insert_with(|| {
-                    tracing::debug!(slice = %slice.id, ?roles);
-                    roles
-                });
+                let first =
+                    *self.roles_seen.lock().entry((slice.id, roles.epoch)).or_insert_with(|| {
+                        tracing::debug!(slice = %slice.id, ?roles);
+                        roles
+                    });
                 assert_eq!(first, roles, "the council decided one epoch of {} twice", slice.id);
             }
         }
@@ -184,7 +188,10 @@ impl System {
             }
         }
         let members = self.operator.status().await;
-        if members.iter().any(|member| member.is_none_or(|member| member.state == MemberState::Recovering)) {
+        if members
+            .iter()
+            .any(|member| member.is_none_or(|member| member.state == MemberState::Recovering))
+        {
             return Err(format!("the council is not whole: {members:?}"));
         }
         let map = self.operator.refresh_map().await.map_err(|error| error.to_string())?;
@@ -198,7 +205,8 @@ impl System {
         }
     }
 
-    /// Waits until the system is whole, and has stayed so for long enough that no suspicion is under way.
+    /// Waits until the system is whole, and has stayed so for long enough that no suspicion is
+    /// under way.
     pub async fn until_whole(&self) -> Result<(), Violation> {
         eventually(async || {
             let before = self.whole_map().await?;
@@ -216,7 +224,9 @@ pub async fn eventually<T>(attempt: impl AsyncFn() -> Result<T, String>) -> Resu
     loop {
         match attempt().await {
             Ok(result) => return Ok(result),
-            Err(complaint) if Instant::now() > deadline => return Err(Violation::NoConvergence(complaint)),
+            Err(complaint) if Instant::now() > deadline => {
+                return Err(Violation::NoConvergence(complaint));
+            }
             Err(_) => sleep(Duration::from_millis(100)).await,
         }
     }

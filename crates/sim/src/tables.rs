@@ -8,7 +8,8 @@ use understudy_rows::{
     Column, ColumnId, ColumnType, Condition, Filter, Row, TableId, TableShape, Test, Value,
 };
 
-/// Stands for the catalog in the history: an item's key names an entry, and its amount is the entry's table.
+/// Stands for the catalog in the history: an item's key names an entry, and its amount is the
+/// entry's table.
 pub const CATALOG: TableId = TableId(0);
 
 // The council hands out ids from 1 up, and no run gets this far.
@@ -55,9 +56,12 @@ impl Item {
 
     pub fn from_row(row: Row) -> Item {
         match &row[..] {
-            &[Value::Integer(key), Value::Integer(band), Value::Integer(amount), Value::Text(ref list)] => {
-                Item { key, band, amount, list: list.clone() }
-            }
+            &[
+                Value::Integer(key),
+                Value::Integer(band),
+                Value::Integer(amount),
+                Value::Text(ref list),
+            ] => Item { key, band, amount, list: list.clone() },
             _ => panic!("no client wrote the row {row:?}"),
         }
     }
@@ -70,8 +74,8 @@ pub fn shape(id: TableId) -> Arc<TableShape> {
     Arc::new(TableShape { id, columns, key: vec![0], distribution: vec![0], order: vec![1] })
 }
 
-/// What a read asks for. The model judges it with [`selects`](Self::selects), which shares no code with the
-/// system's filters.
+/// What a read asks for. The model judges it with [`selects`](Self::selects), which shares no code
+/// with the system's filters.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Selection {
     All,
@@ -91,7 +95,9 @@ impl Selection {
     pub fn filter(&self) -> Filter {
         let (column, test) = match self {
             Selection::All => return Filter::default(),
-            Selection::Keys(keys) => (0, Test::one_of(keys.iter().copied().map(Value::Integer).collect())),
+            Selection::Keys(keys) => {
+                (0, Test::one_of(keys.iter().copied().map(Value::Integer).collect()))
+            }
             &Selection::Band(band) => (
                 1,
                 Test::Between(

@@ -14,18 +14,20 @@ fn cores() -> usize {
 fn every_seed_keeps_every_promise_and_the_rare_paths_run() {
     let totals = sweep(0..SEEDS, cores(), None, |_| true);
     assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
-    let missed: Vec<_> =
-        include_str!("rare_paths.txt").lines().filter(|name| !totals.counts.contains_key(*name)).collect();
+    let missed: Vec<_> = include_str!("rare_paths.txt")
+        .lines()
+        .filter(|name| !totals.counts.contains_key(*name))
+        .collect();
     assert!(missed.is_empty(), "no seed reached {missed:#?}");
 }
 
-/// These found the bugs in `journal/simulator.md`. The code has changed since, and their runs with it, so
-/// most of the bugs also have a test that sets them up by hand.
+/// These found the bugs in `journal/simulator.md`. The code has changed since, and their runs with
+/// it, so most of the bugs also have a test that sets them up by hand.
 #[test]
 fn the_seeds_that_once_failed_pass() {
     for seed in [
-        159, 204, 319, 467, 507, 600, 903, 931, 1_437, 1_465, 2_375, 2_804, 3_053, 4_490, 27_288, 34_853,
-        42_737, 54_520, 86_001, 1_000_184, 1_002_498,
+        159, 204, 319, 467, 507, 600, 903, 931, 1_437, 1_465, 2_375, 2_804, 3_053, 4_490, 27_288,
+        34_853, 42_737, 54_520, 86_001, 1_000_184, 1_002_498,
     ] {
         assert_eq!(simulate(seed, None).verdict, Ok(()), "seed {seed}");
     }
@@ -47,18 +49,24 @@ fn a_seed_sends_and_writes_the_same_bytes_every_time() {
     assert!(specimens(0..2) == again.join().unwrap());
 }
 
-/// A planted bug must be caught by what clients saw. An assertion or a stall that it sets off does not count.
+/// A planted bug must be caught by what clients saw. An assertion or a stall that it sets off does
+/// not count.
 fn catches(bug: Bug) {
     catches_from(0, bug);
 }
 
 fn catches_from(first_seed: u64, bug: Bug) {
-    let is_wrong =
-        |violation: &Violation| matches!(violation, Violation::WrongAnswer(_) | Violation::Cycle(_));
+    let is_wrong = |violation: &Violation| {
+        matches!(violation, Violation::WrongAnswer(_) | Violation::Cycle(_))
+    };
     let totals = sweep(first_seed..first_seed + 5 * SEEDS, cores() / 4 + 1, Some(bug), |report| {
         !report.verdict.as_ref().is_err_and(is_wrong)
     });
-    assert!(totals.failures.values().any(is_wrong), "{bug:?} gave no wrong answer: {:#?}", totals.failures);
+    assert!(
+        totals.failures.values().any(is_wrong),
+        "{bug:?} gave no wrong answer: {:#?}",
+        totals.failures
+    );
 }
 
 #[test]
@@ -128,7 +136,8 @@ fn a_lossy_machine_costs_no_row_and_no_request() {
 
 #[test]
 fn a_wrong_eviction_costs_no_row_and_no_request() {
-    let totals = sweep(FIRST_WRONG_EVICTION_SEED..FIRST_WRONG_EVICTION_SEED + 32, cores(), None, |_| true);
+    let totals =
+        sweep(FIRST_WRONG_EVICTION_SEED..FIRST_WRONG_EVICTION_SEED + 32, cores(), None, |_| true);
     assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
     for path in [
         "faults: a survivor is wrongly taken for lost",

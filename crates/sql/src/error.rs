@@ -11,7 +11,8 @@ pub fn failed(error: impl Into<TransactionError>) -> SqlError {
     let reported = SqlState::new(error.sqlstate()).error(error.to_string());
     match error {
         TransactionError::Council(CouncilError::TargetUsed) => reported.with_hint(
-            "Fill a temporary table in a transaction of its own, and then copy that into the table.",
+            "Fill a temporary table in a transaction of its own, and then copy that into the \
+             table.",
         ),
         _ => reported,
     }
@@ -26,7 +27,8 @@ pub fn unless_too_large<T>(fetched: Result<T, TransactionError>) -> Result<Optio
 }
 
 pub fn affected_twice(command: &str) -> SqlError {
-    SqlState::CARDINALITY_VIOLATION.error(format!("{command} command cannot affect row a second time"))
+    SqlState::CARDINALITY_VIOLATION
+        .error(format!("{command} command cannot affect row a second time"))
 }
 
 pub fn no_parameter(number: usize) -> SqlError {

@@ -14,8 +14,8 @@ use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::PhysicalExpr;
 use understudy_dialect::{
-    Binder, Context, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value, ast,
-    checkpoint, held_bytes, reserve,
+    Binder, Context, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value,
+    ast, checkpoint, held_bytes, reserve,
 };
 use understudy_rows::{Row, Value, array_of, value_at};
 
@@ -82,7 +82,8 @@ impl<'s> Compiler<'s> {
         let literal_context = scope.environment.prepared_in.unwrap_or(scope.context);
         Compiler {
             scope,
-            binder: Binder::new(scope, scope.context, declared).reading_literals_in(literal_context),
+            binder: Binder::new(scope, scope.context, declared)
+                .reading_literals_in(literal_context),
         }
     }
 
@@ -131,17 +132,22 @@ impl<'s> Compiler<'s> {
                 let (position, sql_type) = locate(tables, column)?;
                 Ok(field_for(Operand::Column(position, sql_type), sql_type.arrow()))
             }
-            Expr::Placeholder(placeholder) => match (index_of(&placeholder.id), &placeholder.field) {
+            Expr::Placeholder(placeholder) => match (index_of(&placeholder.id), &placeholder.field)
+            {
                 (Some(index), Some(field)) => {
                     Ok(field_for(Operand::Parameter(index), field.data_type().clone()))
                 }
-                _ => Err(SqlError::internal(format!("parameter {} has no type", placeholder.id)).into()),
+                _ => {
+                    Err(SqlError::internal(format!("parameter {} has no type", placeholder.id))
+                        .into())
+                }
             },
             _ => Ok(Transformed::no(expr)),
         })?;
         let schema = Arc::new(Schema::new(fields));
         let state = self.scope.services.engine().state();
-        let expression = state.create_physical_expr(rewritten.data, &DFSchema::try_from(schema.clone())?)?;
+        let expression =
+            state.create_physical_expr(rewritten.data, &DFSchema::try_from(schema.clone())?)?;
         Ok(Computed { expression, operands, schema, is_volatile })
     }
 }
@@ -152,9 +158,9 @@ impl CompiledExpression {
         match &self.form {
             Form::Column(position) => vec![*position],
             Form::Computed(computed) => (computed.operands.iter())
-                .filter_map(
-                    |operand| if let Operand::Column(position, _) = operand { Some(*position) } else { None },
-                )
+                .filter_map(|operand| {
+                    if let Operand::Column(position, _) = operand { Some(*position) } else { None }
+                })
                 .collect(),
             Form::Constant(_) | Form::Parameter(..) => Vec::new(),
         }
@@ -196,7 +202,9 @@ impl CompiledExpression {
 
     pub fn array(&self, inputs: Inputs, arguments: Arguments) -> Result<ArrayRef> {
         let computed = match &self.form {
-            _ if inputs.len() == 0 => return Ok(arrow::array::new_empty_array(&self.sql_type.arrow())),
+            _ if inputs.len() == 0 => {
+                return Ok(arrow::array::new_empty_array(&self.sql_type.arrow()));
+            }
             Form::Column(position) => return inputs.column(*position, self.sql_type),
             Form::Computed(computed) => computed,
             Form::Constant(_) | Form::Parameter(..) => {
@@ -209,7 +217,9 @@ impl CompiledExpression {
             }
         };
         let operand = |operand: &Operand| match *operand {
-            Operand::Parameter(index) => Ok(arguments.get(index)?.to_array_of_size(inputs.len())?),
+            Operand::Parameter(index) => {
+                Ok(arguments.get(index)?.to_array_of_size(inputs.len())?)
+            }
             Operand::Column(position, sql_type) => inputs.column(position, sql_type),
         };
         let operands = computed.operands.iter().map(operand).collect::<Result<_>>()?;
@@ -270,7 +280,9 @@ pub fn values_of(array: &ArrayRef) -> Result<Vec<Value>> {
 /// Which parameter `expr` is, from zero, if it is nothing more.
 pub fn parameter_index(expr: &ast::Expr) -> Option<usize> {
     match build::unnested(expr) {
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(id), .. }) => index_of(id),
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(id), .. }) => {
+            index_of(id)
+        }
         _ => None,
     }
 }
@@ -281,8 +293,9 @@ fn index_of(placeholder: &str) -> Option<usize> {
 
 /// The position of a column among those of `tables`, and its type.
 pub fn locate(tables: &Tables, wanted: &Column) -> Result<(usize, SqlType)> {
-    let columns =
-        tables.iter().flat_map(|(table, columns)| columns.iter().map(move |column| (*table, column)));
+    let columns = tables
+        .iter()
+        .flat_map(|(table, columns)| columns.iter().map(move |column| (*table, column)));
     let is_wanted = |table: &str, column: &RelationColumn| {
         column.name == wanted.name
             && wanted.relation.as_ref().is_some_and(|relation| relation.table() == table)

@@ -1,10 +1,11 @@
 //! Ending a statement early, on a client's request or at `statement_timeout`.
 //!
-//! A statement is stopped by dropping its future, wherever it waits. Every layer below allows that, provided
-//! that the transaction is then rolled back, as after any error. A commit is never guarded, so a cancel cannot
-//! leave its outcome in doubt.
+//! A statement is stopped by dropping its future, wherever it waits. Every layer below allows that,
+//! provided that the transaction is then rolled back, as after any error. A commit is never
+//! guarded, so a cancel cannot leave its outcome in doubt.
 //!
-//! A statement that is computing does not wait, so its [checkpoints](understudy_budget) ask here too.
+//! A statement that is computing does not wait, so its [checkpoints](understudy_budget) ask here
+//! too.
 
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -15,7 +16,8 @@ use tokio::time::{Instant, sleep_until};
 use understudy_budget::Stopped;
 use understudy_dialect::{Result, SqlError};
 
-/// A client may send its last statement and close without waiting, so a short one is allowed to finish.
+/// A client may send its last statement and close without waiting, so a short one is allowed to
+/// finish.
 pub const HANG_UP_GRACE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -39,7 +41,8 @@ struct Running {
 }
 
 impl Interrupt {
-    /// Starts the clock again. A cancel that came between two statements of one request stops the second.
+    /// Starts the clock again. A cancel that came between two statements of one request stops the
+    /// second.
     pub fn start_statement(&self, timeout: Option<Duration>) {
         let mut state = self.state.lock();
         let is_cancelled = state.running.is_some_and(|running| running.is_cancelled);
@@ -71,7 +74,9 @@ impl Interrupt {
             Some(Running { deadline: Some(deadline), .. }) if deadline <= Instant::now() => {
                 Some(Stopped::TimedOut)
             }
-            _ if time_computing > HANG_UP_GRACE && self.has_hung_up.get()?() => Some(Stopped::Abandoned),
+            _ if time_computing > HANG_UP_GRACE && self.has_hung_up.get()?() => {
+                Some(Stopped::Abandoned)
+            }
             _ => None,
         }
     }

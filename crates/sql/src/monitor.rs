@@ -17,10 +17,12 @@ use crate::syntax::Privileges;
 pub trait SystemMonitor: Send + Sync {
     fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>>;
 
-    /// Has the session's own gateway call [`Database::apply_signal`](crate::Database::apply_signal). It must answer within seconds.
+    /// Has the session's own gateway call
+    /// [`Database::apply_signal`](crate::Database::apply_signal). It must answer within seconds.
     fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, Result<bool>>;
 
-    /// Adds up [`Database::count_sessions`](crate::Database::count_sessions) over the other gateways that answer promptly.
+    /// Adds up [`Database::count_sessions`](crate::Database::count_sessions) over the other
+    /// gateways that answer promptly.
     fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize>;
 }
 

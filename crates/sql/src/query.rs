@@ -14,7 +14,10 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn optimize(state: &datafusion::execution::SessionState, plan: &LogicalPlan) -> Result<Query> {
+    pub fn optimize(
+        state: &datafusion::execution::SessionState,
+        plan: &LogicalPlan,
+    ) -> Result<Query> {
         let plan = understudy_dialect::optimize(state, plan)?;
         understudy_dialect::check_orderings(&plan)?;
         Ok(Query { reads: understudy_query::reads(&plan), plan })

@@ -18,8 +18,8 @@ pub struct Notice {
     pub report: SqlError,
 }
 
-/// A statement's rows. They may be read later, as a suspended portal's are, until their transaction ends.
-/// Dropping them stops the query.
+/// A statement's rows. They may be read later, as a suspended portal's are, until their transaction
+/// ends. Dropping them stops the query.
 pub struct Rows {
     pub(crate) columns: Arc<[ResultColumn]>,
     pub(crate) batches: Batches,
@@ -58,5 +58,8 @@ pub(crate) fn one_batch(batch: RecordBatch) -> Batches {
 }
 
 pub fn text_columns(names: &[&str]) -> Arc<[ResultColumn]> {
-    names.iter().map(|&name| ResultColumn { name: name.to_owned(), sql_type: SqlType::Text }).collect()
+    names
+        .iter()
+        .map(|&name| ResultColumn { name: name.to_owned(), sql_type: SqlType::Text })
+        .collect()
 }

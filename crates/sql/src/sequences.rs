@@ -1,11 +1,13 @@
 //! The counters behind sequences.
 //!
-//! A counter is the catalog entry `counter/OID`: the first value that nobody has been given. A gateway *leases* a run
-//! of values by moving that on, in a transaction of its own, and hands them out from memory. No value is used before
-//! its lease has committed, so none is ever given twice, and a gateway that dies only leaves a gap.
+//! A counter is the catalog entry `counter/OID`: the first value that nobody has been given. A
+//! gateway *leases* a run of values by moving that on, in a transaction of its own, and hands them
+//! out from memory. No value is used before its lease has committed, so none is ever given twice,
+//! and a gateway that dies only leaves a gap.
 //!
-//! Until the transaction that made a counter commits, nobody else can see it. It is *private*: it lives in its
-//! gateway's memory, and that commit stores it. So an entry that no sequence names is dead, and renewals sweep it away.
+//! Until the transaction that made a counter commits, nobody else can see it. It is *private*: it
+//! lives in its gateway's memory, and that commit stores it. So an entry that no sequence names is
+//! dead, and renewals sweep it away.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -63,8 +65,10 @@ fn key(counter: Oid) -> String {
 }
 
 fn store(transaction: &mut Transaction, counter: Oid, stored: Stored) {
-    transaction
-        .change_catalog(key(counter), Some(CatalogEntry { value: codec::encode(&stored), table: None }));
+    transaction.change_catalog(
+        key(counter),
+        Some(CatalogEntry { value: codec::encode(&stored), table: None }),
+    );
 }
 
 impl Counters {
@@ -73,8 +77,11 @@ impl Counters {
     }
 
     pub fn create(&self, counter: Oid, first: i64) {
-        let lease =
-            Lease { from: Stored { next: first.into(), settings: 0 }, is_private: true, ..Lease::default() };
+        let lease = Lease {
+            from: Stored { next: first.into(), settings: 0 },
+            is_private: true,
+            ..Lease::default()
+        };
         self.leases.lock().insert(counter, Arc::new(Mutex::new(lease)));
     }
 
@@ -144,7 +151,8 @@ impl Counters {
             for conflicts in 0.. {
                 match try_change(&coordinator, &sequence, &change).await {
                     Err(error)
-                        if error.state == SqlState::SERIALIZATION_FAILURE && conflicts < MAX_CONFLICTS =>
+                        if error.state == SqlState::SERIALIZATION_FAILURE
+                            && conflicts < MAX_CONFLICTS =>
                     {
                         let pause = coordinator.host().random() % (2 + conflicts);
                         tokio::time::sleep(Duration::from_millis(pause)).await;
@@ -169,14 +177,17 @@ async fn try_change<T>(
     transaction.next_statement().await.map_err(failed)?;
     let catalog = transaction.catalog();
     let gone = || {
-        SqlState::UNDEFINED_TABLE.error(format!("sequence \"{}\" was dropped or restarted", sequence.name))
+        SqlState::UNDEFINED_TABLE
+            .error(format!("sequence \"{}\" was dropped or restarted", sequence.name))
     };
     let mut stored = catalog::decode(&catalog.get(&key(counter)).ok_or_else(gone)?.value)?;
     let result = change(sequence, &mut stored)?;
 
     let sequences = catalog::sequences(catalog)?;
-    let live: foldhash::HashSet<_> = sequences.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
-    let all = catalog.scan(COUNTERS).filter_map(|(key, _)| key[COUNTERS.len()..].parse().ok().map(Oid));
+    let live: foldhash::HashSet<_> =
+        sequences.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
+    let all =
+        catalog.scan(COUNTERS).filter_map(|(key, _)| key[COUNTERS.len()..].parse().ok().map(Oid));
     let dead: Vec<_> = all.filter(|other| *other != counter && !live.contains(other)).collect();
     dead.iter().for_each(|&other| transaction.change_catalog(key(other), None));
     store(&mut transaction, counter, stored);
@@ -193,7 +204,8 @@ impl Sequence {
             true => next,
             false if cycles => again.into(),
             false => {
-                let message = format!("nextval: reached {which} value of sequence \"{}\" ({end})", self.name);
+                let message =
+                    format!("nextval: reached {which} value of sequence \"{}\" ({end})", self.name);
                 return Err(SqlState::new("2200H").error(message));
             }
         };

@@ -1,6 +1,7 @@
 //! The gateway's shared services: its transaction coordinator, query engine and planning threads.
 //!
-//! They know nothing of sessions or plans, so every layer that binds or runs a statement can use them.
+//! They know nothing of sessions or plans, so every layer that binds or runs a statement can use
+//! them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,8 @@ use understudy_transaction::Coordinator;
 use crate::monitor::LiveSystem;
 use crate::sequences::Counters;
 
-/// The binder and the optimizer clone trees freely, and name each expression by printing it, constants and all.
+/// The binder and the optimizer clone trees freely, and name each expression by printing it,
+/// constants and all.
 pub const PLAN_COPIES: usize = 2;
 
 /// Planning that lasts longer than this is [throttled](understudy_budget::threads), and gives up
@@ -47,7 +49,14 @@ impl Services {
     ) -> Services {
         let counters = Counters::new(coordinator.clone());
         let planners = Semaphore::new(threads.div_ceil(2));
-        Services(Arc::new(Shared { coordinator, engine, counters, planners, live_system, all_workers_bytes }))
+        Services(Arc::new(Shared {
+            coordinator,
+            engine,
+            counters,
+            planners,
+            live_system,
+            all_workers_bytes,
+        }))
     }
 
     pub fn live_system(&self) -> &Arc<dyn LiveSystem> {
@@ -94,8 +103,12 @@ impl Services {
         planning.await
     }
 
-    /// Works through a client's data at low priority. A panic fails the statement and not the gateway.
-    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    /// Works through a client's data at low priority. A panic fails the statement and not the
+    /// gateway.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
         let stop = Budget::until_dropped();
         let budget = stop.budget();
         let work = move || {
@@ -107,7 +120,8 @@ impl Services {
     }
 }
 
-/// Does `work` on a thread that may wait. It stops at its next checkpoint if this future is dropped.
+/// Does `work` on a thread that may wait. It stops at its next checkpoint if this future is
+/// dropped.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {

@@ -24,8 +24,9 @@ impl RowPattern {
             return Err(SqlError::syntax("INSERT has more target columns than expressions"));
         }
         given.truncate(width);
-        let defaults =
-            (0..table.columns.len()).map(|position| table.default_of(position)).collect::<Result<_>>()?;
+        let defaults = (0..table.columns.len())
+            .map(|position| table.default_of(position))
+            .collect::<Result<_>>()?;
         Ok(RowPattern { given, defaults })
     }
 
@@ -36,12 +37,16 @@ impl RowPattern {
     }
 
     /// An expression for every column of the table.
-    pub fn complete<'e>(&'e self, values: &'e [ast::Expr]) -> Result<impl Iterator<Item = &'e ast::Expr>> {
+    pub fn complete<'e>(
+        &'e self,
+        values: &'e [ast::Expr],
+    ) -> Result<impl Iterator<Item = &'e ast::Expr>> {
         if values.len() != self.given.len() {
             return Err(SqlError::syntax("VALUES lists must all be the same length"));
         }
         Ok(self.defaults.iter().enumerate().map(|(position, default)| {
-            let given = self.given.iter().position(|&given| given == position).map(|index| &values[index]);
+            let given =
+                self.given.iter().position(|&given| given == position).map(|index| &values[index]);
             given.filter(|value| !build::is_default(value)).unwrap_or(default)
         }))
     }
@@ -52,10 +57,15 @@ pub fn assigned(table: &Table, assignments: &[Assignment]) -> Result<Vec<(usize,
     let resolve = |(index, Assignment { column, value }): (usize, &Assignment)| {
         let position = table.position(column)?;
         if assignments[..index].iter().any(|earlier| earlier.column == *column) {
-            return Err(SqlError::syntax(format!("multiple assignments to same column \"{column}\"")));
+            return Err(SqlError::syntax(format!(
+                "multiple assignments to same column \"{column}\""
+            )));
         }
         leave_generated(table, (!build::is_default(value)).then_some(position))?;
-        Ok((position, if build::is_default(value) { table.default_of(position)? } else { value.clone() }))
+        Ok((
+            position,
+            if build::is_default(value) { table.default_of(position)? } else { value.clone() },
+        ))
     };
     assignments.iter().enumerate().map(resolve).collect()
 }
@@ -74,7 +84,11 @@ pub enum Arbiter {
 }
 
 impl Arbiter {
-    fn expressions(&self, table: &Table, alias: &str) -> Result<(Vec<ast::Expr>, Option<ast::Expr>)> {
+    fn expressions(
+        &self,
+        table: &Table,
+        alias: &str,
+    ) -> Result<(Vec<ast::Expr>, Option<ast::Expr>)> {
         match self {
             Arbiter::PrimaryKey => {
                 Ok((table.shape.key.iter().map(|&at| table.column_at(alias, at)).collect(), None))
@@ -83,15 +97,17 @@ impl Arbiter {
         }
     }
 
-    /// The parts of the key of the row called `alias`, each with whether its nulls are distinct. A row
-    /// that is outside a partial index gets a distinct null, and so conflicts with nothing.
+    /// The parts of the key of the row called `alias`, each with whether its nulls are distinct. A
+    /// row that is outside a partial index gets a distinct null, and so conflicts with nothing.
     pub fn key(&self, table: &Table, alias: &str) -> Result<Vec<(ast::Expr, bool)>> {
         let (keys, predicate) = self.expressions(table, alias)?;
-        let nulls_are_distinct = !matches!(self, Arbiter::Index(Index { nulls_are_distinct: false, .. }));
+        let nulls_are_distinct =
+            !matches!(self, Arbiter::Index(Index { nulls_are_distinct: false, .. }));
         let keys = keys.into_iter().map(|key| (key, nulls_are_distinct));
         let Some(predicate) = predicate else { return Ok(keys.collect()) };
-        let guarded =
-            |(key, nulls_are_distinct)| (build::case([(predicate.clone(), key)]), nulls_are_distinct);
+        let guarded = |(key, nulls_are_distinct)| {
+            (build::case([(predicate.clone(), key)]), nulls_are_distinct)
+        };
         Ok(keys.chain([(build::number(1), true)]).map(guarded).collect())
     }
 }
@@ -104,7 +120,8 @@ pub fn arbitration<'c>(
 ) -> Result<Option<Arbitration<'c>>> {
     let Some(Conflict { target, arm }) = conflict else { return Ok(None) };
     let definition = &table.definition;
-    let unique = definition.indexes.iter().filter(|index| index.is_unique()).cloned().map(Arbiter::Index);
+    let unique =
+        definition.indexes.iter().filter(|index| index.is_unique()).cloned().map(Arbiter::Index);
     let mut all = definition.key_name.iter().map(|_| Arbiter::PrimaryKey).chain(unique);
     let arbiters = match target {
         ConflictTarget::Any => all.collect(),
@@ -114,13 +131,17 @@ pub fn arbitration<'c>(
         ConflictTarget::Constraint(name) => {
             let is_named = |arbiter: &Arbiter| match arbiter {
                 Arbiter::PrimaryKey => definition.key_name.as_ref() == Some(name),
-                Arbiter::Index(index) => index.kind == IndexKind::UniqueConstraint && index.name == *name,
+                Arbiter::Index(index) => {
+                    index.kind == IndexKind::UniqueConstraint && index.name == *name
+                }
             };
             let missing = || match definition.has_constraint(name) {
                 true => SqlState::WRONG_OBJECT_TYPE
                     .error("constraint in ON CONFLICT clause has no associated index"),
-                false => SqlState::UNDEFINED_OBJECT
-                    .error(format!("constraint \"{name}\" for table \"{}\" does not exist", table.name)),
+                false => SqlState::UNDEFINED_OBJECT.error(format!(
+                    "constraint \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                )),
             };
             vec![all.find(is_named).ok_or_else(missing)?]
         }
@@ -129,7 +150,8 @@ pub fn arbitration<'c>(
 }
 
 /// The candidates that have these keys, in any order, and whose predicates are among the conditions
-/// that `predicate` joins by `AND`. Expressions are compared once bound, so spelling does not matter.
+/// that `predicate` joins by `AND`. Expressions are compared once bound, so spelling does not
+/// matter.
 fn infer(
     binder: &mut Binder,
     (table, alias): (&Table, &str),
@@ -139,15 +161,20 @@ fn infer(
 ) -> Result<Vec<Arbiter>> {
     let tables = [(alias, &*table.columns)];
     let boolean = ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool };
-    let mut bind = |keys: &[ast::Expr], predicate: Option<&ast::Expr>| -> Result<(Vec<Expr>, Vec<Expr>)> {
-        let keys =
-            keys.iter().map(|key| Ok(binder.expression(key, &tables, None)?.expr)).collect::<Result<_>>()?;
-        let predicate = predicate.map(|it| binder.expression(it, &tables, Some(&boolean))).transpose()?;
-        Ok((keys, predicate.map_or_else(Vec::new, |it| split_conjunction_owned(it.expr))))
-    };
+    let mut bind =
+        |keys: &[ast::Expr], predicate: Option<&ast::Expr>| -> Result<(Vec<Expr>, Vec<Expr>)> {
+            let keys = keys
+                .iter()
+                .map(|key| Ok(binder.expression(key, &tables, None)?.expr))
+                .collect::<Result<_>>()?;
+            let predicate =
+                predicate.map(|it| binder.expression(it, &tables, Some(&boolean))).transpose()?;
+            Ok((keys, predicate.map_or_else(Vec::new, |it| split_conjunction_owned(it.expr))))
+        };
     let includes = |some: &[Expr], others: &[Expr]| others.iter().all(|expr| some.contains(expr));
     let (named, given) = bind(keys, predicate)?;
-    let is_constrained = |column| given.iter().any(|condition| condition.column_refs().contains(&column));
+    let is_constrained =
+        |column| given.iter().any(|condition| condition.column_refs().contains(&column));
     let (mut arbiters, mut is_undecided) = (Vec::new(), false);
     for candidate in candidates {
         let (keys, predicate) = candidate.expressions(table, alias)?;
@@ -156,7 +183,10 @@ fn infer(
             continue;
         } else if includes(&given, &needed) {
             arbiters.push(candidate);
-        } else if needed.iter().flat_map(Expr::column_refs).all(|column| is_constrained(column.clone()))
+        } else if needed
+            .iter()
+            .flat_map(Expr::column_refs)
+            .all(|column| is_constrained(column.clone()))
             && !given.is_empty()
         {
             // PostgreSQL can prove some such implications, as that `n > 5` implies `n > 0`.
@@ -166,18 +196,24 @@ fn infer(
     if !arbiters.is_empty() {
         Ok(arbiters)
     } else if is_undecided {
-        Err(SqlError::unsupported("ON CONFLICT .. WHERE that does not repeat a partial index's predicate"))
+        Err(SqlError::unsupported(
+            "ON CONFLICT .. WHERE that does not repeat a partial index's predicate",
+        ))
     } else {
-        let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+        let message =
+            "there is no unique or exclusion constraint matching the ON CONFLICT specification";
         Err(SqlState::INVALID_COLUMN_REFERENCE.error(message))
     }
 }
 
-/// Fails if an `INSERT` that does not override it gives a value to a column that is `GENERATED ALWAYS`.
+/// Fails if an `INSERT` that does not override it gives a value to a column that is `GENERATED
+/// ALWAYS`.
 pub fn leave_generated(table: &Table, given: impl IntoIterator<Item = usize>) -> Result<()> {
     let mut columns = given.into_iter().map(|position| &table.definition.columns[position]);
     columns.find(|column| column.identity == Some(Generated::Always)).map_or(Ok(()), |column| {
-        Err(SqlState::new("428C9")
-            .error(format!("column \"{}\" is GENERATED ALWAYS, and takes only DEFAULT", column.name)))
+        Err(SqlState::new("428C9").error(format!(
+            "column \"{}\" is GENERATED ALWAYS, and takes only DEFAULT",
+            column.name
+        )))
     })
 }

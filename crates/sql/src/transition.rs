@@ -35,7 +35,8 @@ impl Transition {
         for (old, new) in changes.iter().filter(|(old, _)| old.is_some()) {
             let mut values = vec![lit(new.is_none())];
             for position in columns.iter().map(|&id| table.definition.position_of(id)) {
-                let pair = [old, new].map(|row| row.as_ref().map_or(&Value::Null, |row| &row[position]));
+                let pair =
+                    [old, new].map(|row| row.as_ref().map_or(&Value::Null, |row| &row[position]));
                 let pair = array_of(table.shape.columns[position].column_type, pair)?;
                 for nth in 0..2 {
                     values.push(Expr::Literal(ScalarValue::try_from_array(&pair, nth)?, None));
@@ -43,7 +44,10 @@ impl Transition {
             }
             rows.push(values);
         }
-        Ok(Transition { rows: LogicalPlanBuilder::values(rows)?.build()?, columns: columns.to_vec() })
+        Ok(Transition {
+            rows: LogicalPlanBuilder::values(rows)?.build()?,
+            columns: columns.to_vec(),
+        })
     }
 
     /// Lets statements that are planned in `scope` read it. `table` is the one that was changed.

@@ -1,7 +1,7 @@
 //! A session's variables: `SET`, `SHOW` and the parameters of a login.
 //!
-//! A variable is listed only if its value is honoured. Many that drivers set have one behaviour here, and
-//! accept just the spellings that ask for it.
+//! A variable is listed only if its value is honoured. Many that drivers set have one behaviour
+//! here, and accept just the spellings that ask for it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -20,7 +20,8 @@ enum Rule {
     OneOf(&'static [&'static str]),
     /// Each of these spellings is satisfied by the default, which stays.
     SatisfiedBy(&'static [&'static str]),
-    /// It tunes what PostgreSQL has and we do not, and cannot change an answer. `SET` says that it has no effect.
+    /// It tunes what PostgreSQL has and we do not, and cannot change an answer. `SET` says that it
+    /// has no effect.
     Tuning {
         is_boolean: bool,
     },
@@ -44,15 +45,26 @@ const MESSAGE_LEVELS: &[&str] = &["debug", "log", "notice", "warning", "error"];
 const VARIABLES: &[Variable] = &[
     Variable("application_name", "", true, Rule::Any),
     Variable("bytea_output", "hex", false, Rule::SatisfiedBy(&["hex"])),
-    // There are no functions, policies, tablespaces or XML for these four to concern. Dumps set them.
+    // There are no functions, policies, tablespaces or XML for these four to concern. Dumps set
+    // them.
     Variable("check_function_bodies", "on", false, Rule::Boolean),
     Variable("row_security", "on", false, Rule::Boolean),
     Variable("default_tablespace", "", false, Rule::SatisfiedBy(&[""])),
     Variable("xmloption", "content", false, Rule::SatisfiedBy(&["content"])),
     Variable("client_encoding", "UTF8", true, Rule::SatisfiedBy(UTF8)),
     Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
-    Variable("DateStyle", "ISO, MDY", true, Rule::SatisfiedBy(&["iso", "iso, mdy", "iso,mdy", "mdy"])),
-    Variable("default_table_access_method", "segments", false, Rule::SatisfiedBy(&["segments", "heap"])),
+    Variable(
+        "DateStyle",
+        "ISO, MDY",
+        true,
+        Rule::SatisfiedBy(&["iso", "iso, mdy", "iso,mdy", "mdy"]),
+    ),
+    Variable(
+        "default_table_access_method",
+        "segments",
+        false,
+        Rule::SatisfiedBy(&["segments", "heap"]),
+    ),
     Variable("default_transaction_deferrable", "off", false, Rule::Boolean),
     Variable("default_transaction_isolation", "serializable", false, LEVELS),
     Variable("default_transaction_read_only", "off", true, Rule::Boolean),
@@ -81,7 +93,12 @@ const VARIABLES: &[Variable] = &[
     Variable("session_authorization", "", true, Rule::Fixed),
     Variable("standard_conforming_strings", "on", true, ONLY_ON),
     Variable("statement_timeout", "0", false, Rule::Milliseconds),
-    Variable("synchronous_commit", "on", false, Rule::SatisfiedBy(&["on", "off", "local", "remote_write"])),
+    Variable(
+        "synchronous_commit",
+        "on",
+        false,
+        Rule::SatisfiedBy(&["on", "off", "local", "remote_write"]),
+    ),
     Variable("TimeZone", "UTC", true, Rule::TimeZone),
     Variable("transaction_isolation", "serializable", false, LEVELS),
     Variable("transaction_read_only", "off", false, Rule::Boolean),
@@ -101,10 +118,14 @@ pub struct Variables {
 
 impl Variables {
     pub fn new(user: &str, is_superuser: bool) -> Variables {
-        let fixed =
-            [("session_authorization", user), ("is_superuser", if is_superuser { "on" } else { "off" })];
+        let fixed = [
+            ("session_authorization", user),
+            ("is_superuser", if is_superuser { "on" } else { "off" }),
+        ];
         Variables {
-            changed: Arc::new(fixed.map(|(name, value)| (name.to_owned(), value.to_owned())).into()),
+            changed: Arc::new(
+                fixed.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
+            ),
             search_path: ["$user".to_owned(), "public".to_owned()].into(),
             time_zone: TimeZone::default(),
             statement_timeout: None,
@@ -135,7 +156,9 @@ impl Variables {
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
         let value = |name: &str| self.changed.get(&name.to_ascii_lowercase()).map(String::as_str);
-        ALL_VARIABLES.iter().map(move |&Variable(name, default, ..)| (name, value(name).unwrap_or(default)))
+        ALL_VARIABLES
+            .iter()
+            .map(move |&Variable(name, default, ..)| (name, value(name).unwrap_or(default)))
     }
 
     /// The variables that clients are told of, where they differ from `told`.
@@ -163,13 +186,17 @@ impl Variables {
                 .error(format!("invalid value for parameter \"{name}\": \"{value}\""))
         };
         // As in PostgreSQL, a name with a dot is the application's own.
-        let rule = find(&name).map(|variable| variable.3).or(name.contains('.').then_some(Rule::Any));
-        let rule = rule
-            .or_else(|| (PostgresSetting::named(&name)? == PostgresSetting::Server).then_some(Rule::Fixed));
+        let rule =
+            find(&name).map(|variable| variable.3).or(name.contains('.').then_some(Rule::Any));
+        let rule = rule.or_else(|| {
+            (PostgresSetting::named(&name)? == PostgresSetting::Server).then_some(Rule::Fixed)
+        });
         let value = match rule.ok_or_else(|| unrecognized(&name))? {
             Rule::Any | Rule::Tuning { is_boolean: false } => value.to_owned(),
             Rule::Fixed => {
-                return Err(SqlState::new("55P02").error(format!("parameter \"{name}\" cannot be changed")));
+                return Err(
+                    SqlState::new("55P02").error(format!("parameter \"{name}\" cannot be changed"))
+                );
             }
             Rule::OneOf(values) if values.contains(&lower.as_str()) => lower,
             Rule::SatisfiedBy(values) if values.contains(&lower.as_str()) => return Ok(()),
@@ -213,11 +240,13 @@ impl Variables {
     }
 }
 
-/// The changes that a running statement has asked for with `set_config`. The session makes them once it has ended.
+/// The changes that a running statement has asked for with `set_config`. The session makes them
+/// once it has ended.
 #[derive(Clone, Default)]
 pub struct PendingSettings(Arc<Mutex<LastValues>>);
 
-/// By name and by whether it is local to the transaction, so that the session's change is made first.
+/// By name and by whether it is local to the transaction, so that the session's change is made
+/// first.
 type LastValues = BTreeMap<(String, bool), String>;
 
 impl PendingSettings {
@@ -240,13 +269,19 @@ impl PendingSettings {
 /// The one text that a variable gets from the list of values in a `SET`.
 pub fn join_values(name: &str, values: &[String]) -> Result<String> {
     match (name, values) {
-        ("search_path", _) => Ok(Vec::from_iter(values.iter().map(|name| quote_identifier(name))).join(", ")),
+        ("search_path", _) => {
+            Ok(Vec::from_iter(values.iter().map(|name| quote_identifier(name))).join(", "))
+        }
         ("datestyle", _) | (_, [_]) => Ok(values.join(", ")),
-        _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("SET {name} takes only one argument"))),
+        _ => {
+            Err(SqlState::INVALID_PARAMETER_VALUE
+                .error(format!("SET {name} takes only one argument")))
+        }
     }
 }
 
-/// Fails unless a session could start with this value. Gives the variable's own spelling of its name.
+/// Fails unless a session could start with this value. Gives the variable's own spelling of its
+/// name.
 pub fn validate_default(name: &str, value: &str) -> Result<String> {
     if name == "transaction_read_only" {
         return Err(SqlError::unsupported("a default for transaction_read_only")
@@ -261,7 +296,12 @@ pub fn validate_default(name: &str, value: &str) -> Result<String> {
 static ALL_VARIABLES: LazyLock<Vec<Variable>> = LazyLock::new(|| {
     let tuning = PostgresSetting::all().filter_map(|(name, setting)| match setting {
         PostgresSetting::Tuning { default } if VARIABLES.iter().all(|own| own.0 != name) => {
-            Some(Variable(name, default, false, Rule::Tuning { is_boolean: matches!(default, "on" | "off") }))
+            Some(Variable(
+                name,
+                default,
+                false,
+                Rule::Tuning { is_boolean: matches!(default, "on" | "off") },
+            ))
         }
         _ => None,
     });
@@ -310,7 +350,8 @@ pub fn parse_milliseconds(text: &str) -> Option<u64> {
 }
 
 fn show_milliseconds(milliseconds: u64) -> String {
-    let exact = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
+    let exact =
+        UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
     exact.map_or("0".to_owned(), |(unit, size)| format!("{}{unit}", milliseconds / size))
 }
 
@@ -321,7 +362,8 @@ fn identifiers(list: &str) -> Vec<String> {
         quoted ^= character == '"';
         character == ',' && !quoted
     });
-    let unquote = |part: &str| match part.strip_prefix('"').and_then(|part| part.strip_suffix('"')) {
+    let unquote = |part: &str| match part.strip_prefix('"').and_then(|part| part.strip_suffix('"'))
+    {
         Some(inner) => inner.replace("\"\"", "\""),
         None => part.to_ascii_lowercase(),
     };

@@ -18,7 +18,9 @@ use understudy_placement::{Outcome, Statement, Timestamp};
 use understudy_rows::ColumnType::{Date, Int16, Int32, Int64, Numeric, Timestamp as Moment};
 use understudy_rows::Value::{Integer, Numeric as Cents};
 use understudy_rows::{ColumnId, Condition, Filter, Row, TableId, TableShape, Test, batch_of};
-use understudy_storage::{BulkAction, Change, Edit, Maintenance, Settings, SliceRows, Store, Write};
+use understudy_storage::{
+    BulkAction, Change, Edit, Maintenance, Settings, SliceRows, Store, Write,
+};
 
 /// The `understudy` binary's allocator.
 #[global_allocator]
@@ -54,9 +56,15 @@ fn main() {
     });
 
     // A stride that shares no factor with the count visits every receipt, far out of order.
-    let shuffled: Vec<Row> = (0..RECEIPTS).flat_map(|nth| slice.receipt(nth * 100_003 % RECEIPTS)).collect();
+    let shuffled: Vec<Row> =
+        (0..RECEIPTS).flat_map(|nth| slice.receipt(nth * 100_003 % RECEIPTS)).collect();
     slice.load("load unsorted sale lines", &sales, BulkAction::Insert, &shuffled);
-    slice.load("load stock", &stock, BulkAction::Insert, &Vec::from_iter((0..STOCK_ROWS).map(stock_row)));
+    slice.load(
+        "load stock",
+        &stock,
+        BulkAction::Insert,
+        &Vec::from_iter((0..STOCK_ROWS).map(stock_row)),
+    );
     slice.settle("compact after the load");
     slice.describe(&sales);
 
@@ -94,7 +102,15 @@ impl Slice {
     fn new(disk: Arc<dyn Disk>) -> Slice {
         let store = support::store(&disk, 1, Settings::default());
         let (rows, random) = (SliceRows::new(store.clone(), SLICE), ChaCha8Rng::seed_from_u64(1));
-        Slice { disk, store, rows, maintenance: Maintenance::default(), random, clock: 0, seconds: 0 }
+        Slice {
+            disk,
+            store,
+            rows,
+            maintenance: Maintenance::default(),
+            random,
+            clock: 0,
+            seconds: 0,
+        }
     }
 
     fn zipf(&mut self, count: i64) -> i64 {
@@ -113,8 +129,12 @@ impl Slice {
     }
 
     fn write(&mut self, mut write: Write) {
-        let planned =
-            support::plan(&self.rows, &mut write, transaction(self.clock), Some(Timestamp(self.clock)));
+        let planned = support::plan(
+            &self.rows,
+            &mut write,
+            transaction(self.clock),
+            Some(Timestamp(self.clock)),
+        );
         self.rows.apply(&planned.unwrap().change);
     }
 
@@ -129,7 +149,8 @@ impl Slice {
         for batch in rows.chunks(LOAD_BATCH_ROWS).map(|rows| batch_of(shape, rows).unwrap()) {
             let started = Instant::now();
             let write =
-                Write::bulk(&self.store, SLICE, shape.clone(), Statement(0), action, &[batch]).unwrap();
+                Write::bulk(&self.store, SLICE, shape.clone(), Statement(0), action, &[batch])
+                    .unwrap();
             let built = Instant::now();
             self.write(write);
             (building, planning) = (building + (built - started), planning + built.elapsed());
@@ -143,7 +164,8 @@ impl Slice {
         );
     }
 
-    /// Runs the jobs that are due. Returns how many there were and the longest that one held the lock.
+    /// Runs the jobs that are due. Returns how many there were and the longest that one held the
+    /// lock.
     fn maintain(&mut self) -> (u32, Duration) {
         let (mut jobs, mut longest) = (0, Duration::ZERO);
         while let Some(job) = self
@@ -171,7 +193,8 @@ impl Slice {
 
     /// No file is ever deleted here, so this is what the directory holds.
     fn bytes_written(&self) -> u64 {
-        let size = |name: &String| self.disk.open(&format!("{SLICE}/{name}")).unwrap().size().unwrap();
+        let size =
+            |name: &String| self.disk.open(&format!("{SLICE}/{name}")).unwrap().size().unwrap();
         self.disk.list(&SLICE.to_string()).unwrap().iter().map(size).sum()
     }
 
@@ -192,7 +215,8 @@ impl Slice {
             let keys: Vec<_> = levels.iter().map(|row| stock.key_of(row)).collect();
             let started = Instant::now();
             black_box(
-                support::look_up(&self.rows, stock, &keys, transaction(0), Timestamp(self.clock)).unwrap(),
+                support::look_up(&self.rows, stock, &keys, transaction(0), Timestamp(self.clock))
+                    .unwrap(),
             );
             for (shape, rows) in [(sales, lines), (stock, levels)] {
                 let edits = rows.into_iter().map(|row| (Statement(0), Edit::Put(row)));
@@ -219,8 +243,10 @@ impl Slice {
     }
 
     fn reads(&mut self, sales: &Arc<TableShape>, stock: &Arc<TableShape>) {
-        let is =
-            |column, value| Condition { column: ColumnId(column), test: Test::one_of(vec![Integer(value)]) };
+        let is = |column, value| Condition {
+            column: ColumnId(column),
+            test: Test::one_of(vec![Integer(value)]),
+        };
         let days = |from, count| Condition {
             column: ColumnId(2),
             test: Test::Between(Included(Integer(from)), Excluded(Integer(from + count))),
@@ -231,7 +257,9 @@ impl Slice {
         };
         let scan = |rows: &SliceRows, shape: &Arc<TableShape>, projection: &[usize], conditions| {
             let view = rows.view(shape.clone(), now, None, |_| false).unwrap();
-            view.scan(projection, &Filter { conditions }).map(|batch| batch.unwrap().num_rows()).sum()
+            view.scan(projection, &Filter { conditions })
+                .map(|batch| batch.unwrap().num_rows())
+                .sum()
         };
         let whole = Vec::from_iter(0..sales.columns.len());
 
@@ -244,8 +272,12 @@ impl Slice {
         self.time("read a stock row", |rows, nth| {
             scan(rows, stock, &[2], vec![is(0, nth % STORES), is(1, nth % 1000 * 48)])
         });
-        self.time("read the hottest stock row", |rows, _| scan(rows, stock, &[2], vec![is(0, 0), is(1, 0)]));
-        self.time("read a receipt", |rows, nth| scan(rows, sales, &whole, vec![is(0, nth % RECEIPTS * 48)]));
+        self.time("read the hottest stock row", |rows, _| {
+            scan(rows, stock, &[2], vec![is(0, 0), is(1, 0)])
+        });
+        self.time("read a receipt", |rows, nth| {
+            scan(rows, sales, &whole, vec![is(0, nth % RECEIPTS * 48)])
+        });
         self.time("one store's week", |rows, nth| {
             scan(rows, sales, &[6, 7], vec![is(4, nth % STORES), days(nth % 700, 7)])
         });
@@ -261,21 +293,26 @@ impl Slice {
         self.time("all sale lines, two columns", |rows, _| scan(rows, sales, &[6, 7], vec![]));
         self.time("all stock, two columns", |rows, _| scan(rows, stock, &[0, 2], vec![]));
 
-        let uncached = support::store(&self.disk, 2, Settings { cache_bytes: 1, ..Settings::default() });
+        let uncached =
+            support::store(&self.disk, 2, Settings { cache_bytes: 1, ..Settings::default() });
         let uncached = SliceRows::restore(uncached, SLICE, &self.rows.snapshot().encode()).unwrap();
         self.time("uncached: read a receipt", |_, nth| {
             scan(&uncached, sales, &whole, vec![is(0, nth % RECEIPTS * 48)])
         });
-        self.time("uncached: all sale lines, two columns", |_, _| scan(&uncached, sales, &[6, 7], vec![]));
+        self.time("uncached: all sale lines, two columns", |_, _| {
+            scan(&uncached, sales, &[6, 7], vec![])
+        });
     }
 
-    /// Prints the median time of `work`, after a first pass has warmed the cache, and its mean count of rows.
+    /// Prints the median time of `work`, after a first pass has warmed the cache, and its mean
+    /// count of rows.
     fn time(&self, name: &str, work: impl Fn(&SliceRows, i64) -> usize) {
         let argument = |nth: i64| nth * 7_368_787;
         let started = Instant::now();
         let calls = (0..20_000)
             .take_while(|&nth| {
-                black_box(work(&self.rows, argument(nth))) < usize::MAX && started.elapsed().as_millis() < 500
+                black_box(work(&self.rows, argument(nth))) < usize::MAX
+                    && started.elapsed().as_millis() < 500
             })
             .count();
         let timed = |nth| {
@@ -285,6 +322,10 @@ impl Slice {
         };
         let (mut times, rows): (Vec<_>, Vec<_>) = (0..=calls as i64).map(timed).unzip();
         times.sort();
-        println!("{name:44} {:10.1?} for {} rows", times[calls / 2], rows.iter().sum::<usize>() / rows.len());
+        println!(
+            "{name:44} {:10.1?} for {} rows",
+            times[calls / 2],
+            rows.iter().sum::<usize>() / rows.len()
+        );
     }
 }

@@ -26,9 +26,15 @@ impl Native<'_> {
             DataType::Int32 => Native::I32(array.as_primitive::<Int32Type>().values()),
             DataType::Date32 => Native::I32(array.as_primitive::<Date32Type>().values()),
             DataType::Int64 => Native::I64(array.as_primitive::<Int64Type>().values()),
-            DataType::Time64(_) => Native::I64(array.as_primitive::<Time64MicrosecondType>().values()),
-            DataType::Timestamp(..) => Native::I64(array.as_primitive::<TimestampMicrosecondType>().values()),
-            DataType::Decimal128(..) => Native::I128(array.as_primitive::<Decimal128Type>().values()),
+            DataType::Time64(_) => {
+                Native::I64(array.as_primitive::<Time64MicrosecondType>().values())
+            }
+            DataType::Timestamp(..) => {
+                Native::I64(array.as_primitive::<TimestampMicrosecondType>().values())
+            }
+            DataType::Decimal128(..) => {
+                Native::I128(array.as_primitive::<Decimal128Type>().values())
+            }
             DataType::Utf8View => Native::Text(array.as_string_view()),
             _ => Native::Other,
         }
@@ -54,8 +60,12 @@ pub(crate) fn missing_values(column: &Column, rows: usize) -> crate::Result<Arra
 pub(crate) fn decoded_bytes(array: &dyn Array) -> usize {
     const VIEW_BYTES: usize = size_of::<u128>();
     match array.data_type() {
-        DataType::Utf8View => array.len() * VIEW_BYTES + array.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => array.len() * VIEW_BYTES + array.as_binary_view().total_buffer_bytes_used(),
+        DataType::Utf8View => {
+            array.len() * VIEW_BYTES + array.as_string_view().total_buffer_bytes_used()
+        }
+        DataType::BinaryView => {
+            array.len() * VIEW_BYTES + array.as_binary_view().total_buffer_bytes_used()
+        }
         other => array.len() * other.primitive_width().unwrap_or(1),
     }
 }
@@ -83,9 +93,9 @@ pub(crate) fn check_types(
     let fits = |value: &Value, column_type: ColumnType| match (value, column_type) {
         (Value::Integer(integer), Int16) => i16::try_from(*integer).is_ok(),
         (Value::Integer(integer), Int32 | Date) => i32::try_from(*integer).is_ok(),
-        (Value::Numeric(unscaled), Numeric { precision, .. }) => {
-            10_u128.checked_pow(precision.into()).is_none_or(|limit| unscaled.unsigned_abs() < limit)
-        }
+        (Value::Numeric(unscaled), Numeric { precision, .. }) => 10_u128
+            .checked_pow(precision.into())
+            .is_none_or(|limit| unscaled.unsigned_abs() < limit),
         (Value::Null, _)
         | (Value::Integer(_), Int64 | Time | Timestamp | TimestampTz)
         | (Value::Boolean(_), Boolean)
@@ -96,7 +106,9 @@ pub(crate) fn check_types(
         _ => false,
     };
     match values.iter().zip(types).find(|(value, column_type)| !fits(value, *column_type)) {
-        Some((value, column_type)) => Err(ValueError::WrongType { value: value.clone(), column_type }.into()),
+        Some((value, column_type)) => {
+            Err(ValueError::WrongType { value: value.clone(), column_type }.into())
+        }
         None => Ok(()),
     }
 }

@@ -78,7 +78,8 @@ impl Effect {
         self.replaced -= &other.replaced;
     }
 
-    /// The effect without the versions that it both created and replaced, which nobody else ever sees.
+    /// The effect without the versions that it both created and replaced, which nobody else ever
+    /// sees.
     pub fn net(&self) -> Effect {
         Effect { created: &self.created - &self.replaced, replaced: &self.replaced - &self.created }
     }
@@ -88,7 +89,10 @@ impl Effect {
     }
 
     /// Those of `positions` that were created or replaced.
-    pub fn touched_among<'a>(&'a self, positions: &'a RoaringBitmap) -> impl Iterator<Item = u32> + 'a {
+    pub fn touched_among<'a>(
+        &'a self,
+        positions: &'a RoaringBitmap,
+    ) -> impl Iterator<Item = u32> + 'a {
         let sets = [&self.created, &self.replaced].into_iter();
         sets.filter(|set| !set.is_disjoint(positions)).flat_map(move |set| set & positions)
     }
@@ -109,7 +113,8 @@ impl Effect {
     /// so that both copies of a slice arrive at the same figure.
     pub fn memory_bytes(&self) -> u64 {
         const OVERHEAD_BYTES: u64 = 160;
-        let bytes = |set: &RoaringBitmap| (2 * set.len()).min(u64::from(set.max().unwrap_or(0)) / 8 + 2);
+        let bytes =
+            |set: &RoaringBitmap| (2 * set.len()).min(u64::from(set.max().unwrap_or(0)) / 8 + 2);
         OVERHEAD_BYTES + bytes(&self.created) + bytes(&self.replaced)
     }
 }
@@ -163,6 +168,7 @@ impl Entries {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.total.memory_bytes() + self.by_statement.len() as u64 * Effect::default().memory_bytes()
+        self.total.memory_bytes()
+            + self.by_statement.len() as u64 * Effect::default().memory_bytes()
     }
 }

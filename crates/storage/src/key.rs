@@ -88,7 +88,9 @@ fn encode_bytes(bytes: &[u8], into: &mut Vec<u8>) {
 pub(crate) fn prefix(key: &[u8], columns: usize) -> &[u8] {
     let length_of_first = |rest: &[u8]| match rest[0] {
         NULL_TAG => 1,
-        BYTES_TAG => 2 + rest.windows(2).position(|pair| pair == [0, 0]).expect("bytes are terminated"),
+        BYTES_TAG => {
+            2 + rest.windows(2).position(|pair| pair == [0, 0]).expect("bytes are terminated")
+        }
         tag if tag >= ZERO_TAG => usize::from(1 + tag - ZERO_TAG),
         tag => usize::from(ZERO_TAG - tag),
     };
@@ -147,7 +149,9 @@ impl Keys {
     }
 
     fn end_key(&mut self) {
-        self.ends.push(u32::try_from(self.bytes.len()).expect("writes and jobs are far smaller than 4 GiB"));
+        self.ends.push(
+            u32::try_from(self.bytes.len()).expect("writes and jobs are far smaller than 4 GiB"),
+        );
     }
 
     pub fn len(&self) -> usize {
@@ -184,7 +188,8 @@ impl Keys {
 
     /// Where `key` is in a sorted list.
     pub fn position(&self, key: &[u8]) -> Option<usize> {
-        Some(self.count_while(|other| other < key)).filter(|&at| at < self.len() && self.get(at) == key)
+        Some(self.count_while(|other| other < key))
+            .filter(|&at| at < self.len() && self.get(at) == key)
     }
 
     fn bisect(&self, mut low: usize, mut high: usize, before: impl Fn(&[u8]) -> bool) -> usize {
@@ -249,7 +254,9 @@ mod tests {
     fn a_count_can_go_on_from_any_smaller_one() {
         let mut keys = Keys::default();
         (0..20).for_each(|byte| keys.push(&[byte]));
-        for (count, known) in (0..=20).flat_map(|count| (0..=count).map(move |known| (count, known))) {
+        for (count, known) in
+            (0..=20).flat_map(|count| (0..=count).map(move |known| (count, known)))
+        {
             assert_eq!(keys.gallop_while(known, |key| usize::from(key[0]) < count), count);
         }
     }
@@ -258,19 +265,24 @@ mod tests {
     fn keys_compare_as_their_values_do() {
         let integers = [i64::MIN, -65_537, -257, -256, -2, -1, 0, 1, 255, 256, 1 << 40, i64::MAX];
         let floats = [f64::NEG_INFINITY, -1.5, -0.0, 0.0, 1e-300, 2.0, f64::INFINITY, f64::NAN];
-        let texts = ["", "\0", "\0\0", "a", "a\0", "a\0b", "ab", "a text longer than the head of a key"];
+        let texts =
+            ["", "\0", "\0\0", "a", "a\0", "a\0b", "ab", "a text longer than the head of a key"];
         let numerics = [-(10_i128.pow(37)), -256, -1, 0, 7, 1 << 70];
         let samples = [
             (ColumnType::Int64, integers.map(Value::Integer).to_vec()),
             (ColumnType::Float64, floats.map(|float| Value::Float(Float(float))).to_vec()),
             (ColumnType::Text, texts.map(|text| Value::Text(text.into())).to_vec()),
-            (ColumnType::Numeric { precision: 38, scale: 0 }, numerics.map(Value::Numeric).to_vec()),
+            (
+                ColumnType::Numeric { precision: 38, scale: 0 },
+                numerics.map(Value::Numeric).to_vec(),
+            ),
         ];
         for (column_type, mut values) in samples {
             values.push(Value::Null);
             let pairs: Vec<_> =
                 values.iter().rev().flat_map(|a| values.iter().map(move |b| [a, b])).collect();
-            let columns = [0, 1].map(|side| array_of(column_type, pairs.iter().map(|p| p[side])).unwrap());
+            let columns =
+                [0, 1].map(|side| array_of(column_type, pairs.iter().map(|p| p[side])).unwrap());
             let keys = Keys::of_columns(&columns, pairs.len());
             for (pair, key) in pairs.iter().zip(keys.iter()) {
                 let mut by_value = Keys::default();
@@ -281,7 +293,12 @@ mod tests {
                     assert_eq!(key.cmp(other_key), pair.cmp(other_pair));
                 }
             }
-            assert!(keys.sort(0..pairs.len() as u32).iter().map(|&index| pairs[index as usize]).is_sorted());
+            assert!(
+                keys.sort(0..pairs.len() as u32)
+                    .iter()
+                    .map(|&index| pairs[index as usize])
+                    .is_sorted()
+            );
         }
     }
 }

@@ -80,7 +80,8 @@ impl History {
     }
 
     pub fn trim(&mut self, horizon: Timestamp) {
-        while let Some((key, effect)) = self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned()
+        while let Some((key, effect)) =
+            self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned()
         {
             self.before_images -= effect.replaced.len();
             self.memory_bytes -= effect.memory_bytes();
@@ -91,8 +92,8 @@ impl History {
     /// The commits after `snapshot`, oldest first.
     pub fn after(&self, snapshot: Timestamp) -> impl Iterator<Item = (Timestamp, &Effect)> {
         let any = self.commits.get_max().is_some_and(|((at, _), _)| *at > snapshot);
-        let later =
-            any.then(|| self.commits.range((Bound::Excluded((snapshot, u64::MAX)), Bound::Unbounded)));
+        let later = any
+            .then(|| self.commits.range((Bound::Excluded((snapshot, u64::MAX)), Bound::Unbounded)));
         later.into_iter().flatten().map(|((at, _), effect)| (*at, &**effect))
     }
 
@@ -104,7 +105,8 @@ impl History {
 
     /// The fingerprint of the commits that `snapshot` sees.
     pub fn fingerprint_at(&self, snapshot: Timestamp) -> u64 {
-        self.after(snapshot).fold(self.fingerprint, |sum, (at, _)| sum.wrapping_sub(fingerprint_of(at)))
+        self.after(snapshot)
+            .fold(self.fingerprint, |sum, (at, _)| sum.wrapping_sub(fingerprint_of(at)))
     }
 }
 
@@ -160,9 +162,11 @@ impl Part {
     pub fn columns(&self) -> Vec<&Column> {
         match &self.body {
             Body::Recent(run) => run.columns().collect(),
-            Body::Segment(segment) => {
-                segment.columns.iter().filter(|column| ![CREATED, REPLACED].contains(column)).collect()
-            }
+            Body::Segment(segment) => segment
+                .columns
+                .iter()
+                .filter(|column| ![CREATED, REPLACED].contains(column))
+                .collect(),
         }
     }
 

@@ -46,7 +46,8 @@ pub(crate) struct SegmentGroup {
 impl SegmentGroup {
     fn of(all: &ById, ids: RangeInclusive<PartId>) -> SegmentGroup {
         let zone_maps_of = |part: &Part| {
-            let pairs = part.segment().into_iter().flat_map(|it| it.columns.iter().zip(&it.zone_maps));
+            let pairs =
+                part.segment().into_iter().flat_map(|it| it.columns.iter().zip(&it.zone_maps));
             pairs.map(|(column, zone_map)| (column.clone(), zone_map.clone())).collect()
         };
         let mut parts = all.range(ids.clone()).map(|(_, part)| part);
@@ -125,7 +126,8 @@ impl Parts {
     }
 
     fn ungrouped(&self) -> impl Iterator<Item = (&PartId, &Arc<Part>)> {
-        let start = self.groups.last().map_or(Bound::Unbounded, |last| Bound::Excluded(*last.ids.end()));
+        let start =
+            self.groups.last().map_or(Bound::Unbounded, |last| Bound::Excluded(*last.ids.end()));
         self.all.range((start, Bound::Unbounded))
     }
 }

@@ -71,7 +71,8 @@ impl Run {
         if self.tail.is_empty() {
             return;
         }
-        let arrays: Vec<_> = (0..self.tail_columns.len()).map(|index| self.tail_array(index)).collect();
+        let arrays: Vec<_> =
+            (0..self.tail_columns.len()).map(|index| self.tail_array(index)).collect();
         let mut chunk = Chunk {
             start: self.tail_start(),
             rows: self.tail.len(),
@@ -88,7 +89,8 @@ impl Run {
 
     /// The chunk that holds `position`, or `None` if the position is in the tail.
     pub fn chunk_containing(&self, position: u32) -> Option<&Chunk> {
-        let earlier = self.chunks.partition_point(|chunk| chunk.start + chunk.rows as u32 <= position);
+        let earlier =
+            self.chunks.partition_point(|chunk| chunk.start + chunk.rows as u32 <= position);
         self.chunks.get(earlier).map(Arc::as_ref)
     }
 
@@ -121,12 +123,15 @@ fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize) -> Value)
 
 impl Chunk {
     fn should_absorb(&self, next: &Chunk) -> bool {
-        self.rows < 2 * next.rows && self.rows + next.rows <= MAX_CHUNK_ROWS && self.columns == next.columns
+        self.rows < 2 * next.rows
+            && self.rows + next.rows <= MAX_CHUNK_ROWS
+            && self.columns == next.columns
     }
 
     fn followed_by(&self, next: &Chunk) -> Chunk {
-        let join =
-            |(ours, theirs): (&ArrayRef, &ArrayRef)| concat(&[ours, theirs]).expect("the types are equal");
+        let join = |(ours, theirs): (&ArrayRef, &ArrayRef)| {
+            concat(&[ours, theirs]).expect("the types are equal")
+        };
         Chunk {
             start: self.start,
             rows: self.rows + next.rows,
@@ -142,7 +147,9 @@ impl Chunk {
     }
 
     fn to_rows(&self) -> Vec<SharedRow> {
-        (0..self.rows).map(|row| self.arrays.iter().map(|array| stored_value(array, row)).collect()).collect()
+        (0..self.rows)
+            .map(|row| self.arrays.iter().map(|array| stored_value(array, row)).collect())
+            .collect()
     }
 }
 
@@ -158,7 +165,8 @@ impl<'de> Deserialize<'de> for Run {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Run, D::Error> {
         let mut run = Run::default();
         for (columns, rows) in Vec::<(Vec<Column>, Vec<SharedRow>)>::deserialize(deserializer)? {
-            let check = |row: &SharedRow| check_types(row, columns.iter().map(|column| column.column_type));
+            let check =
+                |row: &SharedRow| check_types(row, columns.iter().map(|column| column.column_type));
             rows.iter().try_for_each(check).map_err(serde::de::Error::custom)?;
             run.append(&columns, &rows);
         }
@@ -177,7 +185,8 @@ pub(crate) struct RunIndex {
 
 impl RunIndex {
     pub fn of(shape: &TableShape, run: &Run) -> RunIndex {
-        let columns: Vec<_> = key::index_columns(shape).iter().map(|&at| shape.columns[at].clone()).collect();
+        let columns: Vec<_> =
+            key::index_columns(shape).iter().map(|&at| shape.columns[at].clone()).collect();
         let (mut index, mut buffer) = (RunIndex::default(), Vec::new());
         for position in 0..run.rows {
             index.push(&run.row(&columns, position), &mut buffer);
@@ -206,6 +215,8 @@ impl RunIndex {
 
     /// The positions of a key's versions, newest first.
     pub fn versions(&self, key: &[u8]) -> impl Iterator<Item = u32> {
-        std::iter::successors(self.newest.get(key).copied(), |&position| self.previous[position as usize])
+        std::iter::successors(self.newest.get(key).copied(), |&position| {
+            self.previous[position as usize]
+        })
     }
 }

@@ -32,7 +32,10 @@ pub(crate) struct State {
 
 impl State {
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.tablets.values().flat_map(|tablet| tablet.parts.values()).filter_map(|part| part.segment())
+        self.tablets
+            .values()
+            .flat_map(|tablet| tablet.parts.values())
+            .filter_map(|part| part.segment())
     }
 }
 
@@ -110,7 +113,10 @@ impl SliceRows {
         }
         let changed_tables = Mutex::new(state.tablets.keys().copied().collect());
         let mut temporary_usage = TemporaryUsage::default();
-        state.tablets.iter().for_each(|(&table, tablet)| temporary_usage.recount(table, Some(tablet)));
+        state
+            .tablets
+            .iter()
+            .for_each(|(&table, tablet)| temporary_usage.recount(table, Some(tablet)));
         SliceRows { store, slice, state, run_indexes, written, changed_tables, temporary_usage }
     }
 
@@ -126,7 +132,9 @@ impl SliceRows {
         let horizon = self.state.horizon;
         match *change {
             Change::Write(ref written) => self.write(written),
-            Change::Rewrite(ref rewritten) => self.alter(rewritten.table, |tablet| tablet.rewrite(rewritten)),
+            Change::Rewrite(ref rewritten) => {
+                self.alter(rewritten.table, |tablet| tablet.rewrite(rewritten))
+            }
             Change::Resolve { transaction, outcome } => {
                 for table in self.written.remove(&transaction).unwrap_or_default() {
                     self.alter(table, |tablet| match outcome {
@@ -155,7 +163,10 @@ impl SliceRows {
             Change::DropTable(table) => {
                 self.changed_tables.get_mut().remove(&table);
                 if let Some(tablet) = self.state.tablets.remove(&table) {
-                    self.retire(table, tablet.parts.iter().map(|(id, part)| (*id, part.clone())).collect());
+                    self.retire(
+                        table,
+                        tablet.parts.iter().map(|(id, part)| (*id, part.clone())).collect(),
+                    );
                 }
             }
         }
@@ -166,7 +177,11 @@ impl SliceRows {
             return;
         }
         let table = written.shape.id;
-        self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone())).write(written);
+        self.state
+            .tablets
+            .entry(table)
+            .or_insert_with(|| Tablet::new(written.shape.clone()))
+            .write(written);
         self.temporary_usage.recount(table, self.state.tablets.get(&table));
         self.changed_tables.get_mut().insert(table);
         self.written.entry(written.transaction).or_default().insert(table);
@@ -205,7 +220,9 @@ impl SliceRows {
 
     /// The transactions with unresolved changes to a table.
     pub fn writers(&self, table: TableId) -> Vec<TransactionId> {
-        self.tablet(table).map(|tablet| tablet.journals.keys().copied().collect()).unwrap_or_default()
+        self.tablet(table)
+            .map(|tablet| tablet.journals.keys().copied().collect())
+            .unwrap_or_default()
     }
 
     /// Measures a table from what is in memory. A table that was never written here has size zero.
@@ -240,7 +257,9 @@ impl SliceRows {
         let committed = parts.map(|(_, part)| {
             part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon()))
         });
-        committed.chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction))).sum()
+        committed
+            .chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction)))
+            .sum()
     }
 
     /// A breakdown of [`undo_bytes`](Self::undo_bytes) for an operator, together with uncommitted
@@ -269,13 +288,18 @@ impl SliceRows {
     /// One unresolved transaction's share of [`undo_bytes`](Self::undo_bytes).
     pub fn undo_bytes_of(&self, transaction: TransactionId) -> u64 {
         let mut bytes = 0;
-        for tablet in
-            self.written.get(&transaction).into_iter().flatten().filter_map(|table| self.tablet(*table))
+        for tablet in self
+            .written
+            .get(&transaction)
+            .into_iter()
+            .flatten()
+            .filter_map(|table| self.tablet(*table))
         {
             for (id, entries) in
                 tablet.journals.get(&transaction).into_iter().flat_map(|journal| &journal.parts)
             {
-                bytes += entries.memory_bytes() + tablet.parts[id].bytes_of(entries.total.replaced.len());
+                bytes += entries.memory_bytes()
+                    + tablet.parts[id].bytes_of(entries.total.replaced.len());
             }
         }
         bytes
@@ -297,5 +321,9 @@ impl SliceRows {
 }
 
 pub(crate) fn check_horizon(snapshot: Timestamp, horizon: Timestamp) -> Result<()> {
-    if snapshot < horizon { Err(StorageError::SnapshotTooOld { snapshot, horizon }) } else { Ok(()) }
+    if snapshot < horizon {
+        Err(StorageError::SnapshotTooOld { snapshot, horizon })
+    } else {
+        Ok(())
+    }
 }

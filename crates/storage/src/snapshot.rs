@@ -81,8 +81,8 @@ impl StateSnapshot {
 }
 
 impl Digest {
-    /// Sums make the order of rows and of columns irrelevant. A column's missing value is left out, because
-    /// whether it is stored depends on what has been compacted with what.
+    /// Sums make the order of rows and of columns irrelevant. A column's missing value is left out,
+    /// because whether it is stored depends on what has been compacted with what.
     fn add(&mut self, shape: &TableShape, batch: &RecordBatch) {
         let (mut row_hashes, mut bytes) = (vec![0_u64; batch.num_rows()], Vec::new());
         for (column, array) in shape.columns.iter().zip(batch.columns()) {
@@ -97,8 +97,9 @@ impl Digest {
             }
         }
         self.rows += row_hashes.len() as u64;
-        self.hash =
-            row_hashes.iter().fold(self.hash, |sum, hash| sum.wrapping_add(xxh3_64(&hash.to_le_bytes())));
+        self.hash = row_hashes
+            .iter()
+            .fold(self.hash, |sum, hash| sum.wrapping_add(xxh3_64(&hash.to_le_bytes())));
     }
 }
 
@@ -112,7 +113,8 @@ mod tests {
     use crate::tablet::Tablet;
 
     fn is_refused(spoil: fn(&mut Tablet)) -> bool {
-        let column = |id| Column { id: ColumnId(id), column_type: ColumnType::Int32, missing: Value::Null };
+        let column =
+            |id| Column { id: ColumnId(id), column_type: ColumnType::Int32, missing: Value::Null };
         let (id, columns) = (TableId(1), vec![column(0), column(1)]);
         let shape = TableShape { id, columns, key: vec![0], distribution: vec![0], order: vec![1] };
         let mut tablet = Tablet { next_part: PartId(1), ..Tablet::new(Arc::new(shape)) };

@@ -111,14 +111,20 @@ impl Store {
     ) -> Arc<Store> {
         const TYPICAL_PIECE_BYTES: u64 = 16 << 10;
         const MIN_SHARD_BYTES: u64 = 16 << 20;
-        // The default number of shards depends on the machine, which a replayed simulation must not.
+        // The default number of shards depends on the machine, which a replayed simulation must
+        // not.
         let options = OptionsBuilder::new()
             .shards((settings.cache_bytes / MIN_SHARD_BYTES).clamp(1, 16) as usize)
             .weight_capacity(settings.cache_bytes)
             .estimated_items_capacity((settings.cache_bytes / TYPICAL_PIECE_BYTES).max(64) as usize)
             .build()
             .expect("both capacities are given");
-        let cache = Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default());
+        let cache = Cache::with_options(
+            options,
+            ByBytes,
+            FixedState::default(),
+            DefaultLifecycle::default(),
+        );
         let (files_named, users, dropped) = Default::default();
         Arc::new(Store { settings, disk, worker, incarnation, files_named, cache, users, dropped })
     }
@@ -130,8 +136,9 @@ impl Store {
     /// the directory first and call this second.
     pub fn files_in_use(&self, slice: SliceId) -> Vec<String> {
         let mut files = BTreeSet::new();
-        let mut note =
-            |user: &Weak<dyn FileUser>| user.upgrade().map(|user| files.insert(user.file())).is_some();
+        let mut note = |user: &Weak<dyn FileUser>| {
+            user.upgrade().map(|user| files.insert(user.file())).is_some()
+        };
         self.users.lock().entry(slice).or_default().retain(|user| note(user));
         files.iter().map(FileId::to_string).collect()
     }
@@ -198,9 +205,11 @@ impl Store {
         }
         R::miss(|| {
             let path = file.to_string();
-            let decoded = self.read(&path, piece).and_then(decode).map_err(|error| damaged(&path, error))?;
+            let decoded =
+                self.read(&path, piece).and_then(decode).map_err(|error| damaged(&path, error))?;
             let decoded = Arc::new(decoded);
-            self.cache.insert(key, Cached { bytes: decoded.memory_bytes(), decoded: decoded.clone() });
+            self.cache
+                .insert(key, Cached { bytes: decoded.memory_bytes(), decoded: decoded.clone() });
             Ok(decoded)
         })
     }
@@ -215,7 +224,10 @@ impl Store {
     ) -> Result<Arc<T>> {
         let key = (file, u64::MAX - number as u64);
         if let Some(cached) = self.cache.get(&key) {
-            return Ok(cached.decoded.downcast().expect("a number always stands for the same type"));
+            return Ok(cached
+                .decoded
+                .downcast()
+                .expect("a number always stands for the same type"));
         }
         let derived = Arc::new(compute()?);
         self.cache.insert(key, Cached { bytes: derived.memory_bytes(), decoded: derived.clone() });

@@ -67,7 +67,11 @@ impl Tablet {
             Some("the open run is not a run")
         } else if self.parts.keys().any(|id| *id >= self.next_part) {
             Some("a part has an id that is yet to be given out")
-        } else if self.parts.values().any(|part| part.hidden.max().is_some_and(|last| last >= part.rows())) {
+        } else if self
+            .parts
+            .values()
+            .any(|part| part.hidden.max().is_some_and(|last| last >= part.rows()))
+        {
             Some("a part hides a row that it lacks")
         } else {
             None
@@ -97,7 +101,9 @@ impl Tablet {
             if self.open_run.replace(*id) != Some(*id) {
                 self.add(*id, Part::new(Body::Recent(Run::default())));
             }
-            let Body::Recent(run) = &mut self.parts.change(*id).body else { panic!("{id:?} is not a run") };
+            let Body::Recent(run) = &mut self.parts.change(*id).body else {
+                panic!("{id:?} is not a run")
+            };
             run.append(&written.shape.columns, rows);
         }
         for (id, segment) in &written.segments {
@@ -105,7 +111,10 @@ impl Tablet {
         }
         for (id, statement, effect) in &written.entries {
             let last = effect.created.max().max(effect.replaced.max());
-            assert!(last < Some(self.parts[id].rows()), "a write journals a version that does not exist");
+            assert!(
+                last < Some(self.parts[id].rows()),
+                "a write journals a version that does not exist"
+            );
             if !effect.created.is_empty() {
                 insert_all(Arc::make_mut(&mut self.parts.change(*id).hidden), &effect.created);
             }
@@ -113,7 +122,12 @@ impl Tablet {
         }
     }
 
-    pub fn commit(&mut self, transaction: TransactionId, at: Timestamp, horizon: Timestamp) -> Removed {
+    pub fn commit(
+        &mut self,
+        transaction: TransactionId,
+        at: Timestamp,
+        horizon: Timestamp,
+    ) -> Removed {
         self.latest_commit = self.latest_commit.max(at);
         let journal = self.journals.remove(&transaction).unwrap_or_default();
         for (id, entries) in &journal.parts {
@@ -134,7 +148,12 @@ impl Tablet {
 
     /// Undoes the statements from `from` on. Their versions are hidden already, and become garbage
     /// once no journal names them.
-    pub fn undo(&mut self, transaction: TransactionId, from: Statement, horizon: Timestamp) -> Removed {
+    pub fn undo(
+        &mut self,
+        transaction: TransactionId,
+        from: Statement,
+        horizon: Timestamp,
+    ) -> Removed {
         let Some(mut journal) = self.journals.remove(&transaction) else { return Removed::new() };
         let touched: Vec<PartId> = journal.parts.keys().copied().collect();
         if from > Statement(0) {

@@ -20,7 +20,8 @@ impl TemporaryUsage {
     /// Call this after a table's parts have changed. A table that was dropped has no tablet.
     pub fn recount(&mut self, table: TableId, tablet: Option<&Tablet>) {
         let Some(owner) = table.temporary_owner() else { return };
-        let bytes = tablet.map(|tablet| tablet.parts.values().map(|part| part.stored_bytes()).sum());
+        let bytes =
+            tablet.map(|tablet| tablet.parts.values().map(|part| part.stored_bytes()).sum());
         let before = match bytes {
             Some(bytes) => self.by_table.insert(table, bytes),
             None => self.by_table.remove(&table),

@@ -44,7 +44,8 @@ impl Passing {
 }
 
 impl ZoneMap {
-    pub const UNKNOWN: ZoneMap = ZoneMap { bounds: Bounds::Unknown, has_nulls: true, ascending: false };
+    pub const UNKNOWN: ZoneMap =
+        ZoneMap { bounds: Bounds::Unknown, has_nulls: true, ascending: false };
 
     pub fn bounds(&self) -> Option<(&Value, &Value)> {
         match &self.bounds {
@@ -60,12 +61,15 @@ impl ZoneMap {
             Native::I32(values) if !has_nulls => measure(values, |n| Value::Integer(n.into())),
             Native::I64(values) if !has_nulls => measure(values, Value::Integer),
             Native::I128(values) if !has_nulls => measure(values, Value::Numeric),
-            Native::Text(texts) => {
-                measure(&texts.iter().flatten().collect::<Vec<_>>(), |text| Value::Text(text.to_owned()))
-            }
+            Native::Text(texts) => measure(&texts.iter().flatten().collect::<Vec<_>>(), |text| {
+                Value::Text(text.to_owned())
+            }),
             _ => {
                 let present = (0..array.len()).filter(|&index| array.is_valid(index));
-                measure(&present.map(|index| stored_value(array, index)).collect::<Vec<_>>(), |value| value)
+                measure(
+                    &present.map(|index| stored_value(array, index)).collect::<Vec<_>>(),
+                    |value| value,
+                )
             }
         };
         let bounds = match ends {
@@ -96,7 +100,9 @@ impl ZoneMap {
     pub fn passing(&self, test: &Test) -> Passing {
         match &self.bounds {
             Bounds::OnlyNulls => Passing::None,
-            Bounds::Between(least, greatest) if !test.may_pass_within(least, greatest) => Passing::None,
+            Bounds::Between(least, greatest) if !test.may_pass_within(least, greatest) => {
+                Passing::None
+            }
             Bounds::Between(least, greatest)
                 if !self.has_nulls && test.passes_all_within(least, greatest) =>
             {
@@ -108,7 +114,10 @@ impl ZoneMap {
 }
 
 /// The least and greatest of `values`, and whether they are in ascending order.
-fn measure<T: Ord + Clone>(values: &[T], wrap: impl Fn(T) -> Value) -> (Option<(Value, Value)>, bool) {
+fn measure<T: Ord + Clone>(
+    values: &[T],
+    wrap: impl Fn(T) -> Value,
+) -> (Option<(Value, Value)>, bool) {
     let ascending = values.is_sorted();
     let ends = if ascending {
         values.first().cloned().zip(values.last().cloned())

@@ -17,11 +17,12 @@ use understudy_rows::{
     ColumnId, ColumnType, Condition, Filter, Row, TableId, TableShape, Test, batch_of, rows_of,
 };
 use understudy_storage::{
-    BulkAction, Change, Edit, Maintenance, Planned, Result, Settings, SliceRows, StorageError, Store,
-    TableView, Write,
+    BulkAction, Change, Edit, Maintenance, Planned, Result, Settings, SliceRows, StorageError,
+    Store, TableView, Write,
 };
 
-/// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing ever cached.
+/// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing ever
+/// cached.
 struct Sales {
     directory: TempDir,
     store: Arc<Store>,
@@ -38,7 +39,11 @@ impl Sales {
 
     fn with(settings: Settings) -> Sales {
         let directory = tempfile::tempdir().unwrap();
-        let store = support::store(&real::disk(directory.path()), 1, Settings { cache_bytes: 1, ..settings });
+        let store = support::store(
+            &real::disk(directory.path()),
+            1,
+            Settings { cache_bytes: 1, ..settings },
+        );
         let columns = support::columns(&[ColumnType::Int64, ColumnType::Date, ColumnType::Int32]);
         let shape = Arc::new(TableShape {
             id: TableId(1),
@@ -51,9 +56,14 @@ impl Sales {
         Sales { directory, store, shape, rows, maintenance: Maintenance::default(), now: 0 }
     }
 
-    fn bulk(&mut self, action: BulkAction, rows: impl IntoIterator<Item = [i64; 3]>) -> Result<Planned> {
+    fn bulk(
+        &mut self,
+        action: BulkAction,
+        rows: impl IntoIterator<Item = [i64; 3]>,
+    ) -> Result<Planned> {
         let batch = batch_of(&self.shape, &Vec::from_iter(rows.into_iter().map(row)))?;
-        let mut write = Write::bulk(&self.store, SLICE, self.shape.clone(), Statement(1), action, &[batch])?;
+        let mut write =
+            Write::bulk(&self.store, SLICE, self.shape.clone(), Statement(1), action, &[batch])?;
         let planned = support::plan(&self.rows, &mut write, transaction(self.now), None)?;
         self.rows.apply(&planned.change);
         Ok(planned)
@@ -80,8 +90,9 @@ impl Sales {
     }
 
     fn maintain(&mut self, seconds: u64) {
-        while let Some(job) =
-            self.maintenance.next_job(&self.maintenance.candidates(&self.rows), Duration::from_secs(seconds))
+        while let Some(job) = self
+            .maintenance
+            .next_job(&self.maintenance.candidates(&self.rows), Duration::from_secs(seconds))
         {
             let finished = job.run().unwrap();
             self.rows.apply(&self.rows.finish(&finished).unwrap());
@@ -121,7 +132,10 @@ fn the_before_images_of_a_bulk_update_go_when_the_horizon_passes() {
     sales.commit();
     let (old_files, old_bytes) = (sales.rows.files(), sales.rows.size(sales.shape.id).bytes);
     sales.bulk(BulkAction::Replace, (0..200).map(|n| [n, n / 10, 2])).unwrap();
-    assert!(sales.rows.undo_bytes_of(transaction(1)) > old_bytes, "pinned segments are accounted for");
+    assert!(
+        sales.rows.undo_bytes_of(transaction(1)) > old_bytes,
+        "pinned segments are accounted for"
+    );
     sales.commit();
 
     sales.forget_the_past();
@@ -136,15 +150,20 @@ fn the_before_images_of_a_bulk_update_go_when_the_horizon_passes() {
 
 #[test]
 fn history_that_an_old_snapshot_holds_moves_from_memory_to_disk() {
-    let mut sales = Sales::with(Settings { segment_rows: 4096, block_rows: 512, ..Settings::tiny() });
+    let mut sales =
+        Sales::with(Settings { segment_rows: 4096, block_rows: 512, ..Settings::tiny() });
     for amount in 0..3000 {
         sales.put([amount % 3, 0, amount]);
         sales.commit();
         sales.maintain(0);
     }
     // A hidden position takes at most two bytes. A commit kept in memory takes two whole sets.
-    let (state_bytes, size) = (sales.rows.snapshot().encode().len(), sales.rows.size(sales.shape.id));
-    assert!(state_bytes < 3000 * 4 && size.segments < 12, "{state_bytes} bytes of state for {size:?}");
+    let (state_bytes, size) =
+        (sales.rows.snapshot().encode().len(), sales.rows.size(sales.shape.id));
+    assert!(
+        state_bytes < 3000 * 4 && size.segments < 12,
+        "{state_bytes} bytes of state for {size:?}"
+    );
     assert_eq!(sales.all(1).unwrap(), [row([0, 0, 0])]);
     assert_eq!(sales.all(1503).unwrap(), [row([0, 0, 1500]), row([1, 0, 1501]), row([2, 0, 1502])]);
 }
@@ -152,10 +171,14 @@ fn history_that_an_old_snapshot_holds_moves_from_memory_to_disk() {
 #[test]
 fn a_load_in_no_order_ends_up_in_order() {
     const SEGMENTS: i64 = 40;
-    let mut sales = Sales::with(Settings { segment_rows: 1024, block_rows: 256, ..Settings::tiny() });
+    let mut sales =
+        Sales::with(Settings { segment_rows: 1024, block_rows: 256, ..Settings::tiny() });
     for batch in 0..SEGMENTS * 4 {
         sales
-            .bulk(BulkAction::Insert, (batch * 256..(batch + 1) * 256).map(|n| [n, n * 7919 % 730, 0]))
+            .bulk(
+                BulkAction::Insert,
+                (batch * 256..(batch + 1) * 256).map(|n| [n, n * 7919 % 730, 0]),
+            )
             .unwrap();
         sales.maintain(0);
     }
@@ -176,7 +199,9 @@ fn among_hundreds_of_segments_every_row_is_found_through_changes_and_a_restart()
     const ROWS: i64 = 400 * 64;
     let mut sales = Sales::new();
     for batch in 0..ROWS / 64 {
-        sales.bulk(BulkAction::Insert, (batch * 64..(batch + 1) * 64).map(|n| [n, n / 100, 0])).unwrap();
+        sales
+            .bulk(BulkAction::Insert, (batch * 64..(batch + 1) * 64).map(|n| [n, n / 100, 0]))
+            .unwrap();
         // Leaves runs among the segments, whose rows belong with none of their neighbours'.
         if batch % 9 == 0 {
             sales.put([batch * 31, 1000 + batch, 1]);
@@ -187,7 +212,10 @@ fn among_hundreds_of_segments_every_row_is_found_through_changes_and_a_restart()
         let everything = sales.all(sales.now).unwrap();
         assert_eq!(everything.len() as i64, ROWS);
         let view = sales.view(sales.now).unwrap();
-        for row in everything.iter().filter(|row| row[2] == Integer(1)).chain(everything.iter().step_by(499))
+        for row in everything
+            .iter()
+            .filter(|row| row[2] == Integer(1))
+            .chain(everything.iter().step_by(499))
         {
             let is = |at: u32| Condition {
                 column: ColumnId(at),
@@ -207,7 +235,8 @@ fn among_hundreds_of_segments_every_row_is_found_through_changes_and_a_restart()
             sales.maintain(0);
         } else {
             sales.rows =
-                SliceRows::restore(sales.store.clone(), SLICE, &sales.rows.snapshot().encode()).unwrap();
+                SliceRows::restore(sales.store.clone(), SLICE, &sales.rows.snapshot().encode())
+                    .unwrap();
         }
     }
 }
@@ -218,8 +247,13 @@ fn a_key_beyond_all_others_is_checked_without_reading_a_segment() {
     sales.bulk(BulkAction::Insert, (0..200).map(|n| [n, n / 10, 1])).unwrap();
     sales.commit();
     fs::remove_dir_all(sales.directory.path().join(SLICE.to_string())).unwrap();
-    let found =
-        support::look_up(&sales.rows, &sales.shape, &[vec![Integer(200)]], transaction(1), Timestamp(1));
+    let found = support::look_up(
+        &sales.rows,
+        &sales.shape,
+        &[vec![Integer(200)]],
+        transaction(1),
+        Timestamp(1),
+    );
     assert_eq!(found.unwrap()[0].row, None);
 }
 
@@ -238,7 +272,9 @@ fn a_statement_counts_each_key_once_and_an_insert_names_its_duplicate() {
 #[test]
 fn rows_that_do_not_fit_are_refused_before_they_can_be_logged() {
     let shape = Sales::new().shape;
-    for bad in [vec![Integer(1)], row([1, 0, 1 << 40]), vec![Text("1".into()), Integer(0), Integer(0)]] {
+    for bad in
+        [vec![Integer(1)], row([1, 0, 1 << 40]), vec![Text("1".into()), Integer(0), Integer(0)]]
+    {
         assert!(matches!(
             Write::edits(shape.clone(), vec![(Statement(1), Edit::Put(bad))]),
             Err(StorageError::Value(_))
@@ -253,7 +289,10 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
     sales.commit();
     let keys = Vec::from_iter((0..20).map(|n| vec![Integer(n)]));
     let read = || {
-        Ok((sales.all(1)?, support::look_up(&sales.rows, &sales.shape, &keys, transaction(1), Timestamp(1))?))
+        Ok((
+            sales.all(1)?,
+            support::look_up(&sales.rows, &sales.shape, &keys, transaction(1), Timestamp(1))?,
+        ))
     };
     let (file, expected) = (sales.rows.files().remove(0), read().unwrap());
     let on_disk = sales.directory.path().join(&file);

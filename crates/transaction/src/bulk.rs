@@ -24,16 +24,21 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 use understudy_council::Client;
 use understudy_host::{DOWN_AFTER, Host, Service};
-use understudy_placement::{MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId, buckets_of};
+use understudy_placement::{
+    MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId, buckets_of,
+};
 use understudy_rows::TableShape;
 use understudy_storage::BulkAction;
 
-use crate::protocol::{Advice, Answer, BatchId, BulkRequest, GatewayRequest, LockOrder, Request, columns_of};
+use crate::protocol::{
+    Advice, Answer, BatchId, BulkRequest, GatewayRequest, LockOrder, Request, columns_of,
+};
 use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
-/// Workers all write at once, so each receives as much as it sends, on the threads that must also answer heartbeats.
+/// Workers all write at once, so each receives as much as it sends, on the threads that must also
+/// answer heartbeats.
 const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
 /// A cap that applies however much memory is allowed, so that no message comes near the network's
 /// size limit.
@@ -46,7 +51,8 @@ const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
 pub struct BulkGrant {
     /// The table to write, with the columns that it had when the grant was made.
     pub table: Arc<TableShape>,
-    /// Set this to make a second `Replace` or `Delete` of one key an error (21000), as `MERGE` needs.
+    /// Set this to make a second `Replace` or `Delete` of one key an error (21000), as `MERGE`
+    /// needs.
     pub once_only: bool,
     pub(crate) transaction: TransactionId,
     pub(crate) statement: Statement,
@@ -55,8 +61,8 @@ pub struct BulkGrant {
     pub(crate) lock_timeout: Option<Duration>,
 }
 
-/// Sends one producer's rows to their slices. A statement may have any number of writers, on any nodes, but
-/// each row must be given to one of them once: if one is lost, use
+/// Sends one producer's rows to their slices. A statement may have any number of writers, on any
+/// nodes, but each row must be given to one of them once: if one is lost, use
 /// [`Transaction::restart_statement`](crate::Transaction::restart_statement), or
 /// [`Transaction::restart_slices`](crate::Transaction::restart_slices).
 pub struct BulkWriter {
@@ -113,9 +119,19 @@ impl BulkWriter {
         )
     }
 
-    fn of(router: Router, here: Option<Participant>, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
-        let batch_sender =
-            BatchSender { writer: router.host.random(), router, grant, here, located: Mutex::default() };
+    fn of(
+        router: Router,
+        here: Option<Participant>,
+        grant: BulkGrant,
+        memory_bytes: usize,
+    ) -> BulkWriter {
+        let batch_sender = BatchSender {
+            writer: router.host.random(),
+            router,
+            grant,
+            here,
+            located: Mutex::default(),
+        };
         BulkWriter {
             batch_sender: Arc::new(batch_sender),
             max_pending_bytes: (memory_bytes / 2).min(MAX_PENDING_BYTES),
@@ -126,27 +142,31 @@ impl BulkWriter {
         }
     }
 
-    /// `Insert` and `Replace` take whole rows, and `Delete` the key columns in the key's order. The columns must
-    /// have the table's Arrow types; their names do not matter. Between two flushes, actions keep no order.
+    /// `Insert` and `Replace` take whole rows, and `Delete` the key columns in the key's order. The
+    /// columns must have the table's Arrow types; their names do not matter. Between two flushes,
+    /// actions keep no order.
     pub async fn write(&mut self, action: BulkAction, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() == 0 {
             return Ok(());
         }
         let table = &self.batch_sender.grant.table;
         let positions = columns_of(table, action);
-        let batch =
-            RecordBatch::try_new(table.schema_of(positions.iter().copied()), batch.columns().to_vec())?;
+        let batch = RecordBatch::try_new(
+            table.schema_of(positions.iter().copied()),
+            batch.columns().to_vec(),
+        )?;
         let column = |position| {
             positions.iter().position(|given| given == position).map(|at| batch.column(at).clone())
         };
         let distribution: Vec<_> = table.distribution.iter().filter_map(column).collect();
         let layout = self.batch_sender.router.council.map().layout.clone();
 
-        let index = ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
+        let index =
+            ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
         let gathered = &mut self.gathering.actions[index];
         let (buckets, number) = (buckets_of(&distribution)?, gathered.batches.len() as u32);
-        let ends =
-            [buckets.iter().min(), buckets.iter().max()].map(|end| end.map(|end| layout.slice_for(*end)));
+        let ends = [buckets.iter().min(), buckets.iter().max()]
+            .map(|end| end.map(|end| layout.slice_for(*end)));
         match ends {
             // All the rows go to one slice, as happens when they are written where they were read.
             [Some(first), Some(last)] if first == last => {
@@ -158,7 +178,11 @@ impl BulkWriter {
             }
             _ => {
                 for (row, bucket) in (0..).zip(buckets) {
-                    gathered.row_indices.entry(layout.slice_for(bucket)).or_default().push((number, row));
+                    gathered
+                        .row_indices
+                        .entry(layout.slice_for(bucket))
+                        .or_default()
+                        .push((number, row));
                 }
             }
         }
@@ -189,7 +213,8 @@ impl BulkWriter {
             let (batch_sender, pending, number) =
                 (self.batch_sender.clone(), std::mem::take(&mut self.gathering), self.rounds_sent);
             let (sender, receiver) = oneshot::channel();
-            let task = async move { drop(sender.send(batch_sender.deliver(pending, number).await)) };
+            let task =
+                async move { drop(sender.send(batch_sender.deliver(pending, number).await)) };
             self.sending = Some((self.batch_sender.router.host.spawn(task), receiver));
             self.rounds_sent += 1;
         }
@@ -214,8 +239,11 @@ impl Drop for BulkWriter {
 impl BatchSender {
     async fn deliver(&self, pending: PendingBatches, number: u64) -> Result<u64> {
         let BulkGrant { transaction, statement, map_version, .. } = self.grant;
-        let slices: BTreeSet<_> =
-            pending.actions.iter().flat_map(|gathered| gathered.row_indices.keys().copied()).collect();
+        let slices: BTreeSet<_> = pending
+            .actions
+            .iter()
+            .flat_map(|gathered| gathered.row_indices.keys().copied())
+            .collect();
         if self.router.council.map().version < map_version {
             let unknown: Vec<_> = slices.difference(&self.located.lock()).copied().collect();
             if !unknown.is_empty() {
@@ -229,20 +257,30 @@ impl BatchSender {
             .flat_map(|gathered| &gathered.batches)
             .map(|it| it.num_rows() as u64)
             .sum();
-        let enlist =
-            GatewayRequest::Enlist { transaction, statement, slices: slices.into_iter().collect(), rows };
-        let snapshot =
-            self.ask_gateway::<Option<Timestamp>>(&enlist).await?.ok_or(TransactionError::Cancelled)?;
+        let enlist = GatewayRequest::Enlist {
+            transaction,
+            statement,
+            slices: slices.into_iter().collect(),
+            rows,
+        };
+        let snapshot = self
+            .ask_gateway::<Option<Timestamp>>(&enlist)
+            .await?
+            .ok_or(TransactionError::Cancelled)?;
 
         let mut written = 0;
         for ((action, gathered), nth) in ACTIONS.into_iter().zip(pending.actions).zip(0..) {
-            let batch = BatchId { writer: self.writer, sequence: number * ACTIONS.len() as u64 + nth };
+            let batch =
+                BatchId { writer: self.writer, sequence: number * ACTIONS.len() as u64 + nth };
             let batches = Arc::new(gathered.batches);
             let send = |(slice, row_indices): (SliceId, Vec<(u32, u32)>)| {
                 let batches = batches.clone();
                 async move {
-                    let rows =
-                        self.router.host.compute_in_bulk(move || encode(&batches, &row_indices)).await?;
+                    let rows = self
+                        .router
+                        .host
+                        .compute_in_bulk(move || encode(&batches, &row_indices))
+                        .await?;
                     self.send(slice, batch, action, snapshot, rows).await
                 }
             };
@@ -264,7 +302,8 @@ impl BatchSender {
         snapshot: Timestamp,
         rows: Bytes,
     ) -> Result<u64> {
-        let BulkGrant { transaction, statement, mut start_order, once_only, ref table, .. } = self.grant;
+        let BulkGrant { transaction, statement, mut start_order, once_only, ref table, .. } =
+            self.grant;
         let blocked = |blockers| GatewayRequest::Blocked {
             transaction,
             writer: self.writer ^ u64::from(slice.0),
@@ -308,7 +347,8 @@ impl BatchSender {
     async fn ask(&self, slice: SliceId, request: BulkRequest) -> Result<Answer> {
         if let Some(here) = &self.here {
             match here.write_if_acting(slice, request.clone()).await {
-                // The router knows how to wait for a failover or a repair, and a batch is never logged twice.
+                // The router knows how to wait for a failover or a repair, and a batch is never
+                // logged twice.
                 Err(error) if error.try_other_copy() => {}
                 answer => return answer,
             }
@@ -316,11 +356,15 @@ impl BatchSender {
         self.router.ask(slice, &Request::Bulk(request)).await
     }
 
-    async fn ask_gateway<Reply: DeserializeOwned>(&self, question: &GatewayRequest) -> Result<Reply> {
+    async fn ask_gateway<Reply: DeserializeOwned>(
+        &self,
+        question: &GatewayRequest,
+    ) -> Result<Reply> {
         let gateway = self.grant.transaction.gateway;
         let asking = async {
             loop {
-                if let Ok(reply) = self.router.host.call(gateway.into(), Service::Coordinator, question).await
+                if let Ok(reply) =
+                    self.router.host.call(gateway.into(), Service::Coordinator, question).await
                 {
                     return reply;
                 }
@@ -365,7 +409,8 @@ fn encode(batches: &[RecordBatch], row_indices: &[(u32, u32)]) -> Result<Bytes, 
             _ => array.clone(),
         }
     };
-    let batch = RecordBatch::try_new(batch.schema(), batch.columns().iter().map(compact).collect())?;
+    let batch =
+        RecordBatch::try_new(batch.schema(), batch.columns().iter().map(compact).collect())?;
     let bytes = Vec::with_capacity(
         batch.get_array_memory_size() + batch.num_columns() * (batch.num_rows() / 8 + 1024),
     );

@@ -14,12 +14,15 @@ pub type Result<T, E = TransactionError> = std::result::Result<T, E>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum TransactionError {
     /// Validation failed: a row that the transaction read has changed since.
-    #[error("could not serialize access: a concurrent transaction changed rows that this one had read")]
+    #[error(
+        "could not serialize access: a concurrent transaction changed rows that this one had read"
+    )]
     Conflict {
         /// The table of the changed row.
         table: TableId,
     },
-    /// The transaction was taken for an orphan, or both copies of a slice restarted and forgot its locks.
+    /// The transaction was taken for an orphan, or both copies of a slice restarted and forgot its
+    /// locks.
     #[error("the transaction was rolled back, because {0} lost touch with it")]
     Lost(SliceId),
     /// The transaction built on a row that was released early, and that row's writer aborted.
@@ -71,7 +74,9 @@ pub enum TransactionError {
     #[error("the outcome of the commit could not be learned: {0}")]
     OutcomeUnknown(Box<TransactionError>),
     /// The transaction was aborted to bring this worker back within its undo budget.
-    #[error("the undo journal of {0} is full, and this transaction uses most of it: raise undo_budget")]
+    #[error(
+        "the undo journal of {0} is full, and this transaction uses most of it: raise undo_budget"
+    )]
     UndoBudget(WorkerId),
     /// The versions that a read needs have been discarded.
     #[error(
@@ -124,7 +129,9 @@ impl TransactionError {
             Self::LockTimeout => "55P03",
             Self::DuplicateKey { .. } => "23505",
             Self::ChangedTwice { .. } => "21000",
-            Self::Unavailable { .. } | Self::TryOtherCopy { .. } | Self::GatewayUnreachable(_) => "58000",
+            Self::Unavailable { .. } | Self::TryOtherCopy { .. } | Self::GatewayUnreachable(_) => {
+                "58000"
+            }
             Self::OutcomeUnknown(_) => "40003",
             Self::UndoBudget(_) | Self::TemporaryQuota(_) => "53400",
             Self::SnapshotTooOld { .. } => "72000",

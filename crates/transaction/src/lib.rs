@@ -46,7 +46,8 @@ mod router;
 
 pub use bulk::{BulkGrant, BulkWriter};
 pub use coordinator::{
-    Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, Savepoint, Transaction, VersionTest,
+    Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, Savepoint, Transaction,
+    VersionTest,
 };
 pub use error::{Result, TransactionError};
 pub use outcomes::Outcomes;

@@ -39,16 +39,24 @@ impl Outcomes {
         let age = |visible| {
             if let Visible::At(timestamp) = visible { Some(snapshot.0 - timestamp.0) } else { None }
         };
-        let transactions: Vec<_> = transactions.map(|(sequence, visible)| (sequence, age(visible))).collect();
+        let transactions: Vec<_> =
+            transactions.map(|(sequence, visible)| (sequence, age(visible))).collect();
         Outcomes((!transactions.is_empty()).then(|| Arc::new(Listed { process, transactions })))
     }
 
     pub(crate) fn of(&self, transaction: TransactionId, snapshot: Timestamp) -> Option<Visible> {
-        let listed =
-            self.0.as_ref().filter(|it| it.process == (transaction.gateway, transaction.incarnation))?;
-        let found =
-            listed.transactions.binary_search_by_key(&transaction.sequence, |(sequence, _)| *sequence);
+        let listed = self
+            .0
+            .as_ref()
+            .filter(|it| it.process == (transaction.gateway, transaction.incarnation))?;
+        let found = listed
+            .transactions
+            .binary_search_by_key(&transaction.sequence, |(sequence, _)| *sequence);
         let (_, age) = listed.transactions[found.ok()?];
-        Some(age.map_or(Visible::Never, |age| Visible::At(Timestamp(snapshot.0.saturating_sub(age)))))
+        Some(
+            age.map_or(Visible::Never, |age| {
+                Visible::At(Timestamp(snapshot.0.saturating_sub(age)))
+            }),
+        )
     }
 }

@@ -20,8 +20,8 @@ use understudy_storage::{BulkAction, Edit};
 
 use crate::Outcomes;
 
-/// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take the epochs
-/// from the gateway's map *after* getting the view.
+/// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take
+/// the epochs from the gateway's map *after* getting the view.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadView {
     /// The read sees the commits at or before this timestamp.
@@ -54,7 +54,8 @@ pub struct RequestNumber(pub u64);
 /// Requests for the slices of one worker. Another worker that gets them passes them on.
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<R> {
-    /// A process that restarted has forgotten what was merely received, and so must not get old requests.
+    /// A process that restarted has forgotten what was merely received, and so must not get old
+    /// requests.
     pub to: Member,
     pub requests: Vec<(SliceId, Epoch, R)>,
 }
@@ -63,7 +64,8 @@ pub struct Envelope<R> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Caller {
     pub transaction: TransactionId,
-    /// A slice logs a request only if its number is above all that it has logged for the transaction.
+    /// A slice logs a request only if its number is above all that it has logged for the
+    /// transaction.
     pub number: RequestNumber,
     /// The last request that this slice acknowledged. If it has not got that, it has lost locks.
     pub after: RequestNumber,
@@ -187,7 +189,8 @@ pub struct Range {
     pub blocks_all: bool,
 }
 
-/// Whether a range names its rows by a few values of the distribution columns, as a small statement's does.
+/// Whether a range names its rows by a few values of the distribution columns, as a small
+/// statement's does.
 pub fn is_narrow(filter: &Filter, table: &TableShape) -> bool {
     const MAX_BUCKETS: usize = 32;
     filter.combinations(table, &table.distribution, MAX_BUCKETS).is_some()
@@ -210,7 +213,8 @@ pub struct WriteRequest {
     pub prepare: Option<Prepared>,
     /// Only with a prepare.
     pub loans: Vec<Loan>,
-    /// Only with a prepare: plain reads that the slice is to keep valid until the commit is decided.
+    /// Only with a prepare: plain reads that the slice is to keep valid until the commit is
+    /// decided.
     pub read_set: Option<ReadSet>,
 }
 
@@ -252,7 +256,11 @@ pub struct BulkRequest {
 
 /// The positions in the table of a batch's columns.
 pub(crate) fn columns_of(table: &TableShape, action: BulkAction) -> Vec<usize> {
-    if action == BulkAction::Delete { table.key.clone() } else { (0..table.columns.len()).collect() }
+    if action == BulkAction::Delete {
+        table.key.clone()
+    } else {
+        (0..table.columns.len()).collect()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -299,8 +307,8 @@ pub enum GatewayRequest {
     LastRead { incarnation: Incarnation, resources: BTreeSet<Resource>, except: TransactionId },
     /// Answered with an optional [`Waiter`] for each.
     Waits(Vec<TransactionId>),
-    /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with nothing if the
-    /// statement is over.
+    /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with
+    /// nothing if the statement is over.
     Enlist { transaction: TransactionId, statement: Statement, slices: Vec<SliceId>, rows: u64 },
     /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },

@@ -36,7 +36,8 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How often a request that is still under way looks for new routes.
 const LONG_PAUSE: Duration = Duration::from_millis(125);
 
-/// Both pauses grow by this for each request sent at the same time, or thousands would swamp their sender.
+/// Both pauses grow by this for each request sent at the same time, or thousands would swamp their
+/// sender.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
 
 /// A request that arrives late in an outage still waits this long, in case a newer map is on its
@@ -97,20 +98,31 @@ impl Router {
         for (&slice, request) in requests {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
-        let (answers, extra_delay) = (FuturesUnordered::new(), PAUSE_PER_REQUEST * requests.len() as u32);
+        let (answers, extra_delay) =
+            (FuturesUnordered::new(), PAUSE_PER_REQUEST * requests.len() as u32);
         for (member, requests) in by_worker {
             let route = Route::direct(member);
-            for (first, (slice, request)) in self.send(&map, route, &requests).into_iter().zip(requests) {
+            for (first, (slice, request)) in
+                self.send(&map, route, &requests).into_iter().zip(requests)
+            {
                 answers.push(async move {
-                    (slice, self.retry_until_answered(slice, request, (route, first), extra_delay).await)
+                    (
+                        slice,
+                        self.retry_until_answered(slice, request, (route, first), extra_delay)
+                            .await,
+                    )
                 });
             }
         }
         answers
     }
 
-    /// Like [`ask_all`](Self::ask_all), for requests that never wait for a lock. Stops at the first error.
-    pub async fn gather(&self, requests: &BTreeMap<SliceId, Request>) -> Result<Vec<(SliceId, Answer)>> {
+    /// Like [`ask_all`](Self::ask_all), for requests that never wait for a lock. Stops at the first
+    /// error.
+    pub async fn gather(
+        &self,
+        requests: &BTreeMap<SliceId, Request>,
+    ) -> Result<Vec<(SliceId, Answer)>> {
         let mut answers = self.ask_all(requests);
         let mut gathered = Vec::with_capacity(requests.len());
         while let Some((slice, answer)) = answers.next().await {
@@ -126,10 +138,14 @@ impl Router {
 
     /// Sends one message, and gives an attempt for each request in it.
     fn send(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
-        let addressed = requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
+        let addressed =
+            requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
         let envelope = Envelope { to: route.to, requests: addressed.collect() };
-        let reply =
-            self.host.network.call(route.through.into(), requests[0].1.service(), codec::encode(&envelope));
+        let reply = self.host.network.call(
+            route.through.into(),
+            requests[0].1.service(),
+            codec::encode(&envelope),
+        );
         let reply = reply.map(|reply| -> Vec<Result<Answer>> {
             reply.ok().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
         });
@@ -137,8 +153,9 @@ impl Router {
             return vec![reply.map(move |mut answers| (route, answers.pop())).boxed()];
         }
         let reply = reply.map(Arc::new).boxed().shared();
-        let attempt =
-            |index| reply.clone().map(move |answers| (route, answers.as_slice().get(index).cloned()));
+        let attempt = |index| {
+            reply.clone().map(move |answers| (route, answers.as_slice().get(index).cloned()))
+        };
         (0..requests.len()).map(|index: usize| attempt(index).boxed()).collect()
     }
 
@@ -167,7 +184,9 @@ impl Router {
         }
         loop {
             let map = self.council.map();
-            if let Some(error) = self.reason_to_give_up(&map, slice, started.elapsed(), &retry_state) {
+            if let Some(error) =
+                self.reason_to_give_up(&map, slice, started.elapsed(), &retry_state)
+            {
                 probe!("transaction: a slice is unavailable");
                 return Err(error);
             }

@@ -1,6 +1,7 @@
 //! What a command, or another node on its behalf, may ask of a gateway or a worker.
 //!
-//! Some of it reads and writes the server's files. Whoever can send it holds the nodes' own credentials.
+//! Some of it reads and writes the server's files. Whoever can send it holds the nodes' own
+//! credentials.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -103,7 +104,11 @@ pub async fn ask_while_alive(host: &Host, node: NodeId, request: Request) -> Opt
     }
 }
 
-async fn work_on_file(host: &Host, worker: WorkerId, task: FileTask) -> Result<Option<Summary>, BackupError> {
+async fn work_on_file(
+    host: &Host,
+    worker: WorkerId,
+    task: FileTask,
+) -> Result<Option<Summary>, BackupError> {
     match ask_while_alive(host, worker.into(), Request::File(Box::new(task))).await {
         Some(Reply::File(outcome)) => outcome,
         _ => Err(BackupError::Unavailable(format!("{worker} does not answer"))),
@@ -122,16 +127,18 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
         async move {
             match request {
                 Request::IsDeparting => Reply::IsDeparting(lifecycle.is_departing()),
-                Request::Adopt(machines) => Reply::Done(blocking(move || lifecycle.adopt(machines)).await),
-                Request::PendingChanges => {
-                    Reply::PendingChanges(blocking(move || reconfiguration::pending(&lifecycle.system)).await)
+                Request::Adopt(machines) => {
+                    Reply::Done(blocking(move || lifecycle.adopt(machines)).await)
                 }
-                Request::SaveChanges(changes) => {
-                    Reply::Done(blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await)
-                }
-                Request::Usage => {
-                    blocking(move || Ok(Usage::measure(&*disk))).await.map_or(Reply::Nothing, Reply::Usage)
-                }
+                Request::PendingChanges => Reply::PendingChanges(
+                    blocking(move || reconfiguration::pending(&lifecycle.system)).await,
+                ),
+                Request::SaveChanges(changes) => Reply::Done(
+                    blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await,
+                ),
+                Request::Usage => blocking(move || Ok(Usage::measure(&*disk)))
+                    .await
+                    .map_or(Reply::Nothing, Reply::Usage),
                 Request::Depart(departure) => match role(request).await {
                     refusal @ Reply::Done(Err(_)) => refusal,
                     _ => {
@@ -156,7 +163,8 @@ fn words(error: impl ToString) -> String {
     error.to_string()
 }
 
-/// A council member goes on answering this way, and is asked for its status through the council's own service.
+/// A council member goes on answering this way, and is asked for its status through the council's
+/// own service.
 pub fn serve_starting(host: &Host, lifecycle: Arc<Lifecycle>) {
     serve(host, lifecycle, |_| async { Reply::Starting });
 }
@@ -171,7 +179,9 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                 Request::Run(job) => Reply::Finished(jobs.run(&database, job).await),
                 Request::Progress => Reply::Progress(jobs.progress()),
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),
-                Request::Plan(process_id, viewer) => Reply::Plan(database.plan_of(process_id, &viewer).await),
+                Request::Plan(process_id, viewer) => {
+                    Reply::Plan(database.plan_of(process_id, &viewer).await)
+                }
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),
                 Request::Signal(signal) => Reply::Signalled(database.apply_signal(signal)),
                 _ => Reply::Nothing,
@@ -193,11 +203,17 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
                     Reply::Worker(worker.status())
                 }
                 Request::CurrentCopies => Reply::CurrentCopies(worker.current_copies()),
-                Request::Assess(slice) => Reply::Assessed(worker.assess(slice).await.map_err(words)),
-                Request::Salvage(agreed) => Reply::Done(worker.salvage(agreed).await.map_err(words)),
+                Request::Assess(slice) => {
+                    Reply::Assessed(worker.assess(slice).await.map_err(words))
+                }
+                Request::Salvage(agreed) => {
+                    Reply::Done(worker.salvage(agreed).await.map_err(words))
+                }
                 Request::CompareCopies => {
                     let compared = worker.compare_copies().await.into_iter();
-                    Reply::Compared(compared.map(|(slice, result)| (slice, result.map_err(words))).collect())
+                    Reply::Compared(
+                        compared.map(|(slice, result)| (slice, result.map_err(words))).collect(),
+                    )
                 }
                 Request::TableSizes => Reply::TableSizes(worker.table_sizes()),
                 Request::File(task) => Reply::File(files.run(*task).await),

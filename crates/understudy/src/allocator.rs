@@ -1,7 +1,8 @@
 //! The allocator, chosen as the process starts.
 //!
-//! mimalloc is the faster, but it keeps pages for each size in each thread. For a node with little memory that is
-//! most of what it has, so such a node uses the C library's, with all of its threads sharing a few heaps.
+//! mimalloc is the faster, but it keeps pages for each size in each thread. For a node with little
+//! memory that is most of what it has, so such a node uses the C library's, with all of its threads
+//! sharing a few heaps.
 
 #![allow(unsafe_code)]
 
@@ -22,7 +23,8 @@ pub fn use_system_allocator(command: &mut Command, node: NodeId) {
     // A gateway has many more busy threads, which would queue for two heaps.
     let heaps = if matches!(node, NodeId::Gateway(_)) { "16" } else { "2" };
     command.env(OsStr::from_bytes(SYSTEM_ALLOCATOR.to_bytes()), "1").env("MALLOC_ARENA_MAX", heaps);
-    // Left to itself the library raises both, until large buffers lie among small ones and are never given back.
+    // Left to itself the library raises both, until large buffers lie among small ones and are
+    // never given back.
     command.env("MALLOC_MMAP_THRESHOLD_", "262144").env("MALLOC_TRIM_THRESHOLD_", "1048576");
 }
 
@@ -31,7 +33,8 @@ pub fn use_mimalloc(command: &mut Command) {
     command.env_remove(OsStr::from_bytes(SYSTEM_ALLOCATOR.to_bytes()));
 }
 
-/// Gives freed memory back to the system at once, if more than `bytes` of the process's own are resident.
+/// Gives freed memory back to the system at once, if more than `bytes` of the process's own are
+/// resident.
 pub fn trim_above(bytes: usize) {
     if private_resident_bytes().is_none_or(|resident| resident <= bytes) {
         return;
@@ -58,7 +61,8 @@ pub struct Chosen;
 #[inline]
 fn is_frugal() -> bool {
     static IS_FRUGAL: OnceLock<bool> = OnceLock::new();
-    // SAFETY: the name ends in a nul, and nothing here changes the environment. Rust's own way to ask would allocate.
+    // SAFETY: the name ends in a nul, and nothing here changes the environment. Rust's own way to
+    // ask would allocate.
     *IS_FRUGAL.get_or_init(|| !unsafe { nix::libc::getenv(SYSTEM_ALLOCATOR.as_ptr()) }.is_null())
 }
 
@@ -69,7 +73,9 @@ unsafe impl GlobalAlloc for Chosen {
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_frugal() { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } }
+        unsafe {
+            if is_frugal() { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
@@ -83,6 +89,12 @@ unsafe impl GlobalAlloc for Chosen {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { if is_frugal() { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) } }
+        unsafe {
+            if is_frugal() {
+                System.dealloc(block, layout)
+            } else {
+                MiMalloc.dealloc(block, layout)
+            }
+        }
     }
 }

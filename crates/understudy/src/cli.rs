@@ -14,7 +14,8 @@ use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::{logging, node, supervisor};
 
-/// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its workers.
+/// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its
+/// workers.
 #[derive(Parser)]
 #[command(name = "understudy", version)]
 pub struct Cli {
@@ -51,7 +52,8 @@ enum Command {
         /// A name such as worker-3, on any machine
         worker: NodeId,
     },
-    /// Restart the whole system while it serves: one worker of each cluster at a time, and then the council
+    /// Restart the whole system while it serves: one worker of each cluster at a time, and then the
+    /// council
     Restart {
         #[command(flatten)]
         directory: Directory,
@@ -87,8 +89,8 @@ enum Command {
         #[arg(long, value_name = "PATH", value_parser = absolute)]
         from: PathBuf,
     },
-    /// Let a bare majority of the council start, or a worker's last copies serve, on your word that their
-    /// disks are current
+    /// Let a bare majority of the council start, or a worker's last copies serve, on your word that
+    /// their disks are current
     Vouch {
         #[command(flatten)]
         directory: Directory,
@@ -146,16 +148,26 @@ impl Cli {
             Command::Up(options) => block_on(up::run(options)),
             Command::Status { directory, json } => block_on(status::run(&directory.open()?, json)),
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
-            Command::Drain { directory, worker } => block_on(restart::drain(&directory.open()?, worker)),
-            Command::Restart { directory, gateways } => block_on(restart::run(&directory.open()?, gateways)),
-            Command::Replace { directory, topology } => block_on(replace::run(&directory.open()?, &topology)),
+            Command::Drain { directory, worker } => {
+                block_on(restart::drain(&directory.open()?, worker))
+            }
+            Command::Restart { directory, gateways } => {
+                block_on(restart::run(&directory.open()?, gateways))
+            }
+            Command::Replace { directory, topology } => {
+                block_on(replace::run(&directory.open()?, &topology))
+            }
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => block_on(check::run(&directory.open()?)),
-            Command::Backup { directory, to } => block_on(backup::run(&directory.open()?, Job::Backup(to))),
+            Command::Backup { directory, to } => {
+                block_on(backup::run(&directory.open()?, Job::Backup(to)))
+            }
             Command::Restore { directory, from } => {
                 block_on(backup::run(&directory.open()?, Job::Restore(from)))
             }
-            Command::Vouch { directory, worker } => block_on(vouch::run(&directory.open()?, worker)),
+            Command::Vouch { directory, worker } => {
+                block_on(vouch::run(&directory.open()?, worker))
+            }
             Command::Salvage { directory, yes } => block_on(salvage::run(&directory.open()?, yes)),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
@@ -171,7 +183,8 @@ impl Cli {
 /// The nodes have working directories of their own. A URL would pass for a relative path.
 fn absolute(path: &str) -> std::io::Result<PathBuf> {
     if path.split_once(":/").is_some_and(|(scheme, _)| !scheme.contains('/')) {
-        let reason = "URLs and object stores are not supported; give a directory that every machine sees";
+        let reason =
+            "URLs and object stores are not supported; give a directory that every machine sees";
         return Err(std::io::Error::other(reason));
     }
     std::path::absolute(path)
@@ -183,6 +196,7 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 
 /// Every client, peer and open segment takes a descriptor, and the usual soft limit is 1,024.
 fn raise_open_file_limit() -> Result<()> {
-    let raise = |(soft, hard): (u64, u64)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(1 << 20)), hard);
+    let raise =
+        |(soft, hard): (u64, u64)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(1 << 20)), hard);
     getrlimit(RLIMIT_NOFILE).and_then(raise).doing("raise the limit on open files")
 }

@@ -1,9 +1,9 @@
 //! The files that let nodes trust each other, and clients trust gateways.
 //!
 //! ```text
-//! authority.pem          signed the two certificates; its key is not kept, so nothing else can be signed
+//! authority.pem          signed both certificates; its key is not kept, so it can sign no more
 //! node.pem, node.key     every node's, shown at both ends of a connection between nodes
-//! gateway.pem, .key      shown to clients; may be replaced by one from any authority that they trust
+//! gateway.pem, .key      shown to clients; may be replaced by any other that they trust
 //! password               of the user `understudy`
 //! ```
 
@@ -26,7 +26,8 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVeri
 use sha2::{Digest, Sha256};
 use understudy_host::real::Tls;
 
-/// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many times dearer.
+/// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many
+/// times dearer.
 const KEYS: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +57,8 @@ impl Credentials {
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let authority_key = KeyPair::generate_for(KEYS)?;
-        let mut files = vec![("authority.pem".to_owned(), authority.self_signed(&authority_key)?.pem())];
+        let mut files =
+            vec![("authority.pem".to_owned(), authority.self_signed(&authority_key)?.pem())];
         let issuer = Issuer::new(authority, authority_key);
 
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -71,12 +73,15 @@ impl Credentials {
             files.push((format!("{name}.pem"), certificate.signed_by(&key, &issuer)?.pem()));
             files.push((format!("{name}.key"), key.serialize_pem()));
         }
-        files.push(("password".to_owned(), Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"));
+        files
+            .push(("password".to_owned(), Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"));
 
         files.into_iter().try_for_each(|(name, text)| {
             let path = directory.join(name);
             fs::create_dir_all(directory)
-                .and_then(|()| OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path))
+                .and_then(|()| {
+                    OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)
+                })
                 .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
                 .map_err(|source| CredentialsError::File { path, source })
         })
@@ -135,7 +140,8 @@ impl Credentials {
 
 #[expect(
     deprecated,
-    reason = "`ring` has no post-quantum key exchange, but is the provider that `pgwire` is built with"
+    reason = "`ring` has no post-quantum key exchange, but is the provider that `pgwire` is built \
+              with"
 )]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())

@@ -14,17 +14,22 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error("there is no system in {}; `understudy up` creates one", .0.display())]
     NoSystem(PathBuf),
-    #[error("the directory {} is in use by a running system; `understudy down` stops it", .0.display())]
+    #[error("the directory {} is in use by a running system; `understudy down` stops \
+             it", .0.display())]
     DirectoryInUse(PathBuf),
-    #[error("the system in {} has {what} {has}, and cannot be reopened with {asked}", directory.display())]
+    #[error("the system in {} has {what} {has}, and cannot be reopened with \
+             {asked}", directory.display())]
     Mismatch { directory: PathBuf, what: &'static str, has: String, asked: String },
     #[error("cannot listen on {address}: {source}")]
     PortTaken { address: String, source: io::Error },
     #[error(
-        "{0} is not a loopback address, so the system needs credentials; `understudy credentials` makes them"
+        "{0} is not a loopback address, so the system needs credentials; `understudy credentials` \
+         makes them"
     )]
     NoCredentials(String),
-    #[error("only {running} of the council's {members} members are running, which is not a majority")]
+    #[error(
+        "only {running} of the council's {members} members are running, which is not a majority"
+    )]
     NoMajority { running: usize, members: u32 },
     #[error("on these machines, every choice of clusters puts both copies of some rows together")]
     NoSafeLayout,
@@ -41,7 +46,8 @@ pub enum Error {
     #[error("this topology cannot be taken while the system runs: {0}")]
     NotAReplacement(String),
     #[error(
-        "{0} of the nodes still have the old addresses; give their machines the new topology as they start"
+        "{0} of the nodes still have the old addresses; give their machines the new topology as \
+         they start"
     )]
     NotTold(usize),
     #[error("some rows are refused")]
@@ -54,7 +60,9 @@ pub enum Error {
     NotASetting { key: String, file: PathBuf },
     #[error("nothing was restarted, because {node} cannot take its topology: {reason}")]
     NotReconfigured { node: NodeId, reason: String },
-    #[error("nothing was restarted, because the machines' topologies give {0} different new values")]
+    #[error(
+        "nothing was restarted, because the machines' topologies give {0} different new values"
+    )]
     ConflictingSetting(String),
     #[error(
         "nothing was restarted, because {0} has changed and the gateways use it. Add --gateways, \
@@ -68,7 +76,8 @@ pub enum Error {
     #[error("{name} stopped as it started: {last_words} (its log is {})", log.display())]
     Stillborn { name: String, last_words: String, log: PathBuf },
     #[error(
-        "{nodes} could not start. The other nodes are running; `understudy down --dir {}` stops them",
+        "{nodes} could not start. The other nodes are running; `understudy down --dir {}` stops \
+         them",
         directory.display()
     )]
     StartedWithout { nodes: String, directory: PathBuf },
@@ -85,7 +94,8 @@ pub enum Error {
     #[error("no gateway is serving")]
     NoGateway,
     #[error(
-        "{0} stopped answering; a backup is whole only if it has a manifest, and a restore is all or nothing"
+        "{0} stopped answering; a backup is whole only if it has a manifest, and a restore is all \
+         or nothing"
     )]
     JobLost(NodeId),
     #[error(transparent)]

@@ -1,4 +1,5 @@
-//! What an operator may ask of any node's process: to stop, to start again, or to take note of a new machine.
+//! What an operator may ask of any node's process: to stop, to start again, or to take note of a
+//! new machine.
 
 use std::os::unix::process::CommandExt;
 use std::sync::Arc;
@@ -64,7 +65,8 @@ impl Lifecycle {
                 std::process::exit(0);
             }
             let command = self.system.node_command(self.node);
-            let failed: Result<()> = command.and_then(|mut it| Err(it.exec()).doing("run the program again"));
+            let failed: Result<()> =
+                command.and_then(|mut it| Err(it.exec()).doing("run the program again"));
             tracing::error!(?failed, "cannot restart");
             std::process::exit(1);
         });

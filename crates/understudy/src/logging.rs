@@ -1,4 +1,5 @@
-//! Where a process's log goes: always to its standard error, which the launcher has pointed at a file.
+//! Where a process's log goes: always to its standard error, which the launcher has pointed at a
+//! file.
 //!
 //! A line that cannot be written is dropped. The library would report that on the same stream, and
 //! panic when this failed too.
@@ -20,7 +21,8 @@ pub fn for_a_server() {
         .init();
 }
 
-/// For a person: why a node turned the command away, as when it is of another version, and which nodes have died.
+/// For a person: why a node turned the command away, as when it is of another version, and which
+/// nodes have died.
 pub fn for_a_command() {
     tracing_subscriber::fmt()
         .with_env_filter("understudy_host=warn,understudy::supervisor=warn")

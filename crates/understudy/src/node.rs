@@ -1,4 +1,5 @@
-//! The life of one node's process: its host, its role's crates wired together, and then nothing more to do.
+//! The life of one node's process: its host, its role's crates wired together, and then nothing
+//! more to do.
 
 use std::sync::{Arc, OnceLock};
 
@@ -31,7 +32,8 @@ const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 const MAX_PENDING_SQL_LOGINS: usize = 2048;
 const MAX_PENDING_CONSOLE_LOGINS: usize = 256;
 
-/// The part of a machine's cores for statements that overstay on the threads of its workers, or gateways.
+/// The part of a machine's cores for statements that overstay on the threads of its workers, or
+/// gateways.
 const THROTTLED_SHARE: f64 = 0.25;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
@@ -39,7 +41,8 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     let _claim = system.claim(&node.to_string())?;
 
     if system.has_own_session(node) {
-        // This fails for a node that was started by hand, which only leaves it less of the processors.
+        // This fails for a node that was started by hand, which only leaves it less of the
+        // processors.
         _ = nix::unistd::setsid();
     }
     // These threads carry replication and commits. Queries and compaction have their own.
@@ -63,9 +66,11 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         admin::serve_starting(&host, lifecycle.clone());
         match node {
             NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
-            NodeId::Gateway(_) => {
-                admin::serve_gateway(&host, lifecycle, start_gateway(system, &location, &host).await?)
-            }
+            NodeId::Gateway(_) => admin::serve_gateway(
+                &host,
+                lifecycle,
+                start_gateway(system, &location, &host).await?,
+            ),
             NodeId::Worker(_) => {
                 admin::serve_worker(&host, lifecycle, start_worker(system, &location, &host).await?)
             }
@@ -95,7 +100,10 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
         memory_bytes: (memory_bytes * 2 / 5) as usize,
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: chosen.disk_reserve_bytes(),
-        threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
+        threads: (2 * cores())
+            .div_ceil(system.machine.workers as usize)
+            .min(cores())
+            .min(affordable_threads),
     };
     limit_statements(location.node, "worker_memory", memory_bytes, system.machine.workers);
     let worker = Worker::start(host.clone(), settings).await?;
@@ -103,7 +111,11 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
     Ok(worker)
 }
 
-async fn start_gateway(system: &System, location: &NodeLocation<'_>, host: &Host) -> Result<Database> {
+async fn start_gateway(
+    system: &System,
+    location: &NodeLocation<'_>,
+    host: &Host,
+) -> Result<Database> {
     let (sql_address, console_address) =
         location.client_addresses().ok_or(Error::UnknownNode(location.node))?;
     let access = match system.credentials()? {
@@ -123,7 +135,8 @@ async fn start_gateway(system: &System, location: &NodeLocation<'_>, host: &Host
         throttle: throttle.clone(),
         database: OnceLock::new(),
     });
-    let [max_connections, pending_sql, pending_console] = connection_limits(chosen.max_connections());
+    let [max_connections, pending_sql, pending_console] =
+        connection_limits(chosen.max_connections());
     let limits = |max_pending| LoginLimits { timeout: chosen.login_timeout(), max_pending };
     tokio::spawn(console::serve(
         listen_for_clients(&console_address).await?,
@@ -131,7 +144,8 @@ async fn start_gateway(system: &System, location: &NodeLocation<'_>, host: &Host
         console.clone(),
     ));
 
-    let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
+    let workers: u64 =
+        system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let memory_bytes = system.topology.settings.gateway_memory_bytes(system.machine.gateways);
     limit_statements(location.node, "gateway_memory", memory_bytes, system.machine.gateways);
     let settings = understudy_sql::Settings {
@@ -168,16 +182,20 @@ fn connection_limits(max_connections: usize) -> [usize; 3] {
     let descriptors = getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
     let available = wanted.min(descriptors / 4 * 3);
     if available < wanted {
-        tracing::warn!(descriptors, "the limit on open files allows fewer clients than max_connections");
+        tracing::warn!(
+            descriptors,
+            "the limit on open files allows fewer clients than max_connections"
+        );
     }
     [max_connections, MAX_PENDING_SQL_LOGINS, MAX_PENDING_CONSOLE_LOGINS]
         .map(|limit| (limit * available).div_ceil(wanted))
 }
 
-/// The memory that statements share with the rest of the node, and the cores that they may take at the
-/// priority of commits. `sharers` is the number of such nodes on the machine.
+/// The memory that statements share with the rest of the node, and the cores that they may take at
+/// the priority of commits. `sharers` is the number of such nodes on the machine.
 fn limit_statements(node: NodeId, setting: &'static str, memory_bytes: u64, sharers: u32) {
-    let limit = MemoryLimit { bytes: memory_bytes as usize, node: node.to_string(), setting, trim_above };
+    let limit =
+        MemoryLimit { bytes: memory_bytes as usize, node: node.to_string(), setting, trim_above };
     understudy_budget::set_memory_limit(limit);
     understudy_budget::threads::throttle_to(cores() as f64 * THROTTLED_SHARE / f64::from(sharers));
 }
@@ -187,7 +205,8 @@ async fn listen_for_clients(address: &str) -> Result<TcpListener> {
     let listener = outwait(|| predecessor::listen(address)).await?;
     let tune = || {
         listen(&listener, Backlog::MAXCONN)?;
-        // Connections inherit these. A client whose machine vanishes loses its locks after half a minute.
+        // Connections inherit these. A client whose machine vanishes loses its locks after half a
+        // minute.
         setsockopt(&listener, sockopt::KeepAlive, &true)?;
         setsockopt(&listener, sockopt::TcpKeepIdle, &15)?;
         setsockopt(&listener, sockopt::TcpKeepInterval, &3)?;

@@ -25,7 +25,10 @@ pub enum Outage {
 pub async fn find(host: &Host, nodes: &[Node], map: &Map) -> Vec<Outage> {
     let of_role = |role| nodes.iter().filter(move |node| node.role == role);
     let not_serving = |role| -> Vec<String> {
-        of_role(role).filter(|node| node.state != State::Serving).map(|node| node.name.clone()).collect()
+        of_role(role)
+            .filter(|node| node.state != State::Serving)
+            .map(|node| node.name.clone())
+            .collect()
     };
     let members = not_serving("council");
     if 2 * members.len() >= of_role("council").count() {
@@ -42,8 +45,10 @@ pub async fn find(host: &Host, nodes: &[Node], map: &Map) -> Vec<Outage> {
 }
 
 async fn refused_rows(host: &Host, map: &Map, state: impl Fn(WorkerId) -> State) -> Vec<Outage> {
-    let copies = |slice: &Slice| map.roles(slice.id).copies().map(|copy| copy.worker).collect::<Vec<_>>();
-    let is_doubtful = |slice: &&Slice| copies(slice).into_iter().all(|it| state(it) != State::Serving);
+    let copies =
+        |slice: &Slice| map.roles(slice.id).copies().map(|copy| copy.worker).collect::<Vec<_>>();
+    let is_doubtful =
+        |slice: &&Slice| copies(slice).into_iter().all(|it| state(it) != State::Serving);
     let doubtful: Vec<&Slice> = map.layout.slices().iter().filter(is_doubtful).collect();
 
     // A worker that is catching up serves some of its slices, and only it knows which.
@@ -70,14 +75,21 @@ async fn refused_rows(host: &Host, map: &Map, state: impl Fn(WorkerId) -> State)
         let mut by_usefulness = copies(slice).into_iter().chain(witness).chain(workers);
         by_pair.entry(workers).or_insert(by_usefulness.find(|&it| state(it) == State::Down));
     }
-    by_pair.into_iter().map(|(workers, start_first)| Outage::Rows { workers, start_first }).collect()
+    by_pair
+        .into_iter()
+        .map(|(workers, start_first)| Outage::Rows { workers, start_first })
+        .collect()
 }
 
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Outage::Council(members) => {
-                write!(f, "all rows, since the council has no majority. Start {} first.", members.join(", "))
+                write!(
+                    f,
+                    "all rows, since the council has no majority. Start {} first.",
+                    members.join(", ")
+                )
             }
             Outage::Gateways(gateways) => {
                 write!(f, "all rows, since no gateway is serving. Start {}.", gateways.join(" or "))

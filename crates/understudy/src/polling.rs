@@ -20,7 +20,8 @@ use crate::topology::NodeLocation;
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
 
-/// So that a node's time to answer is not spent waiting for this process to shake hands with thousands of others.
+/// So that a node's time to answer is not spent waiting for this process to shake hands with
+/// thousands of others.
 pub const ASKED_AT_ONCE: usize = 128;
 
 /// How long nodes are waited for while none of them changes state or catches up any further.
@@ -130,10 +131,16 @@ impl StatusPoller {
             .zip(&nodes)
             .filter_map(|(location, node)| Some((location.client_addresses()?, node.state)));
         let gateways: Vec<_> = gateways.collect();
-        let console =
-            gateways.iter().min_by_key(|(_, state)| *state == State::Down).map(|((_, console), _)| console);
+        let console = gateways
+            .iter()
+            .min_by_key(|(_, state)| *state == State::Down)
+            .map(|((_, console), _)| console);
         let console = console.map(|address| self.system.console_url(address)).unwrap_or_default();
-        NodeStatuses { sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(), console, nodes }
+        NodeStatuses {
+            sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(),
+            console,
+            nodes,
+        }
     }
 
     pub async fn nodes(&self, locations: &[NodeLocation<'_>]) -> Vec<Node> {
@@ -143,16 +150,20 @@ impl StatusPoller {
         };
         let asking: Vec<_> =
             locations.iter().enumerate().map(|(nth, location)| ask(nth, location.node)).collect();
-        let replies = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect::<BTreeMap<_, _>>();
+        let replies =
+            stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect::<BTreeMap<_, _>>();
         let (replies, members) = tokio::join!(replies, self.council.status());
-        // A worker that was paused or cut off may believe that it is current long after the council has
-        // removed it, so the council is asked last and has the last word.
-        let map = timeout(ANSWER_LIMIT, self.council.refresh_map()).await.ok().and_then(|map| map.ok());
+        // A worker that was paused or cut off may believe that it is current long after the council
+        // has removed it, so the council is asked last and has the last word.
+        let map =
+            timeout(ANSWER_LIMIT, self.council.refresh_map()).await.ok().and_then(|map| map.ok());
         let node = |(location, reply): (&NodeLocation, Option<Reply>)| {
             let (role, state, leader, worker) = match location.node {
                 NodeId::Council(id) => {
-                    let member =
-                        members.get(id.0 as usize).and_then(Option::as_ref).map(|status| status.state);
+                    let member = members
+                        .get(id.0 as usize)
+                        .and_then(Option::as_ref)
+                        .map(|status| status.state);
                     let state = match member {
                         None => State::Down,
                         Some(MemberState::Recovering) => State::CatchingUp,
@@ -166,7 +177,11 @@ impl StatusPoller {
                 }
                 _ => {
                     let alive = |reply| {
-                        if matches!(reply, Reply::Gateway) { State::Serving } else { State::CatchingUp }
+                        if matches!(reply, Reply::Gateway) {
+                            State::Serving
+                        } else {
+                            State::CatchingUp
+                        }
                     };
                     ("gateway", reply.map_or(State::Down, alive), None, None)
                 }
@@ -215,10 +230,18 @@ impl StatusPoller {
         if location.node == self.host.node {
             return Some(std::process::id() as i32);
         }
-        self.system.pid_of(location.node).filter(|_| self.system.is_local(location)).map(|pid| pid.as_raw())
+        self.system
+            .pid_of(location.node)
+            .filter(|_| self.system.is_local(location))
+            .map(|pid| pid.as_raw())
     }
 
-    fn worker(&self, id: WorkerId, reply: Option<Reply>, map: Option<&Map>) -> (State, WorkerFacts) {
+    fn worker(
+        &self,
+        id: WorkerId,
+        reply: Option<Reply>,
+        map: Option<&Map>,
+    ) -> (State, WorkerFacts) {
         let cluster = self.council.map().layout.cluster_of(id).0;
         let quarantined = self.council.is_quarantined(id);
         let Some(Reply::Worker(status)) = reply else {
@@ -228,7 +251,9 @@ impl StatusPoller {
             );
         };
         let is_current = |map: &Map| {
-            map.layout.slices_on(id).all(|slice| map.roles(slice.id).copies().any(|copy| copy.worker == id))
+            map.layout
+                .slices_on(id)
+                .all(|slice| map.roles(slice.id).copies().any(|copy| copy.worker == id))
         };
         let state = if status.fallback.serving && !quarantined && map.is_none_or(is_current) {
             State::Serving
@@ -253,7 +278,12 @@ impl StatusPoller {
             dead_rows: status.undo_space.dead_rows,
             missed_change_bytes: status.fallback.missed_change_bytes,
             third_copy_bytes: status.fallback.third_copy_bytes,
-            slices_on_one_disk: status.fallback.slices_on_one_disk.iter().map(ToString::to_string).collect(),
+            slices_on_one_disk: status
+                .fallback
+                .slices_on_one_disk
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
             log_bytes: status.fallback.log_bytes,
             stored_bytes: status.stored_bytes,
             segments: status.segments,

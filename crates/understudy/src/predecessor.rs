@@ -1,5 +1,5 @@
-//! A killed process gives up its name, its directory and its ports one after another, and on a busy machine the gaps
-//! can be long. So having the name is no reason to fail for want of the rest.
+//! A killed process gives up its name, its directory and its ports one after another, and on a busy
+//! machine the gaps can be long. So having the name is no reason to fail for want of the rest.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -12,7 +12,9 @@ use crate::error::{Error, Result};
 const DYING_LIMIT: Duration = Duration::from_secs(30);
 
 /// Tries again for as long as what stands in the way may belong to a process that is still dying.
-pub async fn outwait<T, Attempt: Future<Output = Result<T>>>(attempt: impl Fn() -> Attempt) -> Result<T> {
+pub async fn outwait<T, Attempt: Future<Output = Result<T>>>(
+    attempt: impl Fn() -> Attempt,
+) -> Result<T> {
     let began = Instant::now();
     loop {
         match attempt().await {

@@ -27,7 +27,9 @@ struct Source {
 pub fn record_source(system: &System, path: &Path) -> Result<()> {
     let path = std::path::absolute(path).doing(format!("find {}", path.display()))?;
     let source = Source { applied: Topology::read(&path)?, path };
-    let text = toml::to_string(&source).map_err(std::io::Error::other).doing("record the topology's path")?;
+    let text = toml::to_string(&source)
+        .map_err(std::io::Error::other)
+        .doing("record the topology's path")?;
     system.write_file(RECORD, &text)
 }
 
@@ -53,7 +55,11 @@ pub fn pending(running: &System) -> Result<Changes> {
     let saved = System::open(&running.directory)?;
     // Other machines may have been replaced since this node started.
     let expected = running.with_machines(saved.topology.machines.clone())?;
-    require_only_settings(&saved.topology, &[&expected.topology], saved.directory.join("topology.toml"))?;
+    require_only_settings(
+        &saved.topology,
+        &[&expected.topology],
+        saved.directory.join("topology.toml"),
+    )?;
     let mut wanted = saved.topology.settings.clone();
     if let Some((source, latest)) = read_source(running)? {
         require_only_settings(&latest, &[&source.applied, &saved.topology], source.path)?;
@@ -75,10 +81,13 @@ pub fn save(running: &System, changes: &Changes) -> Result<()> {
 
 /// Fails unless each key of `edited`, apart from its settings, is as one of `known` has it.
 fn require_only_settings(edited: &Topology, known: &[&Topology], file: PathBuf) -> Result<()> {
-    let table = |topology: &Topology| toml::Table::try_from(topology).expect("it was read from TOML");
+    let table =
+        |topology: &Topology| toml::Table::try_from(topology).expect("it was read from TOML");
     let (edited, known) = (table(edited), Vec::from_iter(known.iter().copied().map(table)));
     let mut keys = edited.keys().chain(known.iter().flat_map(toml::Table::keys));
-    match keys.find(|key| *key != "settings" && known.iter().all(|it| it.get(*key) != edited.get(*key))) {
+    match keys
+        .find(|key| *key != "settings" && known.iter().all(|it| it.get(*key) != edited.get(*key)))
+    {
         Some(key) => Err(Error::NotASetting { key: key.clone(), file }),
         None => Ok(()),
     }

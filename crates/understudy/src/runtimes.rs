@@ -17,7 +17,8 @@ const TASKS_BETWEEN_POLLS: u32 = 7;
 
 pub struct NodeRuntimes {
     pub protocol: Runtime,
-    /// A worker's two threads divide the services between them. If they shared, each would keep waking the other.
+    /// A worker's two threads divide the services between them. If they shared, each would keep
+    /// waking the other.
     streams: Option<Runtime>,
 }
 
@@ -31,7 +32,9 @@ impl NodeRuntimes {
         match node {
             NodeId::Gateway(_) => {
                 protocol = Builder::new_multi_thread();
-                protocol.worker_threads((cores() / 2).clamp(2, 16)).thread_stack_size(GATEWAY_STACK_BYTES);
+                protocol
+                    .worker_threads((cores() / 2).clamp(2, 16))
+                    .thread_stack_size(GATEWAY_STACK_BYTES);
             }
             NodeId::Council(_) if system.has_own_session(node) => {
                 protocol = Builder::new_multi_thread();
@@ -49,14 +52,20 @@ impl NodeRuntimes {
                             .build()?,
                     );
                 } else {
-                    // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a
-                    // small share of a core, that leaves small requests waiting for seconds.
-                    protocol.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS);
+                    // By default a busy thread runs 61 tasks between looks at its sockets. With
+                    // bulk rows to move and a small share of a core, that leaves small requests
+                    // waiting for seconds.
+                    protocol
+                        .event_interval(TASKS_BETWEEN_POLLS)
+                        .global_queue_interval(TASKS_BETWEEN_POLLS);
                 }
             }
             NodeId::Council(_) | NodeId::Operator => {}
         }
-        Ok(NodeRuntimes { protocol: protocol.thread_name("protocol").enable_all().build()?, streams })
+        Ok(NodeRuntimes {
+            protocol: protocol.thread_name("protocol").enable_all().build()?,
+            streams,
+        })
     }
 
     pub fn streams(&self) -> Handle {

@@ -28,7 +28,8 @@ pub enum SettingError {
     Malformed(String),
     #[error(
         "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
-         temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, login_timeout, \
+         temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, \
+         login_timeout, \
          statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
     )]
     Unknown(String),
@@ -99,7 +100,9 @@ impl Settings {
             "login_timeout" => self.login_timeout = time(),
             "statement_timeout" => self.statement_timeout = time(),
             "lock_timeout" => self.lock_timeout = time(),
-            "idle_in_transaction_session_timeout" => self.idle_in_transaction_session_timeout = time(),
+            "idle_in_transaction_session_timeout" => {
+                self.idle_in_transaction_session_timeout = time()
+            }
             _ => return Err(SettingError::Unknown(name.into())),
         }
         self.validate()
@@ -108,7 +111,8 @@ impl Settings {
     /// Those that have been given, by name.
     fn values(&self) -> BTreeMap<String, String> {
         let table = toml::Table::try_from(self).expect("settings hold only what TOML can");
-        let text = |value: toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        let text =
+            |value: toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
         table.into_iter().map(|(name, value)| (name, text(value))).collect()
     }
 
@@ -121,7 +125,8 @@ impl Settings {
 
     /// These settings, after `changes`.
     pub fn with(&self, changes: &Changes) -> Result<Settings, SettingError> {
-        let mut values: Changes = self.values().into_iter().map(|(name, it)| (name, Some(it))).collect();
+        let mut values: Changes =
+            self.values().into_iter().map(|(name, it)| (name, Some(it))).collect();
         values.extend(changes.clone());
         let mut settings = Settings::default();
         for (name, value) in values {
@@ -150,11 +155,16 @@ impl Settings {
                 return Err(SettingError::TooSmall { name, least });
             }
         }
-        let login_timeout = self.login_timeout.clone().map(|value| ("login_timeout".to_owned(), value));
+        let login_timeout =
+            self.login_timeout.clone().map(|value| ("login_timeout".to_owned(), value));
         for (name, value) in self.default_variables().into_iter().chain(login_timeout) {
             parse_milliseconds(&value).ok_or(SettingError::NotATime { name, value })?;
         }
-        if self.login_timeout().is_zero() { Err(SettingError::NotPositive("login_timeout")) } else { Ok(()) }
+        if self.login_timeout().is_zero() {
+            Err(SettingError::NotPositive("login_timeout"))
+        } else {
+            Ok(())
+        }
     }
 
     /// The variables with which every session starts, unless its role or its client sets them.
@@ -164,7 +174,10 @@ impl Settings {
             ("lock_timeout", &self.lock_timeout),
             ("idle_in_transaction_session_timeout", &self.idle_in_transaction_session_timeout),
         ];
-        timeouts.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value.clone()?))).collect()
+        timeouts
+            .into_iter()
+            .filter_map(|(name, value)| Some((name.to_owned(), value.clone()?)))
+            .collect()
     }
 
     /// How long a client has to authenticate, at the SQL port and at the console.
@@ -180,7 +193,8 @@ impl Settings {
         self.max_connections.map_or(DEFAULT_MAX_CONNECTIONS, |limit| limit.get() as usize)
     }
 
-    /// Whether the operator has given this node so little that keeping to it matters more than speed.
+    /// Whether the operator has given this node so little that keeping to it matters more than
+    /// speed.
     pub fn has_little_memory(&self, node: NodeId) -> bool {
         let setting = match node {
             NodeId::Worker(_) => self.worker_memory,
@@ -217,14 +231,17 @@ impl Settings {
             (machine_memory_bytes() as f64 * WORKERS_SHARE_OF_MEMORY) as u64
                 / u64::from(workers_on_machine.max(1))
         };
-        self.worker_memory.map_or_else(|| fair_share().max(64 * bytesize::MIB), |size| size.0.as_u64())
+        self.worker_memory
+            .map_or_else(|| fair_share().max(64 * bytesize::MIB), |size| size.0.as_u64())
     }
 }
 
 /// The machine's memory, or the container's if that is less.
 pub fn machine_memory_bytes() -> u64 {
-    let installed = nix::sys::sysinfo::sysinfo().map_or(4 * bytesize::GIB, |machine| machine.ram_total());
-    let allowed =
-        std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    let installed =
+        nix::sys::sysinfo::sysinfo().map_or(4 * bytesize::GIB, |machine| machine.ram_total());
+    let allowed = std::fs::read_to_string("/sys/fs/cgroup/memory.max")
+        .ok()
+        .and_then(|text| text.trim().parse().ok());
     allowed.map_or(installed, |allowed| installed.min(allowed))
 }

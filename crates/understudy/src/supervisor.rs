@@ -1,8 +1,8 @@
 //! Launches a machine's nodes, and launches again those that die.
 //!
-//! Nodes do not depend on it: they carry on if it is killed. `start` goes through it when it is alive so
-//! that all nodes stay in one session, because Linux compares thread priorities only within a session, and
-//! one worker's long queries must give way to another's commits.
+//! Nodes do not depend on it: they carry on if it is killed. `start` goes through it when it is
+//! alive so that all nodes stay in one session, because Linux compares thread priorities only
+//! within a session, and one worker's long queries must give way to another's commits.
 
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -47,11 +47,14 @@ pub async fn run_detached(system: &System, restart: bool) -> Result<()> {
     run(system, restart).await
 }
 
-/// Runs until told to stop, and then stops the nodes; or, if they are not restarted, until all have died.
+/// Runs until told to stop, and then stops the nodes; or, if they are not restarted, until all have
+/// died.
 pub async fn run(system: &System, restart: bool) -> Result<()> {
     let listen = |kind| signal(kind).doing("listen for signals");
-    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
-    let (mut asked, mut child_died) = (listen(SignalKind::user_defined1())?, listen(SignalKind::child())?);
+    let (mut interrupt, mut terminate) =
+        (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    let (mut asked, mut child_died) =
+        (listen(SignalKind::user_defined1())?, listen(SignalKind::child())?);
     let _claim = system.claim(SUPERVISOR)?;
     let now = Instant::now();
     let supervised =
@@ -108,10 +111,14 @@ impl Supervised {
             self.failed(restart && !exit.success());
         }
         let asked = std::fs::remove_file(start_request(system, self.node)).is_ok();
-        if (asked || self.due.is_some_and(|due| due <= Instant::now())) && system.pid_of(self.node).is_none()
+        if (asked || self.due.is_some_and(|due| due <= Instant::now()))
+            && system.pid_of(self.node).is_none()
         {
             self.launched = Instant::now();
-            match system.node_command(self.node).and_then(|mut command| command.spawn().doing("launch it")) {
+            match system
+                .node_command(self.node)
+                .and_then(|mut command| command.spawn().doing("launch it"))
+            {
                 Ok(child) => (self.child, self.due) = (Some(child), None),
                 Err(error) => {
                     tracing::error!("{}: {error}", self.node);

@@ -9,7 +9,8 @@
 //! run/NAME        locked by the process of that name for as long as it lives
 //! ```
 //!
-//! Whether a process lives is asked of its lock and never of a recorded pid, which could have been reused.
+//! Whether a process lives is asked of its lock and never of a recorded pid, which could have been
+//! reused.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -58,16 +59,20 @@ impl System {
 
     pub fn new(directory: &Path, topology: Topology, host: &str) -> Result<System> {
         topology.validate()?;
-        let directory = std::path::absolute(directory).doing(format!("find {}", directory.display()))?;
+        let directory =
+            std::path::absolute(directory).doing(format!("find {}", directory.display()))?;
         Ok(System { directory, machine: topology.machine(host)?.clone(), topology })
     }
 
     /// The same nodes, some of the other machines' at new addresses.
     pub fn with_machines(&self, machines: Vec<Machine>) -> Result<System> {
         let share = |machine: &Machine| (machine.councils, machine.gateways, machine.workers);
-        let place = |machines: &[Machine]| machines.iter().position(|machine| *machine == self.machine);
+        let place =
+            |machines: &[Machine]| machines.iter().position(|machine| *machine == self.machine);
         if !machines.iter().map(share).eq(self.topology.machines.iter().map(share)) {
-            return Err(Error::NotAReplacement("every machine must keep its place and its nodes".into()));
+            return Err(Error::NotAReplacement(
+                "every machine must keep its place and its nodes".into(),
+            ));
         }
         if place(&machines) != place(&self.topology.machines) {
             return Err(Error::NotAReplacement(format!(
@@ -75,7 +80,11 @@ impl System {
                 self.machine.host
             )));
         }
-        System::new(&self.directory, Topology { machines, ..self.topology.clone() }, &self.machine.host)
+        System::new(
+            &self.directory,
+            Topology { machines, ..self.topology.clone() },
+            &self.machine.host,
+        )
     }
 
     pub fn save(&self) -> Result<()> {
@@ -107,11 +116,15 @@ impl System {
     }
 
     pub fn local_seat(&self, node: NodeId) -> Result<NodeLocation<'_>> {
-        self.local_seats().into_iter().find(|location| location.node == node).ok_or(Error::UnknownNode(node))
+        self.local_seats()
+            .into_iter()
+            .find(|location| location.node == node)
+            .ok_or(Error::UnknownNode(node))
     }
 
     pub fn directory_of(&self, location: &NodeLocation) -> PathBuf {
-        let parent = if self.is_local(location) { &self.directory } else { &location.machine.directory };
+        let parent =
+            if self.is_local(location) { &self.directory } else { &location.machine.directory };
         parent.join(location.node.to_string())
     }
 
@@ -125,7 +138,10 @@ impl System {
     }
 
     pub fn console_url(&self, address: &str) -> String {
-        format!("{}://{address}", if self.topology.credentials.is_some() { "https" } else { "http" })
+        format!(
+            "{}://{address}",
+            if self.topology.credentials.is_some() { "https" } else { "http" }
+        )
     }
 
     pub fn peers(&self) -> Result<Peers> {
@@ -154,17 +170,19 @@ impl System {
     pub fn claim(&self, name: &str) -> Result<NameLock> {
         let path = self.run_file(name);
         let file = append_to(&path).doing(format!("open {}", path.display()))?;
-        fcntl(&file, FcntlArg::F_SETLK(&whole_file())).map_err(|_| Error::AlreadyRunning(name.to_owned()))?;
+        fcntl(&file, FcntlArg::F_SETLK(&whole_file()))
+            .map_err(|_| Error::AlreadyRunning(name.to_owned()))?;
         Ok(NameLock(file))
     }
 
-    /// The process called `name`, if one is alive. A process must not ask about itself, because closing
-    /// the file would release its own lock.
+    /// The process called `name`, if one is alive. A process must not ask about itself, because
+    /// closing the file would release its own lock.
     pub fn pid_of(&self, name: impl ToString) -> Option<Pid> {
         let file = File::open(self.run_file(&name.to_string())).ok()?;
         let mut lock = whole_file();
         fcntl(&file, FcntlArg::F_GETLK(&mut lock)).ok()?;
-        (i32::from(lock.l_type) != libc::F_UNLCK && lock.l_pid > 0).then(|| Pid::from_raw(lock.l_pid))
+        (i32::from(lock.l_type) != libc::F_UNLCK && lock.l_pid > 0)
+            .then(|| Pid::from_raw(lock.l_pid))
     }
 
     pub fn running_nodes(&self) -> Vec<Pid> {
@@ -193,14 +211,15 @@ impl System {
             allocator::use_system_allocator(&mut command, node);
         } else {
             allocator::use_mimalloc(&mut command);
-            // Memory that one large query gives back is soon wanted by the next, and the kernel would clear it again.
+            // Memory that one large query gives back is soon wanted by the next, and the kernel
+            // would clear it again.
             command.env("MIMALLOC_PURGE_DELAY", "10000");
         }
         Ok(command)
     }
 
-    /// Linux shares processors equally among sessions, and then within each. As one process among thousands, a member
-    /// of the council would miss its heartbeats just when they all need it.
+    /// Linux shares processors equally among sessions, and then within each. As one process among
+    /// thousands, a member of the council would miss its heartbeats just when they all need it.
     pub fn has_own_session(&self, node: NodeId) -> bool {
         const MANY_WORKERS: u32 = 100;
         matches!(node, NodeId::Council(_)) && self.machine.workers > MANY_WORKERS
@@ -214,13 +233,18 @@ impl System {
     pub fn stillborn(&self, name: impl ToString) -> Error {
         let (name, log) = (name.to_string(), self.log_of(&name.to_string()));
         let text = fs::read_to_string(&log).unwrap_or_default();
-        let last_words =
-            text.lines().last().unwrap_or("it said nothing").trim_start_matches("error: ").to_owned();
+        let last_words = text
+            .lines()
+            .last()
+            .unwrap_or("it said nothing")
+            .trim_start_matches("error: ")
+            .to_owned();
         Error::Stillborn { name, last_words, log }
     }
 }
 
-/// After an upgrade has replaced the program's file, Linux marks its path; the new file is the one to run.
+/// After an upgrade has replaced the program's file, Linux marks its path; the new file is the one
+/// to run.
 fn this_program() -> Result<PathBuf> {
     let path = std::env::current_exe().doing("find this program")?;
     Ok(path
@@ -235,5 +259,11 @@ fn append_to(path: &Path) -> io::Result<File> {
 }
 
 fn whole_file() -> libc::flock {
-    libc::flock { l_type: libc::F_WRLCK as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 }
+    libc::flock {
+        l_type: libc::F_WRLCK as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: 0,
+        l_len: 0,
+        l_pid: 0,
+    }
 }

@@ -25,7 +25,8 @@ pub struct Usage {
 impl Usage {
     /// That of this process. It may wait for the file system.
     pub fn measure(disk: &dyn Disk) -> Usage {
-        let time = getrusage(UsageWho::RUSAGE_SELF).ok().map(|it| it.user_time() + it.system_time());
+        let time =
+            getrusage(UsageWho::RUSAGE_SELF).ok().map(|it| it.user_time() + it.system_time());
         Usage {
             processor_time: time.map(|time| Duration::from_micros(time.num_microseconds() as u64)),
             memory_bytes: private_resident_bytes().map(|bytes| bytes as u64),

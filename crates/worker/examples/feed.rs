@@ -1,6 +1,8 @@
-//! Times baskets, and reads among them, with no SQL: real sockets and real fsync, all nodes in one process.
+//! Times baskets, and reads among them, with no SQL: real sockets and real fsync, all nodes in one
+//! process.
 //!
-//! `cargo run --release -p understudy-worker --example feed -- [baskets a second] [gateways] [workers]`
+//! `cargo run --release -p understudy-worker --example feed -- [baskets a second] [gateways]
+//! [workers]`
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
@@ -32,9 +34,16 @@ const READS_A_SECOND: u32 = 50;
 
 /// Two key columns and a number, distributed by as many of the key columns as given.
 fn table(id: u64, distributed_by: usize) -> Arc<TableShape> {
-    let column = |id| Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Null };
+    let column =
+        |id| Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Null };
     let (columns, distribution) = ((0..3).map(column).collect(), (0..distributed_by).collect());
-    Arc::new(TableShape { id: TableId(id), columns, key: vec![0, 1], distribution, order: vec![0, 1] })
+    Arc::new(TableShape {
+        id: TableId(id),
+        columns,
+        key: vec![0, 1],
+        distribution,
+        order: vec![0, 1],
+    })
 }
 
 fn zipf(count: f64) -> i64 {
@@ -57,7 +66,8 @@ async fn basket(coordinator: Coordinator, receipt: i64) -> Result<()> {
     transaction.commit().await.map(drop)
 }
 
-/// Opens a view of the stock on every slice, as a dashboard would, and so meets every prepared basket.
+/// Opens a view of the stock on every slice, as a dashboard would, and so meets every prepared
+/// basket.
 async fn dashboard(coordinator: Coordinator) -> Result<()> {
     let mut transaction = coordinator.begin();
     transaction.next_statement().await?;
@@ -80,7 +90,8 @@ async fn time<Work>(
         let (work, began) = (work(coordinator.clone(), nth.into()), Instant::now());
         runs.push(runtime.spawn(async move { work.await.map(|()| began.elapsed()) }));
     }
-    let runs = join_all(runs).await.into_iter().map(|run| run.expect("no panic").expect("no error"));
+    let runs =
+        join_all(runs).await.into_iter().map(|run| run.expect("no panic").expect("no error"));
     let mut waits: Vec<_> = runs.collect();
     waits.sort();
     let [p50, p99, worst] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
@@ -89,23 +100,28 @@ async fn time<Work>(
 
 fn boot(node: NodeId, root: &Path, peers: &Peers) -> (&'static Runtime, Host) {
     let threads = if matches!(node, NodeId::Gateway(_)) { 4 } else { 2 };
-    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("threads");
+    let runtime =
+        Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("threads");
     let directory = root.join(node.to_string());
-    let host = runtime.block_on(real::open(node, &directory, &peers.addresses[&node], peers.clone()));
+    let host =
+        runtime.block_on(real::open(node, &directory, &peers.addresses[&node], peers.clone()));
     (Box::leak(Box::new(runtime)), host.expect("a free port"))
 }
 
 fn main() {
-    let argument =
-        |nth, default| std::env::args().nth(nth).map_or(default, |text| text.parse().expect("a number"));
-    let (rate, gateways, workers): (u32, u32, u32) = (argument(1, 2_500), argument(2, 1), argument(3, 16));
+    let argument = |nth, default| {
+        std::env::args().nth(nth).map_or(default, |text| text.parse().expect("a number"))
+    };
+    let (rate, gateways, workers): (u32, u32, u32) =
+        (argument(1, 2_500), argument(2, 1), argument(3, 16));
     let root = tempfile::tempdir_in(".").expect("a directory");
     let layout = Arc::new(Layout::even(workers as usize, 4).expect("a layout"));
     let config = Config { members: 3, layout };
     let nodes = (0..config.members).map(|id| NodeId::from(CouncilId(id)));
     let nodes = nodes.chain((0..workers).map(|id| WorkerId(id).into()));
     let nodes: Vec<_> = nodes.chain((0..gateways).map(|id| GatewayId(id).into())).collect();
-    let addresses = nodes.iter().zip(FIRST_PORT..).map(|(node, port)| (*node, format!("127.0.0.1:{port}")));
+    let addresses =
+        nodes.iter().zip(FIRST_PORT..).map(|(node, port)| (*node, format!("127.0.0.1:{port}")));
     let peers = Peers { system: 1, addresses: Arc::new(HashMap::from_iter(addresses)), tls: None };
 
     let (mut workers, mut gateways) = (Vec::new(), Vec::new());
@@ -114,9 +130,9 @@ fn main() {
         runtime.block_on(async {
             match node {
                 NodeId::Council(_) => understudy_council::serve(&host, config.clone()),
-                NodeId::Worker(_) => {
-                    workers.push(Worker::start(host, Settings::new(config.clone())).await.expect("a worker"))
-                }
+                NodeId::Worker(_) => workers.push(
+                    Worker::start(host, Settings::new(config.clone())).await.expect("a worker"),
+                ),
                 NodeId::Gateway(_) | NodeId::Operator => {
                     let council = Client::new(&host, config.clone());
                     let incarnation = council.register().await.expect("a council");
@@ -130,7 +146,9 @@ fn main() {
             sleep(Duration::from_millis(100)).await;
         }
         sleep(Duration::from_secs(2)).await;
-        let reads = time("reads of every slice", READS_A_SECOND, &gateways, |gateway, _| dashboard(gateway));
+        let reads = time("reads of every slice", READS_A_SECOND, &gateways, |gateway, _| {
+            dashboard(gateway)
+        });
         tokio::join!(time("baskets", rate, &gateways, basket), reads);
     });
 }

@@ -34,10 +34,13 @@ impl TimestampSamples {
         self.0.push_back((Instant::now(), timestamp));
     }
 
-    /// The next step past `horizon`: the oldest snapshots are given up first, and no more than need be.
+    /// The next step past `horizon`: the oldest snapshots are given up first, and no more than need
+    /// be.
     fn take_after(&mut self, horizon: Timestamp) -> Option<Timestamp> {
         self.0.retain(|(_, timestamp)| *timestamp > horizon);
-        self.0.pop_front_if(|(noted, _)| noted.elapsed() >= SAFE_SNAPSHOT_AGE).map(|(_, timestamp)| timestamp)
+        self.0
+            .pop_front_if(|(noted, _)| noted.elapsed() >= SAFE_SNAPSHOT_AGE)
+            .map(|(_, timestamp)| timestamp)
     }
 }
 
@@ -68,15 +71,19 @@ impl Worker {
         }
     }
 
-    /// Logs nothing for a slice that has nothing to give up, so that an idle worker leaves its disk alone.
+    /// Logs nothing for a slice that has nothing to give up, so that an idle worker leaves its disk
+    /// alone.
     fn advance_horizon(&self, horizon: Timestamp) {
         for copy in self.fallback.copies() {
             let Ok(mut state) = copy.primary(Epoch::default()) else { continue };
             let mut dropped = state.rows().tables();
             dropped.retain(|table| self.council.is_dropped(*table));
-            // Read afterwards, so that it is past every snapshot that would find a dropped table empty.
+            // Read afterwards, so that it is past every snapshot that would find a dropped table
+            // empty.
             let horizon = horizon.max(self.council.horizon());
-            if state.rows().horizon() < horizon && (state.rows().undo_bytes() > 0 || !dropped.is_empty()) {
+            if state.rows().horizon() < horizon
+                && (state.rows().undo_bytes() > 0 || !dropped.is_empty())
+            {
                 state.append_lazily(Entry::housekeeping(Change::AdvanceHorizon(horizon)));
             }
             for table in dropped {

@@ -62,15 +62,23 @@ impl Worker {
         let council = Client::new(&host, settings.council);
         let incarnation = loop {
             match council.register().await {
-                Err(error @ CouncilError::Unavailable { .. }) => tracing::info!(%error, "waiting to start"),
+                Err(error @ CouncilError::Unavailable { .. }) => {
+                    tracing::info!(%error, "waiting to start")
+                }
                 registered => break registered?,
             }
         };
         let store = Store::new(host.disk.clone(), id, incarnation, settings.storage);
         let context = Arc::new(store.clone());
-        let fallback =
-            Fallback::start(host.clone(), council.clone(), incarnation, layout, settings.fallback, context)
-                .await?;
+        let fallback = Fallback::start(
+            host.clone(),
+            council.clone(),
+            incarnation,
+            layout,
+            settings.fallback,
+            context,
+        )
+        .await?;
         let member = Member { worker: id, incarnation };
         let participant = Participant::start(
             host.clone(),
@@ -104,8 +112,8 @@ impl Worker {
         &self.council
     }
 
-    /// This worker's copy of a table's slice, primary or fallback, as `view` sees it. The result is right only
-    /// for rows that pass `filter`. See [`TransactionError::try_other_copy`].
+    /// This worker's copy of a table's slice, primary or fallback, as `view` sees it. The result is
+    /// right only for rows that pass `filter`. See [`TransactionError::try_other_copy`].
     pub async fn open_view(
         &self,
         slice: SliceId,
@@ -132,7 +140,8 @@ impl Worker {
         self.fallback.drain().await
     }
 
-    /// Takes an error met while scanning a view. A damaged file is replaced from the other copy in the background.
+    /// Takes an error met while scanning a view. A damaged file is replaced from the other copy in
+    /// the background.
     pub fn scan_failed(&self, slice: SliceId, error: StorageError) -> TransactionError {
         self.participant.explain(slice, error)
     }

@@ -35,11 +35,14 @@ impl Worker {
         let mut maintenance = Maintenance::default();
         while role.wait_for(|role| *role == Role::Acting).await.is_ok() {
             let (rows, now) = (
-                copy.primary(Epoch::default()).ok().map(|state| maintenance.candidates(state.rows())),
+                copy.primary(Epoch::default())
+                    .ok()
+                    .map(|state| maintenance.candidates(state.rows())),
                 started.elapsed(),
             );
             let parts = rows.as_ref().map_or(0, StateSnapshot::parts);
-            let choose = move || (rows.and_then(|rows| maintenance.next_job(&rows, now)), maintenance);
+            let choose =
+                move || (rows.and_then(|rows| maintenance.next_job(&rows, now)), maintenance);
             let job;
             (job, maintenance) = self.host.compute_over(parts, choose).await;
             let Some(job) = job else {

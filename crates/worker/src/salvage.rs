@@ -26,7 +26,8 @@ impl Worker {
         let copy = self.fallback.copy(slice).ok_or(SalvageError::NoCopy)?;
         let assessment = understudy_fallback::assess(copy).await?;
         let state = copy.inspect();
-        let rows = state.rows().tables().into_iter().map(|table| state.rows().size(table).rows).sum();
+        let rows =
+            state.rows().tables().into_iter().map(|table| state.rows().size(table).rows).sum();
         Ok(SalvageOffer { assessment, rows })
     }
 

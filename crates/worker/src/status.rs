@@ -62,8 +62,11 @@ impl Worker {
     /// The size of each table in the slices for which the layout makes this worker the primary.
     /// Going by the layout keeps a failover from looking like skew.
     pub fn table_sizes(&self) -> BTreeMap<TableId, TableSize> {
-        let (layout, mut sizes) = (self.council.map().layout.clone(), BTreeMap::<_, TableSize>::new());
-        for copy in self.fallback.copies().filter(|copy| layout.slice(copy.slice()).primary == self.id) {
+        let (layout, mut sizes) =
+            (self.council.map().layout.clone(), BTreeMap::<_, TableSize>::new());
+        for copy in
+            self.fallback.copies().filter(|copy| layout.slice(copy.slice()).primary == self.id)
+        {
             let state = copy.inspect();
             for table in state.rows().tables() {
                 let (total, size) = (sizes.entry(table).or_default(), state.rows().size(table));

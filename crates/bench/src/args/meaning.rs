@@ -30,7 +30,8 @@ impl Workload {
         let options = self.options();
         let (profile, load) = (options.profile(), &options.load);
         let is_night = matches!(self, Self::Night { .. });
-        let duration = options.duration.unwrap_or(Duration::from_secs(if is_night { 10 } else { 60 }));
+        let duration =
+            options.duration.unwrap_or(Duration::from_secs(if is_night { 10 } else { 60 }));
         let invalid = |why: &str| Err(BenchError::Options(why.into()));
         if duration.is_zero() {
             return invalid("--duration must be more than nothing");
@@ -45,7 +46,9 @@ impl Workload {
             return invalid("--heavy-share must be from 0 to 1");
         }
         if let Self::Night {
-            batch: Batches::Commit, extras: NightOptions { rollbacks: Some(_), .. }, ..
+            batch: Batches::Commit,
+            extras: NightOptions { rollbacks: Some(_), .. },
+            ..
         } = self
         {
             return invalid("--batch commit rolls nothing back: leave out --rollbacks");
@@ -60,12 +63,15 @@ impl Workload {
 
         let usual_changes = profile.changes_per_second / if is_night { 10 } else { 1 };
         let changes = f64::from(load.changes_per_second.unwrap_or(usual_changes));
-        let mut streams =
-            match load.feed.unwrap_or(if is_night { FeedShape::Basket } else { FeedShape::Mixed }) {
-                FeedShape::Basket => vec![Stream::Basket],
-                FeedShape::Upload => vec![Stream::Upload],
-                FeedShape::Mixed => vec![Stream::Basket, Stream::Upload],
-            };
+        let mut streams = match load.feed.unwrap_or(if is_night {
+            FeedShape::Basket
+        } else {
+            FeedShape::Mixed
+        }) {
+            FeedShape::Basket => vec![Stream::Basket],
+            FeedShape::Upload => vec![Stream::Upload],
+            FeedShape::Mixed => vec![Stream::Basket, Stream::Upload],
+        };
         streams.extend(is_night.then_some(Stream::LinesOnly));
         let each = changes / streams.len() as f64;
 
@@ -87,7 +93,11 @@ impl Workload {
             feed_style: load.feed_style,
             processes: Vec::new(),
             neighbours: load.neighbours.clone(),
-            request_timeout: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
+            request_timeout: load.patience.unwrap_or(Duration::from_secs(if is_night {
+                7200
+            } else {
+                300
+            })),
             rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
             crashes: self.extras().is_some_and(|extras| extras.crash),
             fault: fault.fault.map(|kind| FaultPlan {
@@ -143,8 +153,9 @@ impl Options {
     }
 
     pub fn seed(&self) -> u64 {
-        self.seed
-            .unwrap_or_else(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into())
+        self.seed.unwrap_or_else(|| {
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into()
+        })
     }
 
     pub fn size(&self) -> Result<Size, BenchError> {

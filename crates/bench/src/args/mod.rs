@@ -1,4 +1,5 @@
-//! The command line. Published figures name these options, so add to them but never change their meaning.
+//! The command line. Published figures name these options, so add to them but never change their
+//! meaning.
 
 mod meaning;
 
@@ -19,8 +20,8 @@ pub enum Workload {
     Day(Options),
     /// The same, with every analyst asking at once and never pausing.
     Stampede(Options),
-    /// One transaction that changes every stock row, rolled back and then committed, under readers and a
-    /// light feed.
+    /// One transaction that changes every stock row, rolled back and then committed, under readers
+    /// and a light feed.
     Night {
         /// Which runs of the batch to make.
         #[arg(long, value_enum, default_value_t = Batches::Both)]
@@ -40,7 +41,8 @@ pub struct Options {
     /// Decides the data, the queries and the feed [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
-    /// How long to measure; at night, each quiet stretch around the batches [default: 60s; 10s at night]
+    /// How long to measure; at night, each quiet stretch around the batches [default: 60s; 10s at
+    /// night]
     #[arg(long, value_parser = parse_duration)]
     duration: Option<Duration>,
     /// How long to run before measuring.
@@ -48,7 +50,8 @@ pub struct Options {
     warm_up: Duration,
     #[command(flatten)]
     pub target: TargetOptions,
-    /// A weaker level spares PostgreSQL its predicate locks, which cannot keep up with the larger profiles.
+    /// A weaker level spares PostgreSQL its predicate locks, which cannot keep up with the larger
+    /// profiles.
     #[arg(long, value_enum, value_name = "LEVEL", default_value_t)]
     pub postgres_isolation: Isolation,
     #[command(flatten)]
@@ -63,10 +66,12 @@ pub struct Options {
 
 #[derive(Debug, clap::Args)]
 pub struct NightOptions {
-    /// How many times to roll the batch back, for more samples of it and of the readers beside it [default: 1]
+    /// How many times to roll the batch back, for more samples of it and of the readers beside it
+    /// [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     rollbacks: Option<u32>,
-    /// At the end, kill every process in mid-batch and again during undo, and time the return of SQL.
+    /// At the end, kill every process in mid-batch and again during undo, and time the return of
+    /// SQL.
     #[arg(long, conflicts_with_all = ["url", "postgres"])]
     crash: bool,
     /// First time one stream of COPY, of about this many sale lines.
@@ -100,11 +105,12 @@ struct DataOptions {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u64).range(10_000..=500_000_000_000))]
     sale_lines: Option<u64>,
-    /// The exponent of Zipf's law for stores and products: 0 is even, and 2 is a promotion [default: 1]
+    /// The exponent of Zipf's law for stores and products: 0 is even, and 2 is a promotion
+    /// [default: 1]
     #[arg(long, value_name = "EXPONENT")]
     skew: Option<f64>,
-    /// Divide the chain into this many like districts, of which the server makes all but the first. Unless
-    /// they are given too, stores and sale lines are kept in the profile's proportion to it.
+    /// Divide the chain into this many like districts, of which the server makes all but the first.
+    /// Unless they are given too, stores and sale lines are kept in the profile's proportion to it.
     #[arg(long, value_name = "N", value_parser = value_parser!(i32).range(1..=2_000))]
     districts: Option<i32>,
     /// How many COPY statements load at once.
@@ -173,13 +179,16 @@ struct FaultOptions {
     /// What to do to a node during the run. It is brought back afterwards.
     #[arg(long, value_enum, conflicts_with_all = ["url", "postgres"])]
     fault: Option<FaultKind>,
-    /// When, from the start of measuring, or at night of the last batch [default: a third of the way in]
+    /// When, from the start of measuring, or at night of the last batch [default: a third of the
+    /// way in]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "fault")]
     fault_at: Option<Duration>,
-    /// How long until the node is brought back [default: a third of --duration; at night, all of it]
+    /// How long until the node is brought back [default: a third of --duration; at night, all of
+    /// it]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "fault")]
     fault_for: Option<Duration>,
-    /// A node's name, `leader`, or `each-cluster` for a worker in each. May be repeated [default: a worker]
+    /// A node's name, `leader`, or `each-cluster` for a worker in each. May be repeated [default: a
+    /// worker]
     #[arg(long, value_name = "NODE", requires = "fault")]
     victim: Vec<String>,
     /// A shell command that cuts the victim off the network.

@@ -1,9 +1,10 @@
 //! What a transaction adds to the answer of a *live* query, which is one that reads rows that the
 //! run changes.
 //!
-//! Queries that see the same changes share a [`Window`]. Within a window, any one transaction changes at
-//! most one row of the answer: a feed transaction belongs to one store, and so to one region, on one day.
-//! The snapshot search relies on this to treat the rows as separate, small problems.
+//! Queries that see the same changes share a [`Window`]. Within a window, any one transaction
+//! changes at most one row of the answer: a feed transaction belongs to one store, and so to one
+//! region, on one day. The snapshot search relies on this to treat the rows as separate, small
+//! problems.
 
 use super::loaded;
 use crate::feed::Change;
@@ -127,9 +128,10 @@ impl Window {
             Self::StockLevel { store, sku } => {
                 Some((0, Totals([0, grocery.stock(store, sku).delivery.into(), 0])))
             }
-            Self::AllStock => {
-                Some((0, Totals([0, grocery.stores().map(|store| data.stock(store).delivery).sum(), 0])))
-            }
+            Self::AllStock => Some((
+                0,
+                Totals([0, grocery.stores().map(|store| data.stock(store).delivery).sum(), 0]),
+            )),
             Self::Reconciliation(store) => Some((0, Totals([0, 0, data.stock(store).delivery]))),
             Self::BatchProgress(store) => {
                 let merged = MERGED.map(|day| data.day(day).chain()).sum::<Totals>()

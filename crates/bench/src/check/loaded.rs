@@ -11,9 +11,11 @@ use crate::totals::{Rows, Totals, grouped, listed};
 pub fn answer(data: &DataSet, query: Query) -> Rows {
     let grocery = &data.grocery;
     match query {
-        Query::Receipt { store, receipt } => {
-            listed([grocery.receipt_lines(store, receipt).iter().map(digest::of_receipt_line).sum()])
-        }
+        Query::Receipt { store, receipt } => listed([grocery
+            .receipt_lines(store, receipt)
+            .iter()
+            .map(digest::of_receipt_line)
+            .sum()]),
         Query::StockLevel { store, sku } => {
             let stock = grocery.stock(store, sku);
             listed([Totals([stock.aisle.into(), stock.on_hand.into(), 0])])
@@ -27,10 +29,14 @@ pub fn answer(data: &DataSet, query: Query) -> Rows {
             by(data, period, REGIONS.len(), DaySums::region)
         }
         Query::Categories { period } => by(data, period, CATEGORIES.len(), DaySums::category),
-        Query::CategoryByRegion { category, period } => by(data, period, REGIONS.len(), |day, region| {
-            day.by_region_and_category[region][category as usize]
-        }),
-        Query::Aisles { period } => by(data, period, AISLES as usize + 1, |day, aisle| day.by_aisle[aisle]),
+        Query::CategoryByRegion { category, period } => {
+            by(data, period, REGIONS.len(), |day, region| {
+                day.by_region_and_category[region][category as usize]
+            })
+        }
+        Query::Aisles { period } => {
+            by(data, period, AISLES as usize + 1, |day, aisle| day.by_aisle[aisle])
+        }
         Query::BestSellers { store, period } => best_sellers(data, store, period),
         Query::Reconciliation { store } => {
             let sold = data.day(TODAY).store(store);
@@ -38,7 +44,11 @@ pub fn answer(data: &DataSet, query: Query) -> Rows {
         }
         Query::BatchProgress { store } => {
             let expired = grocery.lines_before(FIRST_KEPT) as i64;
-            listed([Totals([expired, merged_days_as_loaded(data).cents(), data.stock(store).on_hand])])
+            listed([Totals([
+                expired,
+                merged_days_as_loaded(data).cents(),
+                data.stock(store).on_hand,
+            ])])
         }
         Query::AllStock => {
             let on_hand = grocery.stores().map(|store| data.stock(store).on_hand).sum();
@@ -47,32 +57,43 @@ pub fn answer(data: &DataSet, query: Query) -> Rows {
         Query::AllHistory { category } => {
             grouped((0..DAYS).map(|day| (year(day), data.day(day).category(category as usize))))
         }
-        Query::Breadth { period } => {
-            grouped((0..REGIONS.len()).map(|region| (region as i64, breadth(data.period(period), region))))
-        }
+        Query::Breadth { period } => grouped(
+            (0..REGIONS.len()).map(|region| (region as i64, breadth(data.period(period), region))),
+        ),
         Query::StoreRanking { period } => store_ranking(data, period),
     }
 }
 
 /// The summaries of the days that the batch merges, before it does.
 pub fn merged_days_as_loaded(data: &DataSet) -> Totals {
-    MERGED.flat_map(|day| data.grocery.stores().map(move |store| data.loaded_summary(day, store))).sum()
+    MERGED
+        .flat_map(|day| data.grocery.stores().map(move |store| data.loaded_summary(day, store)))
+        .sum()
 }
 
-fn by(data: &DataSet, period: Period, groups: usize, sold: impl Fn(&DaySums, usize) -> Totals) -> Rows {
+fn by(
+    data: &DataSet,
+    period: Period,
+    groups: usize,
+    sold: impl Fn(&DaySums, usize) -> Totals,
+) -> Rows {
     grouped(
-        (0..groups).map(|group| (group as i64, data.period(period).iter().map(|day| sold(day, group)).sum())),
+        (0..groups).map(|group| {
+            (group as i64, data.period(period).iter().map(|day| sold(day, group)).sum())
+        }),
     )
 }
 
-/// Sums by store, day and product would be nearly as large as history, so these lines are generated again.
+/// Sums by store, day and product would be nearly as large as history, so these lines are generated
+/// again.
 fn best_sellers(data: &DataSet, store: i32, period: Period) -> Rows {
     let grocery = &data.grocery;
     let mut by_sku = vec![Totals::ZERO; grocery.size.products as usize];
     for line in period.days().flat_map(|day| grocery.lines(day, store)) {
         by_sku[line.sku as usize - 1] += line.totals();
     }
-    let mut sellers: Vec<_> = grocery.skus().zip(by_sku).filter(|(_, sold)| sold.lines() > 0).collect();
+    let mut sellers: Vec<_> =
+        grocery.skus().zip(by_sku).filter(|(_, sold)| sold.lines() > 0).collect();
     sellers.sort_unstable_by_key(|(sku, sold)| (Reverse(sold.cents()), *sku));
     let row = |(sku, sold): (i32, Totals)| {
         Totals([digest::text(&grocery.product_name(sku)), sold.quantity(), sold.cents()])
@@ -90,11 +111,15 @@ fn breadth(days: &[DaySums], region: usize) -> Totals {
 }
 
 fn store_ranking(data: &DataSet, period: Period) -> Rows {
-    let takings = |store| data.period(period).iter().map(|day| day.store(store).cents()).sum::<i64>();
+    let takings =
+        |store| data.period(period).iter().map(|day| day.store(store).cents()).sum::<i64>();
     let stores = data.grocery.stores().map(|store| (store, takings(store)));
     let mut stores: Vec<_> = stores.filter(|(_, cents)| *cents > 0).collect();
     stores.sort_unstable_by_key(|(store, cents)| (region(*store), Reverse(*cents), *store));
     listed(stores.chunk_by(|one, other| region(one.0) == region(other.0)).flat_map(|stores| {
-        stores.iter().zip(1..=3).map(|((store, cents), place)| Totals([(*store).into(), place, *cents]))
+        stores
+            .iter()
+            .zip(1..=3)
+            .map(|((store, cents), place)| Totals([(*store).into(), place, *cents]))
     }))
 }

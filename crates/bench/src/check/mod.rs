@@ -44,20 +44,27 @@ pub struct Checked {
     pub live: usize,
     /// Answers given while a commit that affects them was in flight.
     pub racing: usize,
-    /// Racing answers that are within the possible range, but with too many commits in flight to pin down.
+    /// Racing answers that are within the possible range, but with too many commits in flight to
+    /// pin down.
     pub within_bounds_only: usize,
     pub wrong: Tally,
 }
 
 /// Adds the answers that no snapshot explains to those already known to be `wrong`.
-pub fn answers(data: &DataSet, mut answers: Vec<Answer>, commit_log: &[Commit], wrong: Tally) -> Checked {
+pub fn answers(
+    data: &DataSet,
+    mut answers: Vec<Answer>,
+    commit_log: &[Commit],
+    wrong: Tally,
+) -> Checked {
     answers.sort_by_key(|answer| answer.asked);
     let mut replay =
         Replay::new(data, commit_log, answers.iter().filter_map(|answer| Window::of(answer.query)));
     let mut checked = Checked { answers: answers.len(), wrong, ..Checked::default() };
     for answers in answers.chunks(ANSWERS_AT_ONCE) {
         let pasts: Vec<Past> = answers.iter().map(|answer| replay.at(answer)).collect();
-        let findings = parallel::map(answers.len(), |index| judge(data, &answers[index], &pasts[index]));
+        let findings =
+            parallel::map(answers.len(), |index| judge(data, &answers[index], &pasts[index]));
         for ((answer, past), finding) in answers.iter().zip(&pasts).zip(findings) {
             checked.live += usize::from(finding.candidates > 0 || !past.settled.is_empty());
             checked.racing += usize::from(finding.candidates > 0);
@@ -80,7 +87,8 @@ struct Past<'a> {
     overlapping: Vec<&'a Commit>,
 }
 
-/// Steps through the commit log in time, keeping running totals for the windows that some query looked through.
+/// Steps through the commit log in time, keeping running totals for the windows that some query
+/// looked through.
 struct Replay<'a> {
     data: &'a DataSet,
     settled: HashMap<Window, Rows>,
@@ -90,7 +98,11 @@ struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    fn new(data: &'a DataSet, commit_log: &'a [Commit], windows: impl Iterator<Item = Window>) -> Self {
+    fn new(
+        data: &'a DataSet,
+        commit_log: &'a [Commit],
+        windows: impl Iterator<Item = Window>,
+    ) -> Self {
         let in_order = |time: fn(&Commit) -> Duration| {
             let mut commits: Vec<&Commit> = commit_log.iter().collect();
             commits.sort_by_key(|commit| time(commit));
@@ -108,13 +120,17 @@ impl<'a> Replay<'a> {
     /// Answers must come in the order they were asked.
     fn at(&mut self, answer: &Answer) -> Past<'a> {
         let Some(window) = Window::of(answer.query) else { return Past::default() };
-        while let Some(commit) = self.unacknowledged.next_if(|commit| commit.acknowledged < answer.asked) {
+        while let Some(commit) =
+            self.unacknowledged.next_if(|commit| commit.acknowledged < answer.asked)
+        {
             self.settle(&commit.work);
         }
-        let newly_sent = self.unsent.as_slice().partition_point(|commit| commit.sent < answer.asked);
+        let newly_sent =
+            self.unsent.as_slice().partition_point(|commit| commit.sent < answer.asked);
         self.in_flight.extend(self.unsent.by_ref().take(newly_sent));
         self.in_flight.retain(|commit| commit.acknowledged >= answer.asked);
-        let later = self.unsent.as_slice().iter().take_while(|commit| commit.sent <= answer.answered);
+        let later =
+            self.unsent.as_slice().iter().take_while(|commit| commit.sent <= answer.answered);
         let overlapping = self.in_flight.iter().chain(later).copied();
         Past {
             settled: self.settled[&window].clone(),
@@ -166,7 +182,8 @@ fn judge(data: &DataSet, answer: &Answer, past: &Past) -> Finding {
 
 impl Finding {
     fn describe(&self, answer: &Answer) -> String {
-        let excess: Vec<_> = self.unexplained.iter().take(4).map(|(key, totals)| (key, totals.0)).collect();
+        let excess: Vec<_> =
+            self.unexplained.iter().take(4).map(|(key, totals)| (key, totals.0)).collect();
         format!(
             "{:?}, asked at {:.6} s and answered at {:.6} s with {} rows, \
              exceeds what was acknowledged before it by {excess:?} (key, columns), \

@@ -1,12 +1,13 @@
 //! The search for a snapshot that explains an answer.
 //!
-//! A live answer is right if there is one instant, between asking and being answered, at which it was true.
-//! At any instant a transaction is surely visible (acknowledged), surely not (`COMMIT` not yet sent), or
-//! in flight, and then it is wholly visible or wholly not. Only a handful are in flight at once, however
-//! long the query ran, so trying their subsets is cheap. All rows must be explained at the same instant.
+//! A live answer is right if there is one instant, between asking and being answered, at which it
+//! was true. At any instant a transaction is surely visible (acknowledged), surely not (`COMMIT`
+//! not yet sent), or in flight, and then it is wholly visible or wholly not. Only a handful are in
+//! flight at once, however long the query ran, so trying their subsets is cheap. All rows must be
+//! explained at the same instant.
 //!
-//! When a stall leaves dozens in flight for one row, the search may run out of steps. The row is then known
-//! only to lie between the least and the most that they allow, and the verdict says so.
+//! When a stall leaves dozens in flight for one row, the search may run out of steps. The row is
+//! then known only to lie between the least and the most that they allow, and the verdict says so.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,7 +42,8 @@ struct Row {
     verdict: Option<Verdict>,
 }
 
-/// `unexplained` is the answer less the loaded data and every transaction acknowledged before it was asked.
+/// `unexplained` is the answer less the loaded data and every transaction acknowledged before it
+/// was asked.
 pub fn explain(unexplained: &Rows, candidates: &[Candidate], answered: Duration) -> Verdict {
     let mut rows: BTreeMap<i64, Row> = BTreeMap::new();
     for (key, totals) in unexplained {
@@ -58,7 +60,8 @@ pub fn explain(unexplained: &Rows, candidates: &[Candidate], answered: Duration)
     let mut best = Verdict::Wrong;
     let mut has_new_choices = true;
     for (_, is_acknowledgement, (key, totals)) in events {
-        // An acknowledgement takes a choice away, so the instants just before one are the only ones to try.
+        // An acknowledgement takes a choice away, so the instants just before one are the only ones
+        // to try.
         if is_acknowledgement && has_new_choices {
             best = best.max(verdict_now(&mut rows));
             if best == Verdict::Exact {
@@ -85,7 +88,8 @@ fn verdict_now(rows: &mut BTreeMap<i64, Row>) -> Verdict {
     }
     let mut worst = Verdict::Exact;
     for row in rows.values_mut() {
-        worst = worst.min(*row.verdict.get_or_insert_with(|| some_subset(&row.in_flight, row.unexplained)));
+        worst = worst
+            .min(*row.verdict.get_or_insert_with(|| some_subset(&row.in_flight, row.unexplained)));
         if worst == Verdict::Wrong {
             break;
         }
@@ -99,8 +103,10 @@ fn some_subset(choices: &[Totals], target: Totals) -> Verdict {
     let mut bounds = vec![(Totals::ZERO, Totals::ZERO); choices.len() + 1];
     for (index, choice) in choices.iter().enumerate().rev() {
         let (least, most) = bounds[index + 1];
-        bounds[index] =
-            (least + choice.combine(Totals::ZERO, i64::min), most + choice.combine(Totals::ZERO, i64::max));
+        bounds[index] = (
+            least + choice.combine(Totals::ZERO, i64::min),
+            most + choice.combine(Totals::ZERO, i64::max),
+        );
     }
     let mut open = vec![(0, target)];
     for _ in 0..STEPS_PER_SEARCH {
@@ -110,7 +116,8 @@ fn some_subset(choices: &[Totals], target: Totals) -> Verdict {
         }
         let (least, most) = bounds[index];
         if (0..3).all(|column| (least.0[column]..=most.0[column]).contains(&left.0[column])) {
-            // Commits mostly become visible in the order they were sent, so taking one is tried first.
+            // Commits mostly become visible in the order they were sent, so taking one is tried
+            // first.
             open.push((index + 1, left));
             open.push((index + 1, left - choices[index]));
         }

@@ -1,7 +1,7 @@
 //! Comparing the tables, once nothing is changing them, with the data loaded plus the commit log.
 //!
-//! The server reduces each day or store to a count, a total and a sum of row digests, so a hundred million
-//! rows are compared by one scan, and a difference says where to look.
+//! The server reduces each day or store to a count, a total and a sum of row digests, so a hundred
+//! million rows are compared by one scan, and a difference says where to look.
 
 use std::collections::BTreeSet;
 
@@ -27,8 +27,10 @@ pub async fn differences(
     table: Table,
 ) -> Result<Vec<String>, BenchError> {
     let (sql, shape) = reduction(table);
-    let reply =
-        connection.query_text(&sql).await.map_err(BenchError::sql(format!("read back {}", table.name())))?;
+    let reply = connection
+        .query_text(&sql)
+        .await
+        .map_err(BenchError::sql(format!("read back {}", table.name())))?;
     Ok(compare(table, &expected(data, commit_log, table), shape.read(&reply)))
 }
 
@@ -40,14 +42,17 @@ fn reduction(table: Table) -> (String, Shape) {
         )
     };
     let (sql, cells): (_, &[_]) = match table {
-        Table::Store => {
-            ("SELECT store_id, name, region FROM store ORDER BY store_id".into(), &[Number, Text, Region])
-        }
+        Table::Store => (
+            "SELECT store_id, name, region FROM store ORDER BY store_id".into(),
+            &[Number, Text, Region],
+        ),
         Table::Product => (
             "SELECT sku, name, category, price FROM product ORDER BY sku".into(),
             &[Number, Text, Category, Money],
         ),
-        Table::SaleLine => (by("sold_on", "amount", digest::sale_line_sql()), &[Date, Number, Money, Number]),
+        Table::SaleLine => {
+            (by("sold_on", "amount", digest::sale_line_sql()), &[Date, Number, Money, Number])
+        }
         Table::DailySummary => {
             (by("sold_on", "amount", digest::summary_sql()), &[Date, Number, Money, Number])
         }
@@ -66,7 +71,8 @@ pub(super) fn compare(table: Table, expected: &Rows, stored: Result<Rows, Failur
     };
     let keys: BTreeSet<&i64> = expected.keys().chain(stored.keys()).collect();
     let difference = |key| {
-        let [stored, expected] = [&stored, expected].map(|rows| rows.get(key).copied().unwrap_or_default().0);
+        let [stored, expected] =
+            [&stored, expected].map(|rows| rows.get(key).copied().unwrap_or_default().0);
         (stored != expected).then(|| {
             format!(
                 "table {}, group {key}: found {stored:?}, but {expected:?} was acknowledged",
@@ -80,9 +86,9 @@ pub(super) fn compare(table: Table, expected: &Rows, stored: Result<Rows, Failur
 pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> Rows {
     let grocery = &data.grocery;
     let batch_committed = commit_log.iter().any(|commit| matches!(commit.work, Work::Batch));
-    let changes = commit_log
-        .iter()
-        .filter_map(|commit| if let Work::Feed(change) = &commit.work { Some(change) } else { None });
+    let changes = commit_log.iter().filter_map(|commit| {
+        if let Work::Feed(change) = &commit.work { Some(change) } else { None }
+    });
     let by_store = |row: &dyn Fn(i32, i32) -> Totals| {
         let originals = 1..=grocery.size.district_stores();
         let originals: Vec<Totals> =
@@ -90,11 +96,11 @@ pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> R
         grouped(grocery.stores().zip(originals.into_iter().cycle()))
     };
     match table {
-        Table::Store => grouped(
-            grocery
-                .stores()
-                .map(|id| (id, Totals([digest::text(&format!("Store {id}")), region(id).into(), 0]))),
-        ),
+        Table::Store => {
+            grouped(grocery.stores().map(|id| {
+                (id, Totals([digest::text(&format!("Store {id}")), region(id).into(), 0]))
+            }))
+        }
         Table::Product => grouped(grocery.skus().map(|sku| {
             let (name, product) = (digest::text(&grocery.product_name(sku)), grocery.product(sku));
             (sku, Totals([name, product.category.into(), product.price_cents.into()]))
@@ -105,8 +111,10 @@ pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> R
                 (day, Totals([sums.chain().lines(), sums.chain().cents(), sums.digest]))
             });
             let fed = |change: &Change| -> Totals {
-                let row = |(sign, line)| Totals([1, 0, digest::sale_line(change.store, line)]) * sign;
-                let cents = change.signed_lines().map(|(sign, line)| sign * i64::from(line.cents)).sum();
+                let row =
+                    |(sign, line)| Totals([1, 0, digest::sale_line(change.store, line)]) * sign;
+                let cents =
+                    change.signed_lines().map(|(sign, line)| sign * i64::from(line.cents)).sum();
                 change.signed_lines().map(row).sum::<Totals>() + Totals([0, cents, 0])
             };
             grouped(history.chain([(TODAY, changes.map(fed).sum())]))
@@ -115,7 +123,8 @@ pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> R
             let mut sold: HashMap<(i32, i32), i64> = HashMap::default();
             for change in changes.filter(|change| change.adjusts_stock) {
                 for (sign, line) in change.signed_lines() {
-                    *sold.entry((change.store, line.sku)).or_default() += sign * i64::from(line.quantity);
+                    *sold.entry((change.store, line.sku)).or_default() +=
+                        sign * i64::from(line.quantity);
                 }
             }
             let row = |store, sku, sold: i64| {
@@ -124,9 +133,9 @@ pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> R
                 let on_hand = i64::from(stock.on_hand + delivered) - sold;
                 Totals([1, on_hand, digest::stock(sku, stock.aisle, on_hand)])
             };
-            let sales = sold
-                .into_iter()
-                .map(|((store, sku), sold)| (store.into(), row(store, sku, sold) - row(store, sku, 0)));
+            let sales = sold.into_iter().map(|((store, sku), sold)| {
+                (store.into(), row(store, sku, sold) - row(store, sku, 0))
+            });
             grouped(by_store(&|store, sku| row(store, sku, 0)).into_iter().chain(sales))
         }
         Table::Delivery => by_store(&|store, sku| {
@@ -136,9 +145,13 @@ pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> R
         Table::DailySummary => grouped((0..DAYS).flat_map(|day| {
             grocery.stores().filter_map(move |store| {
                 let is_merged = batch_committed && MERGED.contains(&day);
-                let sold =
-                    if is_merged { data.day(day).store(store) } else { data.loaded_summary(day, store) };
-                (sold.lines() > 0).then(|| (day, Totals([1, sold.cents(), digest::summary(store, sold)])))
+                let sold = if is_merged {
+                    data.day(day).store(store)
+                } else {
+                    data.loaded_summary(day, store)
+                };
+                (sold.lines() > 0)
+                    .then(|| (day, Totals([1, sold.cents(), digest::summary(store, sold)])))
             })
         })),
     }

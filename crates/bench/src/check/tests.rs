@@ -1,7 +1,7 @@
 //! Planted wrong answers, which the checker must catch, and awkward right ones, which it must not.
 //!
-//! The "server" here keeps rows in plain vectors and answers by scanning them, so it shares none of the
-//! checker's sums or effects.
+//! The "server" here keeps rows in plain vectors and answers by scanning them, so it shares none of
+//! the checker's sums or effects.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -37,18 +37,25 @@ fn scan(query: Query, visible: &[&Change]) -> Rows {
         today.retain(|(_, line)| !change.removed.contains(line));
         today.extend(change.added.iter().map(|line| (change.store, *line)));
         let lines = change.signed_lines().filter(|_| change.adjusts_stock);
-        taken.extend(lines.map(|(sign, line)| (change.store, line.sku, sign * i64::from(line.quantity))));
+        taken.extend(
+            lines.map(|(sign, line)| (change.store, line.sku, sign * i64::from(line.quantity))),
+        );
     }
     let on_hand = |store, sku| {
-        let taken: i64 = taken.iter().filter(|row| (row.0, row.1) == (store, sku)).map(|row| row.2).sum();
+        let taken: i64 =
+            taken.iter().filter(|row| (row.0, row.1) == (store, sku)).map(|row| row.2).sum();
         i64::from(grocery.stock(store, sku).on_hand) - taken
     };
     let of_store = |store| today.iter().filter(move |row| row.0 == store).map(|row| row.1);
     let by_region = |(store, line): &(i32, Line)| (region(*store), line.totals());
     match query {
         Query::ChainToday => grouped(today.iter().map(by_region)),
-        Query::ProductToday { sku } => grouped(today.iter().filter(|row| row.1.sku == sku).map(by_region)),
-        Query::StoreDays { store, .. } => grouped(of_store(store).map(|line| (TODAY, line.totals()))),
+        Query::ProductToday { sku } => {
+            grouped(today.iter().filter(|row| row.1.sku == sku).map(by_region))
+        }
+        Query::StoreDays { store, .. } => {
+            grouped(of_store(store).map(|line| (TODAY, line.totals())))
+        }
         Query::Receipt { store, receipt } => {
             let lines = of_store(store).filter(|line| line.receipt == receipt);
             listed([lines.map(|line| digest::of_receipt_line(&line)).sum()])
@@ -113,7 +120,9 @@ fn a_commit_in_flight_may_be_seen_or_not() {
     let change = sale(1, 0);
     let mut unknown = commit(&change, 10, 10);
     unknown.acknowledged = NEVER;
-    for commit in [commit(&change, 90, 110), commit(&change, 150, 160), commit(&change, 190, 300), unknown] {
+    for commit in
+        [commit(&change, 90, 110), commit(&change, 150, 160), commit(&change, 190, 300), unknown]
+    {
         for query in queries_showing(&change) {
             assert!(passes(query, scan(query, &[]), std::slice::from_ref(&commit)));
             assert!(passes(query, scan(query, &[&change]), std::slice::from_ref(&commit)));
@@ -163,7 +172,10 @@ fn part_of_a_transaction_is_caught() {
 fn a_transaction_seen_twice_is_caught() {
     let change = sale(1, 0);
     for query in queries_showing(&change) {
-        assert!(!passes(query, scan(query, &[&change, &change]), &[commit(&change, 150, 160)]), "{query:?}");
+        assert!(
+            !passes(query, scan(query, &[&change, &change]), &[commit(&change, 150, 160)]),
+            "{query:?}"
+        );
     }
 }
 
@@ -176,7 +188,11 @@ fn rows_read_at_different_instants_are_caught() {
         only_later(),
         &[commit(&earlier, 110, 120), commit(&later, 130, 140)]
     ));
-    assert!(passes(Query::ChainToday, only_later(), &[commit(&earlier, 110, 135), commit(&later, 130, 140)]));
+    assert!(passes(
+        Query::ChainToday,
+        only_later(),
+        &[commit(&earlier, 110, 135), commit(&later, 130, 140)]
+    ));
 }
 
 #[test]
@@ -197,7 +213,8 @@ fn one_cent_and_one_row_are_caught_in_every_query_of_the_mix() {
         3000
     );
     assert_eq!(
-        with(|rows| _ = rows.pop_last().or_else(|| rows.insert(0, Totals([1; 3])).map(|row| (0, row)))),
+        with(|rows| _ =
+            rows.pop_last().or_else(|| rows.insert(0, Totals([1; 3])).map(|row| (0, row)))),
         3000
     );
 }
@@ -216,15 +233,19 @@ fn part_of_the_batch_is_caught() {
 
 #[test]
 fn a_busy_history_passes_exactly_and_fails_once_any_snapshot_lacks_one_old_commit() {
-    // A transaction becomes visible each millisecond, and is in flight for up to 25 ms on either side.
+    // A transaction becomes visible each millisecond, and is in flight for up to 25 ms on either
+    // side.
     let mut random = Random::new(1, Purpose::Arrivals, 0);
     let changes: Vec<Change> = feed().take(600).collect();
     let commit_log: Vec<Commit> = (changes.iter().zip(100..))
-        .map(|(change, visible)| commit(change, visible - random.below(25), visible + random.below(25)))
+        .map(|(change, visible)| {
+            commit(change, visible - random.below(25), visible + random.below(25))
+        })
         .collect();
     let (mut right, mut stale) = (Vec::new(), Vec::new());
     for seen in (100..600).step_by(5) {
-        let (asked, answered) = (99 + seen as u64 - random.below(40), 100 + seen as u64 + random.below(40));
+        let (asked, answered) =
+            (99 + seen as u64 - random.below(40), 100 + seen as u64 + random.below(40));
         let mut visible: Vec<&Change> = changes[..seen].iter().collect();
         right.extend(
             queries_showing(&changes[seen - 1])

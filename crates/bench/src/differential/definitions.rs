@@ -1,11 +1,12 @@
 //! Views, defaults, checks and partial indexes that one session defines and another uses.
 //!
-//! The two sessions differ in their time zones, and names change between the definition and the use.
-//! A definition must keep the meaning that it had when it was made.
+//! The two sessions differ in their time zones, and names change between the definition and the
+//! use. A definition must keep the meaning that it had when it was made.
 
 use super::statement::{Effect, Generator, Session, Statement};
 
-const ZONES: [&str; 5] = ["UTC", "America/New_York", "Asia/Tokyo", "Australia/Lord_Howe", "Europe/London"];
+const ZONES: [&str; 5] =
+    ["UTC", "America/New_York", "Asia/Tokyo", "Australia/Lord_Howe", "Europe/London"];
 
 /// Expressions of type `timestamptz`. The literals are fixed when they are defined; the casts from
 /// other types are computed in the zone of whoever uses them.
@@ -26,8 +27,17 @@ const MOMENTS: &[&str] = &[
 ];
 
 /// Text that changes its meaning if it is printed with the wrong quoting and read again.
-const STRINGS: &[&str] =
-    &["'plain'", "'it''s'", "'it''''s'", r"'back\'", r"'\'''", r"E'tab\t\''", "$$a'b$$", "'\"'", "' -- '"];
+const STRINGS: &[&str] = &[
+    "'plain'",
+    "'it''s'",
+    "'it''''s'",
+    r"'back\'",
+    r"'\'''",
+    r"E'tab\t\''",
+    "$$a'b$$",
+    "'\"'",
+    "' -- '",
+];
 
 impl Generator {
     /// A few statements that define something, use it from the other session, and drop it.
@@ -50,8 +60,11 @@ impl Generator {
     fn view_of_random_query(&mut self) -> Vec<Statement> {
         let kinds = self.kinds(3);
         let query = self.top_query(&kinds);
-        let test =
-            self.expression(super::tables::Kind::Boolean, &super::statement::results_of("v", &kinds), 1);
+        let test = self.expression(
+            super::tables::Kind::Boolean,
+            &super::statement::results_of("v", &kinds),
+            1,
+        );
         vec![
             defines(Session::First, format!("CREATE VIEW {{new}} AS {query}")),
             asks(format!("SELECT * FROM {{new}} v WHERE {}", self.pick(&["true", &test]))),
@@ -61,10 +74,12 @@ impl Generator {
 
     fn view_of_moments(&mut self) -> Vec<Statement> {
         let (moment, other, string) = (self.pick(MOMENTS), self.pick(MOMENTS), self.pick(STRINGS));
-        let test = self.pick(&["at >= {0}", "at BETWEEN {0} AND {1}", "at NOT IN ({0}, {1})", "{0} > at"]);
+        let test =
+            self.pick(&["at >= {0}", "at BETWEEN {0} AND {1}", "at NOT IN ({0}, {1})", "{0} > at"]);
         let test = test.replace("{0}", moment).replace("{1}", other);
         let kind = self.pick(&["VIEW", "VIEW", "MATERIALIZED VIEW"]);
-        let query = format!("SELECT id, {string} s, at::date d FROM {{m}} WHERE id < 40 AND {test}");
+        let query =
+            format!("SELECT id, {string} s, at::date d FROM {{m}} WHERE id < 40 AND {test}");
         let mut steps = vec![defines(Session::First, format!("CREATE {kind} {{new}} AS {query}"))];
         if kind != "VIEW" {
             steps.push(defines(Session::Second, "REFRESH MATERIALIZED VIEW {new}".to_owned()));
@@ -89,7 +104,10 @@ impl Generator {
         };
         let mut steps = vec![
             defines(Session::First, format!("CREATE TABLE {{new}} ({columns})")),
-            defines(Session::First, format!("CREATE UNIQUE INDEX ON {{new}} (id) WHERE {predicate}")),
+            defines(
+                Session::First,
+                format!("CREATE UNIQUE INDEX ON {{new}} (id) WHERE {predicate}"),
+            ),
         ];
         let mut at = "at";
         if self.random.chance(0.4) {

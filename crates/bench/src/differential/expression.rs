@@ -1,6 +1,7 @@
-//! Random expressions of a wanted kind, written from templates. In a template `{i}`, `{n}`, `{f}`, `{t}`, `{d}`,
-//! `{s}` and `{b}` stand for an expression of each [`Kind`], `{*}` for one of the kind being made, `{a}` for one of
-//! a kind chosen once for the template, `{c}` for a constant of that kind, and `{=}` for a comparison operator.
+//! Random expressions of a wanted kind, written from templates. In a template `{i}`, `{n}`, `{f}`,
+//! `{t}`, `{d}`, `{s}` and `{b}` stand for an expression of each [`Kind`], `{*}` for one of the
+//! kind being made, `{a}` for one of a kind chosen once for the template, `{c}` for a constant of
+//! that kind, and `{=}` for a comparison operator.
 
 use super::statement::{Column, Generator};
 use super::tables::{KINDS, Kind};
@@ -81,7 +82,9 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "({t})::varchar(2)",
             "repeat({t}, 9)",
         ],
-        Kind::Date => &["({d} + ({i})::int)", "({d} - 31)", "({s})::date", "date_trunc('month', {s})::date"],
+        Kind::Date => {
+            &["({d} + ({i})::int)", "({d} - 31)", "({s})::date", "date_trunc('month', {s})::date"]
+        }
         Kind::Timestamp => &[
             "({d} + interval '1 month')",
             "({s} - interval '1 year 12 hours')",
@@ -134,7 +137,9 @@ impl Generator {
         if depth == 0 || (kind != Kind::Boolean && self.random.chance(0.45)) {
             return self.leaf(kind, columns);
         }
-        if self.subqueries_left > 0 && self.random.chance(if kind == Kind::Boolean { 0.2 } else { 0.08 }) {
+        if self.subqueries_left > 0
+            && self.random.chance(if kind == Kind::Boolean { 0.2 } else { 0.08 })
+        {
             self.subqueries_left -= 1;
             return self.subquery(kind, columns);
         }
@@ -172,7 +177,9 @@ impl Generator {
     pub fn leaf(&mut self, kind: Kind, columns: &[Column]) -> String {
         let fitting: Vec<&Column> = columns.iter().filter(|column| column.kind == kind).collect();
         match self.constant(kind) {
-            _ if !fitting.is_empty() && self.random.chance(0.85) => self.pick(&fitting).text.clone(),
+            _ if !fitting.is_empty() && self.random.chance(0.85) => {
+                self.pick(&fitting).text.clone()
+            }
             constant if kind == Kind::Text => format!("{constant}::text"),
             constant if self.random.chance(0.1) => format!("nullif({constant}, {constant})"),
             constant => constant,
@@ -182,9 +189,14 @@ impl Generator {
     /// An aggregate with a value of that kind. The arguments are columns of the query's own level.
     pub fn aggregate(&mut self, kind: Kind, columns: &[Column], as_window: bool) -> String {
         let choices: &[&str] = match kind {
-            Kind::Integer => {
-                &["count(*)", "count({a})", "count(DISTINCT {a})", "sum(({i})::int)", "min({i})", "max({i})"]
-            }
+            Kind::Integer => &[
+                "count(*)",
+                "count({a})",
+                "count(DISTINCT {a})",
+                "sum(({i})::int)",
+                "min({i})",
+                "max({i})",
+            ],
             Kind::Numeric => &[
                 "sum({n})",
                 "sum({n})",
@@ -219,8 +231,11 @@ impl Generator {
             .copied()
             .filter(|text| !as_window || !text.contains("DISTINCT") && !text.contains("ORDER BY"))
             .collect();
-        let template =
-            format!("{}{}", self.pick(&allowed), self.pick(&["", "", "", "", " FILTER (WHERE {b})"]));
+        let template = format!(
+            "{}{}",
+            self.pick(&allowed),
+            self.pick(&["", "", "", "", " FILTER (WHERE {b})"])
+        );
         let all: Vec<&str> = columns.iter().map(|column| column.text.as_str()).collect();
         self.fill(&template.replace("{all}", &all.join(", ")), kind, columns, 1)
     }
@@ -258,12 +273,18 @@ impl Generator {
                     "" => String::new(),
                     unit => self.frame(unit, &["0", "1", "2"]),
                 };
-                let order =
-                    if self.random.chance(0.3) { String::new() } else { format!("ORDER BY {key} {frame}") };
+                let order = if self.random.chance(0.3) {
+                    String::new()
+                } else {
+                    format!("ORDER BY {key} {frame}")
+                };
                 (self.aggregate(kind, columns, true), order)
             }
         };
-        format!("{function} OVER ({})", self.fill(&format!("{partition} {order}"), kind, columns, 0))
+        format!(
+            "{function} OVER ({})",
+            self.fill(&format!("{partition} {order}"), kind, columns, 0)
+        )
     }
 
     fn subquery(&mut self, kind: Kind, outer: &[Column]) -> String {
@@ -282,7 +303,8 @@ impl Generator {
             if tests.is_empty() { "true".to_owned() } else { tests.join(" AND ") }
         );
         let (compared, not) = (self.pick(&KINDS), self.pick(&["", "NOT "]));
-        let (left, right) = (self.expression(compared, outer, 1), self.expression(compared, &own, 1));
+        let (left, right) =
+            (self.expression(compared, outer, 1), self.expression(compared, &own, 1));
         match (kind, self.random.below(6)) {
             (Kind::Boolean, 0 | 1) => format!("({not}EXISTS (SELECT 1 {rest}))"),
             (Kind::Boolean, 2 | 3) => format!("({left} {not}IN (SELECT {right} {rest}))"),

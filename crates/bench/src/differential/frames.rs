@@ -71,12 +71,17 @@ impl Generator {
         let is_total = key == "id" || frame.starts_with("ROWS");
         let choices = if is_total && self.random.chance(0.2) { POSITIONAL } else { AGGREGATES };
         let text = format!(
-            "SELECT id, {} OVER ({} ORDER BY {order} {frame}) FROM {{m}} WHERE id <= {} ORDER BY id",
+            "SELECT id, {} OVER ({} ORDER BY {order} {frame}) FROM {{m}} WHERE id <= {} ORDER BY \
+             id",
             self.pick(choices),
             self.pick(&["", "", "PARTITION BY tie"]),
             self.pick(&[6, 20, 40]),
         );
-        Statement { ordered: true, rounds_floats: true, ..Statement::query(self.with_table_names(&text)) }
+        Statement {
+            ordered: true,
+            rounds_floats: true,
+            ..Statement::query(self.with_table_names(&text))
+        }
     }
 
     /// A frame clause whose end does not come before its start.

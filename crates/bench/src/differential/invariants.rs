@@ -1,10 +1,11 @@
 //! Statements over inputs that have more than one right answer.
 //!
-//! A `LIMIT` without a total order, a rank among ties, a sum of floats, an unordered `array_agg` and
-//! `random()` may each give other rows on another run, so their rows cannot be compared with
-//! PostgreSQL's. Instead each is wrapped in a query that counts the violations of an invariant, such
-//! as "a `WITH` query equals itself". That count has one right answer whichever rows were chosen,
-//! and it comes out wrong if a plan computes the input twice and assumes that the two runs agree.
+//! A `LIMIT` without a total order, a rank among ties, a sum of floats, an unordered `array_agg`
+//! and `random()` may each give other rows on another run, so their rows cannot be compared with
+//! PostgreSQL's. Instead each is wrapped in a query that counts the violations of an invariant,
+//! such as "a `WITH` query equals itself". That count has one right answer whichever rows were
+//! chosen, and it comes out wrong if a plan computes the input twice and assumes that the two runs
+//! agree.
 
 use super::statement::{Effect, Generator, Statement};
 
@@ -61,10 +62,13 @@ const INVARIANTS: &[&str] = &[
     "SELECT count(*) FROM ({input}) t \
      WHERE (SELECT t.v FROM {o} o WHERE o.id <> t.k ORDER BY o.id LIMIT 1) IS DISTINCT FROM t.v",
     "SELECT count(*), sum(n) FROM \
-     (SELECT (SELECT count(*) FROM {o} o WHERE o.id < 3 OR t.v IS NULL OR t.k < -o.id) n FROM ({input}) t) z",
-    "SELECT count(*) FROM ({input}) t WHERE EXISTS (SELECT 1 FROM unnest(ARRAY[t.v::text]) x WHERE x <> '?')",
+     (SELECT (SELECT count(*) FROM {o} o WHERE o.id < 3 OR t.v IS NULL OR t.k < -o.id) n FROM \
+     ({input}) t) z",
+    "SELECT count(*) FROM ({input}) t WHERE EXISTS (SELECT 1 FROM unnest(ARRAY[t.v::text]) x \
+     WHERE x <> '?')",
     "SELECT count(*), count(z.v) FROM ({input}) t \
-     LEFT JOIN LATERAL (SELECT t.v, o.id FROM {o} o WHERE o.id > -t.k - 1 ORDER BY o.id LIMIT 2) z ON true",
+     LEFT JOIN LATERAL (SELECT t.v, o.id FROM {o} o WHERE o.id > -t.k - 1 ORDER BY o.id LIMIT 2) \
+     z ON true",
     "SELECT count(*) FROM ({input}) t \
      WHERE t.v::text = ALL (SELECT max(t.v::text || o.blank) FROM {o} o GROUP BY o.id)",
     "SELECT count(*) FROM ({input}) t \
@@ -75,14 +79,17 @@ const INVARIANTS: &[&str] = &[
     "SELECT count(*) > 0 FROM {m} m WHERE m.id IN (SELECT greatest(k, 1) FROM ({input}) t)",
     // `NOT IN` asks its subquery both for its values and for its nulls.
     "SELECT count(DISTINCT coalesce((-m.id NOT IN \
-     (SELECT nullif(k % 2, 0) FROM (SELECT k FROM ({input}) t LIMIT 1) u))::text, 'null')) FROM {m} m",
+     (SELECT nullif(k % 2, 0) FROM (SELECT k FROM ({input}) t LIMIT 1) u))::text, 'null')) FROM \
+     {m} m",
     "SELECT count(*) IN (0, 1) FROM {o} o WHERE o.id - 1 NOT IN \
      (SELECT CASE WHEN k % 2 = 0 THEN x END FROM (SELECT k FROM ({input}) t LIMIT 1) u, \
      (VALUES (0), (1)) w(x))",
     // Each grouping set and each window sees the same rows.
-    "SELECT count(DISTINCT s) FROM (SELECT max(k || v::text) s FROM ({input}) t, (VALUES (1)) one(c) \
+    "SELECT count(DISTINCT s) FROM (SELECT max(k || v::text) s FROM ({input}) t, (VALUES (1)) \
+     one(c) \
      GROUP BY ROLLUP (c)) z",
-    "SELECT count(*) FROM (SELECT sum(k) OVER () - sum(k) OVER (PARTITION BY k IS NULL) d FROM ({input}) t) z \
+    "SELECT count(*) FROM (SELECT sum(k) OVER () - sum(k) OVER (PARTITION BY k IS NULL) d FROM \
+     ({input}) t) z \
      WHERE d <> 0",
 ];
 
@@ -98,14 +105,18 @@ const VOLATILE: &[&str] = &[
     "SELECT count(*) FROM {m} WHERE (random() < 0.5) IS NOT DISTINCT FROM NULL",
     "SELECT count(*) FROM {m} WHERE abs(random() - 0.5) < 0 OR sign(floor(random() * 3) + 1) <> 1",
     "SELECT count(*) FROM (SELECT random() r FROM {m}) t WHERE r <> r",
-    "SELECT count(*) FROM (SELECT r FROM (SELECT random() r FROM {m}) t WHERE r < 0.5 OFFSET 0) u WHERE r >= 0.5",
-    "SELECT count(DISTINCT r) FROM (SELECT id, random() r FROM {o}) t JOIN {m} m ON m.id % 3 + 1 = t.id",
+    "SELECT count(*) FROM (SELECT r FROM (SELECT random() r FROM {m}) t WHERE r < 0.5 OFFSET 0) u \
+     WHERE r >= 0.5",
+    "SELECT count(DISTINCT r) FROM (SELECT id, random() r FROM {o}) t JOIN {m} m ON m.id % 3 + 1 \
+     = t.id",
     "SELECT count(*) FROM (SELECT gen_random_uuid() a, gen_random_uuid() b FROM {m}) t WHERE a = b",
     "SELECT count(DISTINCT u) FROM (SELECT (SELECT gen_random_uuid()) u FROM {m}) t",
     "SELECT count(DISTINCT u) FROM (SELECT gen_random_uuid() u FROM {m} a, {o} o) t",
-    "SELECT count(*) FROM (SELECT r, lag(r) OVER (ORDER BY r) p FROM (SELECT random() r FROM {m}) t) u WHERE p > r",
+    "SELECT count(*) FROM (SELECT r, lag(r) OVER (ORDER BY r) p FROM (SELECT random() r FROM {m}) \
+     t) u WHERE p > r",
     "SELECT sum(n) FROM (SELECT floor(random() * 4), count(*) n FROM {m} GROUP BY 1) t",
-    "SELECT count(*) FROM (SELECT avg(r) a, min(r) m FROM (SELECT id, random() r FROM {m}) t GROUP BY id) u \
+    "SELECT count(*) FROM (SELECT avg(r) a, min(r) m FROM (SELECT id, random() r FROM {m}) t \
+     GROUP BY id) u \
      WHERE a <> m",
 ];
 
@@ -125,7 +136,8 @@ const CHANGES: &[(&str, &str)] = &[
     (
         "WITH gone AS (DELETE FROM {m} WHERE id IN (SELECT k FROM ({input}) t) RETURNING id) \
          INSERT INTO {spare} SELECT id FROM gone",
-        "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM {m} UNION ALL SELECT id FROM {spare}) z",
+        "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM {m} UNION ALL SELECT id FROM \
+         {spare}) z",
     ),
     (
         "UPDATE {m} m SET label = 'picked' FROM (SELECT id FROM {m} ORDER BY tie LIMIT {count}) p \

@@ -1,4 +1,5 @@
-//! `understudy bench differential`: random SQL, sent to Understudy and to PostgreSQL, and the answers compared.
+//! `understudy bench differential`: random SQL, sent to Understudy and to PostgreSQL, and the
+//! answers compared.
 //!
 //! The work comes in rounds. A round makes its own tables, with nulls, skew and sometimes no rows,
 //! and then sends queries and changes. It depends on nothing but the seed and its number, so a
@@ -48,7 +49,8 @@ pub struct Options {
     #[arg(long, value_name = "N", conflicts_with = "statements")]
     round: Option<u64>,
     /// How many rounds run at once.
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser =
+        clap::value_parser!(u32).range(1..))]
     sessions: u32,
     /// A running Understudy [default: a temporary system]
     #[arg(long)]
@@ -71,9 +73,9 @@ struct Tally {
 }
 
 pub async fn run(options: Options) -> Result<(), BenchError> {
-    let seed = options
-        .seed
-        .unwrap_or_else(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into());
+    let seed = options.seed.unwrap_or_else(|| {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into()
+    });
     let defaults = TargetOptions::default();
     let (our_url, _system) = match &options.url {
         Some(url) => (url.clone(), None),
@@ -87,8 +89,9 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
         None => Postgres::start(&defaults, Profile::SMALL.size, 2 * options.sessions)
             .map(|postgres| (postgres.url(), Some(postgres)))?,
     };
-    let rounds =
-        options.round.map_or(0..options.statements.div_ceil(STATEMENTS_IN_ROUND), |round| round..round + 1);
+    let rounds = options
+        .round
+        .map_or(0..options.statements.div_ceil(STATEMENTS_IN_ROUND), |round| round..round + 1);
     let mut finished = futures::stream::iter(rounds)
         .map(|round| run_round([&our_url, &their_url], seed, round, &options))
         .buffer_unordered(options.sessions as usize);
@@ -107,7 +110,9 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
     println!("Seed {seed}: {} statements", total.counts.values().sum::<u64>());
     total.counts.iter().for_each(|(verdict, count)| println!("{count:>9}  {verdict}"));
     match total.differences.first() {
-        Some(first) => Err(BenchError::WrongAnswers { count: total.differences.len(), first: first.clone() }),
+        Some(first) => {
+            Err(BenchError::WrongAnswers { count: total.differences.len(), first: first.clone() })
+        }
         None => Ok(()),
     }
 }
@@ -139,7 +144,8 @@ impl Pair {
             Answer::of(&self.0[0], text, ordered),
             Answer::of(&self.0[1], text, ordered),
         );
-        let answers = tokio::time::timeout(TIMEOUT, both).await.unwrap_or(Err(Failure::Timeout(TIMEOUT)));
+        let answers =
+            tokio::time::timeout(TIMEOUT, both).await.unwrap_or(Err(Failure::Timeout(TIMEOUT)));
         Ok(answers.map_err(BenchError::sql(format!("run `{text}`")))?.into())
     }
 
@@ -167,26 +173,37 @@ impl Pair {
             }
             _ => {}
         }
-        self.set_up([if keeps && verdict == Verdict::Same { "COMMIT" } else { "ROLLBACK" }; 2]).await?;
+        self.set_up([if keeps && verdict == Verdict::Same { "COMMIT" } else { "ROLLBACK" }; 2])
+            .await?;
         Ok(verdict)
     }
 }
 
-async fn run_round(urls: [&str; 2], seed: u64, round: u64, options: &Options) -> Result<Tally, BenchError> {
+async fn run_round(
+    urls: [&str; 2],
+    seed: u64,
+    round: u64,
+    options: &Options,
+) -> Result<Tally, BenchError> {
     let pairs = [Pair::connect(urls).await?, Pair::connect(urls).await?];
     let pair = &pairs[0];
-    let mut generator =
-        Generator::new(Random::new(seed, Purpose::Differential, round), format!("fuzz_{seed}_{round}"));
+    let mut generator = Generator::new(
+        Random::new(seed, Purpose::Differential, round),
+        format!("fuzz_{seed}_{round}"),
+    );
     let drop_tables = generator.drop_tables();
     let echo = |text: &str| options.round.inspect(|_| println!("{text};"));
     let shape = PLAN_SHAPES[round as usize % PLAN_SHAPES.len()];
     // A gateway that has cached a small table answers by itself, and the workers go untested.
     let forbids_caching = if round.is_multiple_of(2) { "on" } else { "off" };
-    let settings = format!("SET force_plan_shape = {shape}; SET forbid_result_reuse = {forbids_caching}");
+    let settings =
+        format!("SET force_plan_shape = {shape}; SET forbid_result_reuse = {forbids_caching}");
     for pair in &pairs {
         pair.set_up(["SET TimeZone = 'UTC'"; 2]).await?;
     }
-    for [ours, theirs] in [[drop_tables.clone(), drop_tables.clone()]].into_iter().chain(generator.set_up()) {
+    for [ours, theirs] in
+        [[drop_tables.clone(), drop_tables.clone()]].into_iter().chain(generator.set_up())
+    {
         echo(&ours);
         pair.set_up([&ours, &theirs]).await?;
     }
@@ -201,7 +218,8 @@ async fn run_round(urls: [&str; 2], seed: u64, round: u64, options: &Options) ->
     }
     for statement in statements {
         echo(&format!("/* {:?} session */ {}", statement.session, statement.text));
-        // After a statement that got no answer the two sessions are out of step, so the round ends there.
+        // After a statement that got no answer the two sessions are out of step, so the round ends
+        // there.
         let outcome = pairs[statement.session as usize].compare(&statement).await;
         let is_broken = outcome.is_err();
         let verdict = outcome.unwrap_or_else(|error| Verdict::Different(error.to_string()));

@@ -12,9 +12,11 @@ const CLAUSES: &[&str] = &[
     "SELECT DISTINCT tie, generate_series(1, tie) FROM {m}",
     "SELECT id, generate_series(1, 2) FROM {m} ORDER BY id LIMIT 4",
     "SELECT tie a, tie b, count(*) FROM {m} GROUP BY a, ROLLUP (b)",
-    "SELECT tie, tie + 1, grouping(tie), count(*) FROM {m} GROUP BY GROUPING SETS ((tie), (tie + 1), ())",
+    "SELECT tie, tie + 1, grouping(tie), count(*) FROM {m} GROUP BY GROUPING SETS ((tie), (tie + \
+     1), ())",
     "SELECT (SELECT count(*) FILTER (WHERE m.tie > 1)) FROM {m} m",
-    "SELECT tie FROM {m} m GROUP BY tie HAVING EXISTS (SELECT 1 FROM {o} o WHERE o.id > min(m.grp))",
+    "SELECT tie FROM {m} m GROUP BY tie HAVING EXISTS (SELECT 1 FROM {o} o WHERE o.id > \
+     min(m.grp))",
     "SELECT id FROM {m} WHERE id < 40 ORDER BY tie FETCH FIRST 2 ROWS WITH TIES",
     "SELECT tie, var_pop(wild) = 'NaN', max(wild), min(span) FROM {m} WHERE id < 40 GROUP BY tie",
 ];
@@ -39,7 +41,15 @@ impl Generator {
             let operator = self.pick(&["+", "-", "*", "/", "%", "^", "&", "|", "#", "<<", ">>"]);
             text += &format!(" {operator} {}", operand(self));
         }
-        text + self.pick(&["", "", "", " = 2 IS TRUE", " BETWEEN 1 AND 2 + 1", " || 'x'", " IS NULL = false"])
+        text + self.pick(&[
+            "",
+            "",
+            "",
+            " = 2 IS TRUE",
+            " BETWEEN 1 AND 2 + 1",
+            " || 'x'",
+            " IS NULL = false",
+        ])
     }
 
     fn pattern_match(&mut self) -> String {
@@ -71,8 +81,12 @@ impl Generator {
     fn quantified_atom(&mut self, depth: u32) -> String {
         let atom = match self.random.below(10) {
             0 => return self.pick(&["^", "$", r"\y"]).to_owned(),
-            1..4 if depth > 0 => format!("({}{})", self.pick(&["", "", "?:"]), self.pattern(depth - 1)),
-            _ => self.pick(&["a", "a", "b", ".", "[ab]", "[^a]", r"\d", r"\w", "[[:alpha:]]"]).to_owned(),
+            1..4 if depth > 0 => {
+                format!("({}{})", self.pick(&["", "", "?:"]), self.pattern(depth - 1))
+            }
+            _ => self
+                .pick(&["a", "a", "b", ".", "[ab]", "[^a]", r"\d", r"\w", "[[:alpha:]]"])
+                .to_owned(),
         };
         atom + self.pick(&["", "", "", "*", "+", "?", "*?", "+?", "{1,2}"])
     }

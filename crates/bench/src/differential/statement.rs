@@ -65,7 +65,10 @@ pub struct Generator {
 }
 
 fn columns_of(alias: &str) -> Vec<Column> {
-    COLUMNS.iter().map(|(name, _, kind)| Column { text: format!("{alias}.{name}"), kind: *kind }).collect()
+    COLUMNS
+        .iter()
+        .map(|(name, _, kind)| Column { text: format!("{alias}.{name}"), kind: *kind })
+        .collect()
 }
 
 /// The columns of a query from [`Generator::query`].
@@ -76,9 +79,13 @@ pub fn results_of(alias: &str, kinds: &[Kind]) -> Vec<Column> {
 
 impl Generator {
     pub fn new(random: Random, prefix: String) -> Generator {
-        let tables =
-            [("a", Key::Primary), ("b", Key::Primary), ("unique", Key::Unique), ("keyless", Key::None)]
-                .map(|(name, key)| Table { name: format!("{prefix}_{name}"), key });
+        let tables = [
+            ("a", Key::Primary),
+            ("b", Key::Primary),
+            ("unique", Key::Unique),
+            ("keyless", Key::None),
+        ]
+        .map(|(name, key)| Table { name: format!("{prefix}_{name}"), key });
         let (tables, with_queries) = (tables.into(), Vec::new());
         Generator { random, prefix, tables, with_queries, subqueries_left: 0, aliases: 0 }
     }
@@ -133,7 +140,11 @@ impl Generator {
         self.aliases = 0;
         let query = self.query(kinds, &[]);
         self.with_queries.clear();
-        if definitions.is_empty() { query } else { format!("WITH {} {query}", definitions.join(", ")) }
+        if definitions.is_empty() {
+            query
+        } else {
+            format!("WITH {} {query}", definitions.join(", "))
+        }
     }
 
     fn in_order(&mut self, query: &str, width: usize) -> String {
@@ -146,7 +157,8 @@ impl Generator {
         )
     }
 
-    /// A query whose results are named `c0`, `c1` and so on. Its conditions may name the `outer` columns.
+    /// A query whose results are named `c0`, `c1` and so on. Its conditions may name the `outer`
+    /// columns.
     fn query(&mut self, kinds: &[Kind], outer: &[Column]) -> String {
         let first = self.select(kinds, outer);
         if self.random.chance(0.88) {
@@ -167,11 +179,15 @@ impl Generator {
     fn select(&mut self, kinds: &[Kind], outer: &[Column]) -> String {
         let joins = self.pick(&[0, 0, 1, 1, 2]).min(if self.aliases > 2 { 0 } else { 2 });
         let (from, columns) = self.from(joins);
-        let mut tests: Vec<String> =
-            (0..self.pick(&[0, 1, 1, 2])).map(|_| self.expression(Kind::Boolean, &columns, 2)).collect();
+        let mut tests: Vec<String> = (0..self.pick(&[0, 1, 1, 2]))
+            .map(|_| self.expression(Kind::Boolean, &columns, 2))
+            .collect();
         tests.extend((!outer.is_empty()).then(|| self.link(&columns, outer)));
-        let mut rest =
-            format!("FROM {from}{}{}", if tests.is_empty() { "" } else { " WHERE " }, tests.join(" AND "));
+        let mut rest = format!(
+            "FROM {from}{}{}",
+            if tests.is_empty() { "" } else { " WHERE " },
+            tests.join(" AND ")
+        );
         let shape = self.random.below(10);
         let keys = if shape < 3 { self.group_by(&columns, &mut rest) } else { Vec::new() };
         let total: Vec<&str> = columns.iter().map(|column| column.text.as_str()).collect();
@@ -180,19 +196,25 @@ impl Generator {
             let value = match shape {
                 0..3 if position > 0 && self.random.chance(0.4) => self.expression(kind, &keys, 1),
                 0..3 => self.aggregate(kind, &columns, false),
-                // Rows that tie in a window's order may swap results, which is harmless only if there is one window.
+                // Rows that tie in a window's order may swap results, which is harmless only if
+                // there is one window.
                 3 if position == 0 => self.window(kind, &columns, &total.join(", ")),
                 _ => self.expression(kind, &columns, 2),
             };
             results.push(format!("{value} AS c{position}"));
         }
-        format!("SELECT {}{} {rest}", self.pick(&["", "", "", "", "", "DISTINCT "]), results.join(", "))
+        format!(
+            "SELECT {}{} {rest}",
+            self.pick(&["", "", "", "", "", "DISTINCT "]),
+            results.join(", ")
+        )
     }
 
     /// Appends grouping to `rest`, and gives the keys.
     fn group_by(&mut self, columns: &[Column], rest: &mut String) -> Vec<Column> {
         let choices: Vec<&Column> = columns.iter().collect();
-        let keys: Vec<Column> = (0..self.pick(&[0, 1, 1, 2])).map(|_| self.pick(&choices).clone()).collect();
+        let keys: Vec<Column> =
+            (0..self.pick(&[0, 1, 1, 2])).map(|_| self.pick(&choices).clone()).collect();
         let list = keys.iter().map(|key| key.text.as_str()).collect::<Vec<_>>().join(", ");
         match self.pick(&["", "", "", "", "ROLLUP", "CUBE"]) {
             _ if keys.is_empty() => {}
@@ -211,15 +233,24 @@ impl Generator {
         keys
     }
 
-    /// A test that relates two sets of columns: usually an equality, often of the keys that place the rows.
+    /// A test that relates two sets of columns: usually an equality, often of the keys that place
+    /// the rows.
     pub fn link(&mut self, ours: &[Column], theirs: &[Column]) -> String {
         let (kind, reach) = (
-            self.pick(&[Kind::Integer, Kind::Integer, Kind::Integer, Kind::Numeric, Kind::Text, Kind::Date]),
+            self.pick(&[
+                Kind::Integer,
+                Kind::Integer,
+                Kind::Integer,
+                Kind::Numeric,
+                Kind::Text,
+                Kind::Date,
+            ]),
             self.pick(&[2, 99]),
         );
         let (ours, theirs) = (&ours[..ours.len().min(reach)], &theirs[..theirs.len().min(reach)]);
         let kind = if reach == 2 { ours[0].kind } else { kind };
-        let operator = self.pick(&["=", "=", "=", "=", "=", "=", "<", "<>", "IS NOT DISTINCT FROM"]);
+        let operator =
+            self.pick(&["=", "=", "=", "=", "=", "=", "<", "<>", "IS NOT DISTINCT FROM"]);
         let depth = self.pick(&[0, 0, 0, 1]);
         format!("({} {operator} {})", self.leaf(kind, ours), self.expression(kind, theirs, depth))
     }
@@ -286,7 +317,8 @@ impl Generator {
         let conflict = match self.random.below(3) {
             0 if has_key => " ON CONFLICT DO NOTHING".to_owned(),
             1 if has_key => {
-                let value = self.expression(kind, &[own.clone(), columns_of("excluded")].concat(), 1);
+                let value =
+                    self.expression(kind, &[own.clone(), columns_of("excluded")].concat(), 1);
                 format!(
                     " ON CONFLICT (store, id) DO UPDATE SET {column} = {value}{}",
                     self.pick(&["", " WHERE t.flag"])
@@ -312,19 +344,27 @@ impl Generator {
                 format!("INSERT INTO {name} AS t (store, id, {column}) {rows}{conflict}")
             }
             4 | 5 => {
-                format!("UPDATE {name} t SET {column} = {} WHERE {condition}", self.expression(kind, &own, 2))
+                format!(
+                    "UPDATE {name} t SET {column} = {} WHERE {condition}",
+                    self.expression(kind, &own, 2)
+                )
             }
             6 => {
                 let value = self.expression(kind, &[own, other].concat(), 1);
                 format!(
-                    "UPDATE {name} t SET {column} = {value} FROM {keyed} o WHERE o.store = t.store AND o.id = t.n AND {condition}"
+                    "UPDATE {name} t SET {column} = {value} FROM {keyed} o WHERE o.store = \
+                     t.store AND o.id = t.n AND {condition}"
                 )
             }
             // No new key is an old one, so the order in which the rows move cannot matter.
             7 => format!(
-                "UPDATE {name} t SET store = store + 6 WHERE t.store < 6 AND t.id % 4 = 0 AND {condition}"
+                "UPDATE {name} t SET store = store + 6 WHERE t.store < 6 AND t.id % 4 = 0 AND \
+                 {condition}"
             ),
-            8 => format!("DELETE FROM {name} t WHERE t.id % 3 = {} AND {condition}", self.random.below(3)),
+            8 => format!(
+                "DELETE FROM {name} t WHERE t.id % 3 = {} AND {condition}",
+                self.random.below(3)
+            ),
             _ => format!(
                 "DELETE FROM {name} t USING {keyed} o WHERE {} AND t.id % 3 = 1 AND {condition}",
                 self.link(&own, &other)

@@ -1,5 +1,5 @@
-//! The tables of a round, and the constants that fill them. Values come from small domains, mostly from their
-//! start, so that joins match, groups repeat and some keys are hot.
+//! The tables of a round, and the constants that fill them. Values come from small domains, mostly
+//! from their start, so that joins match, groups repeat and some keys are hot.
 
 use super::statement::Generator;
 
@@ -65,16 +65,20 @@ const FIXED_TABLES: &str = "
     CREATE TABLE {o} AS SELECT id, ''::text blank FROM generate_series(1, 3) id;
     CREATE TABLE {spare} (id int);
     CREATE TABLE {m} (
-        id int PRIMARY KEY, grp int, tie int, label text, amount numeric(8,2), day date, at timestamptz,
+        id int PRIMARY KEY, grp int, tie int, label text, amount numeric(8,2), day date, at \
+        timestamptz,
         span interval, share real, finite float8, wild float8);
-    INSERT INTO {m} SELECT i, r % 11, r % 3, chr(97 + r % 26), r % 97 / 4.0, date '2024-01-20' + r % 50,
+    INSERT INTO {m} SELECT i, r % 11, r % 3, chr(97 + r % 26), r % 97 / 4.0, date '2024-01-20' + \
+    r % 50,
         timestamptz '2023-12-31 00:00+00' + r % 48 * interval '1 hour',
         (ARRAY['1 year', '1 month', '29 days', '36 hours', '-1 hour', NULL])[r % 6 + 1]::interval,
         (ARRAY[0.1, 0.2, 0.5, 0.7])[r % 4 + 1],
         (ARRAY[1999.99, 0.1, 3.49, 3.49, 3.49, 0.7, 123456.789])[r % 7 + 1],
-        (ARRAY['NaN', 'Infinity', '-Infinity', '1e18', NULL, '0.1', '0.1', '3.49', '3.49', '1', '2', '2', '7'])
+        (ARRAY['NaN', 'Infinity', '-Infinity', '1e18', NULL, '0.1', '0.1', '3.49', '3.49', '1', \
+        '2', '2', '7'])
             [r % 13 + 1]::float8
-    FROM (SELECT i, (i::bigint * i % 1009 * {stride} % 1013)::int r FROM generate_series(1, {rows}) i) numbers";
+    FROM (SELECT i, (i::bigint * i % 1009 * {stride} % 1013)::int r FROM generate_series(1, \
+    {rows}) i) numbers";
 
 /// More rows than a gateway will cache of one table, even in a system of many workers.
 const TOO_MANY_TO_CACHE: u32 = 60_000;
@@ -96,7 +100,8 @@ impl Generator {
 
     /// The statements that make the tables: for Understudy, and for PostgreSQL.
     pub fn set_up(&mut self) -> Vec<[String; 2]> {
-        let rows = if self.random.chance(0.03) { TOO_MANY_TO_CACHE } else { self.pick(&[40, 300, 2000]) };
+        let rows =
+            if self.random.chance(0.03) { TOO_MANY_TO_CACHE } else { self.pick(&[40, 300, 2000]) };
         let fixed = (self.with_table_names(FIXED_TABLES))
             .replace("{rows}", &rows.to_string())
             .replace("{stride}", &self.random.within(1..=1000).to_string());
@@ -108,7 +113,8 @@ impl Generator {
                 Key::Unique => ", UNIQUE (store, id)",
                 Key::None => "",
             };
-            let columns = COLUMNS.map(|(name, type_name, _)| format!("{name} {type_name}")).join(", ");
+            let columns =
+                COLUMNS.map(|(name, type_name, _)| format!("{name} {type_name}")).join(", ");
             let create = format!("CREATE TABLE {name} ({columns}{key})");
             let distribution = self.pick(&[
                 "",
@@ -121,7 +127,9 @@ impl Generator {
             let rows: Vec<String> =
                 (0..self.pick(&[0, 1, 4, 9, 9, 16, 16, 30])).map(|id| self.row(id)).collect();
             if !rows.is_empty() {
-                statements.push([(); 2].map(|()| format!("INSERT INTO {name} VALUES {}", rows.join(", "))));
+                statements.push(
+                    [(); 2].map(|()| format!("INSERT INTO {name} VALUES {}", rows.join(", "))),
+                );
             }
         }
         statements
@@ -130,7 +138,11 @@ impl Generator {
     pub fn row(&mut self, id: u64) -> String {
         let mut values = vec![self.skewed(6).to_string(), id.to_string()];
         for (_, _, kind) in &COLUMNS[2..] {
-            values.push(if self.random.chance(0.2) { "NULL".to_owned() } else { self.constant(*kind) });
+            values.push(if self.random.chance(0.2) {
+                "NULL".to_owned()
+            } else {
+                self.constant(*kind)
+            });
         }
         format!("({})", values.join(", "))
     }
@@ -145,7 +157,8 @@ impl Generator {
             Kind::Integer => format!("({})", step - self.pick(&[0, 0, 0, 3])),
             Kind::Numeric => self
                 .pick(&[
-                    "0.00", "1.00", "1.0", "2.50", "(-1.25)", "0.10", "3.333", "0.005", "19.99", "1234.56",
+                    "0.00", "1.00", "1.0", "2.50", "(-1.25)", "0.10", "3.333", "0.005", "19.99",
+                    "1234.56",
                 ])
                 .to_owned(),
             Kind::Float => format!("({})::float8", (step - 2) as f64 / 4.0),

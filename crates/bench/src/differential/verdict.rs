@@ -1,6 +1,8 @@
-//! Comparing two servers' answers to one statement: names and types of columns, rows, counts and SQLSTATEs.
+//! Comparing two servers' answers to one statement: names and types of columns, rows, counts and
+//! SQLSTATEs.
 //!
-//! A difference is excused only for the reasons listed here, each of which PostgreSQL itself leaves open.
+//! A difference is excused only for the reasons listed here, each of which PostgreSQL itself leaves
+//! open.
 
 use tokio_postgres::{Client, SimpleQueryMessage};
 
@@ -29,15 +31,20 @@ pub enum Verdict {
 impl Answer {
     pub async fn of(client: &Client, text: &str, ordered: bool) -> Result<Answer, Failure> {
         let run = async {
-            Ok::<_, tokio_postgres::Error>((client.prepare(text).await?, client.simple_query(text).await?))
+            Ok::<_, tokio_postgres::Error>((
+                client.prepare(text).await?,
+                client.simple_query(text).await?,
+            ))
         };
         let (described, messages) = match run.await {
             Ok(replies) => replies,
             Err(error) => {
-                let refusal = error
-                    .as_db_error()
-                    .map(|refusal| (refusal.code().code().to_owned(), refusal.message().to_owned()));
-                return refusal.map(|(state, message)| Answer::Error { state, message }).ok_or(error.into());
+                let refusal = error.as_db_error().map(|refusal| {
+                    (refusal.code().code().to_owned(), refusal.message().to_owned())
+                });
+                return refusal
+                    .map(|(state, message)| Answer::Error { state, message })
+                    .ok_or(error.into());
             }
         };
         let columns: Vec<_> = described
@@ -48,9 +55,8 @@ impl Answer {
         let (mut rows, mut count) = (Vec::<Row>::new(), 0);
         for message in messages {
             match message {
-                SimpleQueryMessage::Row(row) => {
-                    rows.push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect())
-                }
+                SimpleQueryMessage::Row(row) => rows
+                    .push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect()),
                 SimpleQueryMessage::CommandComplete(affected) => count = affected,
                 _ => {}
             }
@@ -63,14 +69,18 @@ impl Answer {
 
     /// Takes over those of the other answer's floats that differ from this one's only by rounding.
     pub fn allow_for_rounding(&mut self, other: &Answer) {
-        let (Answer::Rows { columns, rows, .. }, Answer::Rows { rows: their_rows, .. }) = (self, other)
+        let (Answer::Rows { columns, rows, .. }, Answer::Rows { rows: their_rows, .. }) =
+            (self, other)
         else {
             return;
         };
         let number = |value: &Option<String>| value.as_deref()?.parse::<f64>().ok();
         for (row, their_row) in rows.iter_mut().zip(their_rows) {
-            for ((ours, theirs), (_, type_name)) in row.iter_mut().zip(their_row).zip(columns.iter()) {
-                if let (Some(a), Some(b), "float8") = (number(ours), number(theirs), type_name.as_str())
+            for ((ours, theirs), (_, type_name)) in
+                row.iter_mut().zip(their_row).zip(columns.iter())
+            {
+                if let (Some(a), Some(b), "float8") =
+                    (number(ours), number(theirs), type_name.as_str())
                     && (a - b).abs() < ROUNDING_TOLERANCE * a.abs().min(b.abs()).max(1.0)
                 {
                     ours.clone_from(theirs);
@@ -88,10 +98,13 @@ impl Answer {
     }
 }
 
-/// One spelling for all values that are equal. Which of them stands for a group is up to the server.
+/// One spelling for all values that are equal. Which of them stands for a group is up to the
+/// server.
 fn plain_row(row: &Row, columns: &[(String, String)]) -> Row {
     let plain = |text: &str, type_name: &str| match type_name {
-        "numeric" if text.contains('.') => text.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        "numeric" if text.contains('.') => {
+            text.trim_end_matches('0').trim_end_matches('.').to_owned()
+        }
         "bpchar" => text.trim_end().to_owned(),
         "float8" if text == "-0" => "0".to_owned(),
         _ => text.to_owned(),
@@ -104,9 +117,11 @@ fn plain_row(row: &Row, columns: &[(String, String)]) -> Row {
 
 impl Verdict {
     pub fn of([ours, theirs]: [Answer; 2]) -> Verdict {
-        // Errors in the data, which arise or not according to which rows a plan computes an expression for.
-        let depends_on_plan =
-            |answer: &Answer| answer.is_success() || ["21", "22", "23"].contains(&&answer.state()[..2]);
+        // Errors in the data, which arise or not according to which rows a plan computes an
+        // expression for.
+        let depends_on_plan = |answer: &Answer| {
+            answer.is_success() || ["21", "22", "23"].contains(&&answer.state()[..2])
+        };
         match (&ours, &theirs) {
             (Answer::Rows { .. }, _) if ours == theirs => Verdict::Same,
             (
@@ -116,7 +131,8 @@ impl Verdict {
                 let mut pairs = rows.iter().zip(their_rows);
                 if (columns, count) != (their_columns, their_count) {
                     Verdict::Different(format!(
-                        "{count} rows of {columns:?}, and PostgreSQL {their_count} of {their_columns:?}"
+                        "{count} rows of {columns:?}, and PostgreSQL {their_count} of \
+                         {their_columns:?}"
                     ))
                 } else if let Some((row, their_row)) = pairs
                     .clone()
@@ -143,7 +159,10 @@ impl Verdict {
                     ("XX000", _) => Verdict::Different(how),
                     (_, "0A000") => Verdict::Explained("not supported by PostgreSQL", how),
                     ("0A000", _) => Verdict::Explained("not supported by Understudy", how),
-                    _ if depends_on_plan(&ours) && depends_on_plan(&theirs) && !is_constraint_alone => {
+                    _ if depends_on_plan(&ours)
+                        && depends_on_plan(&theirs)
+                        && !is_constraint_alone =>
+                    {
                         Verdict::Explained("an error in a value that only one plan computed", how)
                     }
                     _ => Verdict::Different(how),

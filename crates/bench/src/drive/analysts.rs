@@ -37,7 +37,9 @@ pub async fn connect(server: &Arc<Server>, analysts: u32) -> Result<Arc<Pool>, B
 pub async fn ask(run: &Arc<Run>, pool: Arc<Pool>) {
     match run.plan.arrivals {
         Arrivals::PerSecond(0) => {}
-        Arrivals::PerSecond(rate) => run.on_schedule(move |launcher| schedule(launcher, &pool, rate)).await,
+        Arrivals::PerSecond(rate) => {
+            run.on_schedule(move |launcher| schedule(launcher, &pool, rate)).await
+        }
         Arrivals::BackToBack => {
             let analyst = |index| tokio::spawn(ask_without_pause(run.clone(), pool.clone(), index));
             join_all((0..run.plan.analysts.into()).map(analyst).map(parallel::joined)).await;
@@ -98,7 +100,12 @@ async fn ask_without_pause(run: Arc<Run>, pool: Arc<Pool>, analyst: u64) {
 }
 
 /// Asks until answered, records the answer, and returns the wait.
-pub async fn request(run: &Run, connection: &mut Connection, query: Query, due: Duration) -> Duration {
+pub async fn request(
+    run: &Run,
+    connection: &mut Connection,
+    query: Query,
+    due: Duration,
+) -> Duration {
     request_as(run, connection, query, run.plan.dashboard_style, due).await
 }
 
@@ -117,7 +124,12 @@ pub async fn request_as(
         let asked = run.now();
         again = match attempts.make(send(connection, query, spelling)).await {
             Ok(rows) => {
-                answer = Some(Answer { query, asked, answered: run.now(), rows: rows.into_iter().collect() });
+                answer = Some(Answer {
+                    query,
+                    asked,
+                    answered: run.now(),
+                    rows: rows.into_iter().collect(),
+                });
                 false
             }
             Err(failure) => attempts.recover(&failure, connection).await,
@@ -140,9 +152,14 @@ pub async fn request_as(
     wait
 }
 
-async fn send(connection: &mut Connection, query: Query, spelling: Option<u64>) -> Result<Rows, Failure> {
-    let sql =
-        spelling.and_then(|choice| query.as_a_tool_writes_it(choice)).map_or_else(|| query.sql(), Sql::Text);
+async fn send(
+    connection: &mut Connection,
+    query: Query,
+    spelling: Option<u64>,
+) -> Result<Rows, Failure> {
+    let sql = spelling
+        .and_then(|choice| query.as_a_tool_writes_it(choice))
+        .map_or_else(|| query.sql(), Sql::Text);
     connection.declare_reads_only(!matches!(sql, Sql::Scratch { .. })).await?;
     match sql {
         Sql::Prepared(prepared) => query.shape().read(&connection.query(&prepared).await?),
@@ -150,8 +167,11 @@ async fn send(connection: &mut Connection, query: Query, spelling: Option<u64>) 
         Sql::Scratch { fill, read } => {
             // Each attempt has a new name, since one that failed may have left its table behind.
             static TABLES_MADE: AtomicU64 = AtomicU64::new(0);
-            let table =
-                format!("scratch_{}_{}", std::process::id(), TABLES_MADE.fetch_add(1, Ordering::Relaxed));
+            let table = format!(
+                "scratch_{}_{}",
+                std::process::id(),
+                TABLES_MADE.fetch_add(1, Ordering::Relaxed)
+            );
             connection.command(&fill.replace(SCRATCH, &table)).await?;
             let reply = connection.query_text(&read.replace(SCRATCH, &table)).await?;
             connection.command(&format!("DROP TABLE {table}")).await?;

@@ -26,14 +26,18 @@ impl<'a> Attempts<'a> {
         Self { run, name, deadline: Instant::now() + run.plan.request_timeout, count: 0 }
     }
 
-    pub async fn make<T>(&mut self, attempt: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    pub async fn make<T>(
+        &mut self,
+        attempt: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
         self.count += 1;
         timeout_at(self.deadline, attempt)
             .await
             .unwrap_or(Err(Failure::Timeout(self.run.plan.request_timeout)))
     }
 
-    /// Records a failure, leaves the connection outside any transaction, and says whether to try again.
+    /// Records a failure, leaves the connection outside any transaction, and says whether to try
+    /// again.
     pub async fn recover(&mut self, failure: &Failure, connection: &mut Connection) -> bool {
         let again = failure.is_worth_retrying() && Instant::now() < self.deadline;
         {

@@ -40,7 +40,14 @@ pub async fn measure(run: &Run, processes: &[i32]) -> Result<Vec<Cost>, BenchErr
     let sell = async |which: usize, style| {
         let (stream, sales) = &sales[which];
         let sale = sales.borrow_mut().next().expect("the feed has no end");
-        feeders::request(run, &pool, (*stream, style), Transaction { due: run.now(), ..sale }, true).await;
+        feeders::request(
+            run,
+            &pool,
+            (*stream, style),
+            Transaction { due: run.now(), ..sale },
+            true,
+        )
+        .await;
     };
     for _ in 0..UPLOADS_BEFOREHAND {
         sell(1, FeedStyle::Prepared).await;
@@ -51,7 +58,8 @@ pub async fn measure(run: &Run, processes: &[i32]) -> Result<Vec<Cost>, BenchErr
             let send = async || {
                 let mut drawn = std::iter::repeat_with(|| mix.borrow_mut().draw(None));
                 let query = drawn.find(|query| query.name() == name).expect("the mix has no end");
-                analysts::request_as(run, &mut *readers.borrow().await, query, style, run.now()).await;
+                analysts::request_as(run, &mut *readers.borrow().await, query, style, run.now())
+                    .await;
             };
             costs.push(time(run, processes, format!("{name}, {style:?}"), send).await);
         }
@@ -59,7 +67,10 @@ pub async fn measure(run: &Run, processes: &[i32]) -> Result<Vec<Cost>, BenchErr
     for (which, name) in ["basket", "upload"].into_iter().enumerate() {
         for style in [FeedStyle::Prepared, FeedStyle::Text, FeedStyle::Copy, FeedStyle::Upsert] {
             costs.push(
-                time(run, processes, format!("{name}, {style:?}"), async || sell(which, style).await).await,
+                time(run, processes, format!("{name}, {style:?}"), async || {
+                    sell(which, style).await
+                })
+                .await,
             );
         }
     }
@@ -95,14 +106,17 @@ fn processor_ticks(roots: &[i32]) -> u64 {
     let read = |entry: std::fs::DirEntry| {
         let id: i32 = entry.file_name().to_str()?.parse().ok()?;
         let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
-        // The program's name may hold spaces, so fields are counted from the parenthesis that ends it.
+        // The program's name may hold spaces, so fields are counted from the parenthesis that ends
+        // it.
         let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
-        let ticks = fields.get(11..15)?.iter().filter_map(|field| field.parse::<u64>().ok()).sum::<u64>();
+        let ticks =
+            fields.get(11..15)?.iter().filter_map(|field| field.parse::<u64>().ok()).sum::<u64>();
         Some((id, (fields.get(1)?.parse::<i32>().ok()?, ticks)))
     };
     let all: BTreeMap<_, _> =
         std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(read).collect();
-    let is_of_server =
-        |id: i32| std::iter::successors(Some(id), |id| Some(all.get(id)?.0)).any(|id| roots.contains(&id));
+    let is_of_server = |id: i32| {
+        std::iter::successors(Some(id), |id| Some(all.get(id)?.0)).any(|id| roots.contains(&id))
+    };
     all.iter().filter(|(id, _)| is_of_server(**id)).map(|(_, (_, ticks))| ticks).sum()
 }

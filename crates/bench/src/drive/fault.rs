@@ -1,6 +1,8 @@
-//! Killing, pausing or cutting off nodes during a run, bringing them back, and marking the phases in between.
+//! Killing, pausing or cutting off nodes during a run, bringing them back, and marking the phases
+//! in between.
 //!
-//! Only the commands that an operator has are used: `status` for process ids and progress, and `start`.
+//! Only the commands that an operator has are used: `status` for process ids and progress, and
+//! `start`.
 
 use std::collections::BTreeMap;
 use std::process::Command;
@@ -17,7 +19,8 @@ use crate::record::Phase;
 use crate::record::catch_up::CatchUp;
 use crate::target::{Node, System, output};
 
-/// How much of an outage counts as the failure itself: enough for detection, failover and their backlog.
+/// How much of an outage counts as the failure itself: enough for detection, failover and their
+/// backlog.
 const FAILURE: Duration = Duration::from_secs(5);
 
 pub struct Fault<'a> {
@@ -27,23 +30,29 @@ pub struct Fault<'a> {
 }
 
 impl<'a> Fault<'a> {
-    /// Chooses the victims before the run, so that the signal is not delayed by asking who they are.
+    /// Chooses the victims before the run, so that the signal is not delayed by asking who they
+    /// are.
     pub async fn prepare(
         plan: &'a Plan,
         system: Option<&'a System>,
         seed: u64,
     ) -> Result<Option<Self>, BenchError> {
         let Some(plan) = &plan.fault else { return Ok(None) };
-        let system =
-            system.ok_or_else(|| BenchError::Options("a fault needs an Understudy system".into()))?;
+        let system = system
+            .ok_or_else(|| BenchError::Options("a fault needs an Understudy system".into()))?;
         let nodes = system.status().await?.nodes;
         let victim = |node: &Node| match node.is_serving() {
             true => Ok(node.clone()),
             false => Err(BenchError::Fault(format!("{} was not serving to begin with", node.name))),
         };
-        let victims: Vec<_> =
-            choose(&nodes, &plan.victims, seed)?.into_iter().map(victim).collect::<Result<_, _>>()?;
-        if plan.kind == FaultKind::EmptyDisk && victims.len() > 1 && plan.victims != ["each-cluster"] {
+        let victims: Vec<_> = choose(&nodes, &plan.victims, seed)?
+            .into_iter()
+            .map(victim)
+            .collect::<Result<_, _>>()?;
+        if plan.kind == FaultKind::EmptyDisk
+            && victims.len() > 1
+            && plan.victims != ["each-cluster"]
+        {
             return Err(BenchError::Options(
                 "--fault empty-disk takes one --victim, lest it erase both copies".into(),
             ));
@@ -53,9 +62,8 @@ impl<'a> Fault<'a> {
 
     fn signal(&self, signal: Signal) -> Result<(), BenchError> {
         let send = |node: &Node| match node.pid {
-            Some(pid) if pid > 0 => {
-                kill(Pid::from_raw(pid), signal).map_err(BenchError::io(format!("signal {}", node.name)))
-            }
+            Some(pid) if pid > 0 => kill(Pid::from_raw(pid), signal)
+                .map_err(BenchError::io(format!("signal {}", node.name))),
             _ => Err(BenchError::Fault(format!("{} does not run on this machine", node.name))),
         };
         self.victims.iter().try_for_each(send)
@@ -146,7 +154,9 @@ fn choose<'a>(nodes: &'a [Node], names: &[String], seed: u64) -> Result<Vec<&'a 
             name => nodes.iter().filter(|node| node.name == name).collect(),
         };
         if named.is_empty() {
-            return Err(BenchError::Options(format!("--victim {name}: the system has no such node")));
+            return Err(BenchError::Options(format!(
+                "--victim {name}: the system has no such node"
+            )));
         }
         victims.extend(named);
     }
@@ -170,8 +180,10 @@ mod tests {
             leader,
             ..Node::default()
         };
-        let council = (0..3).map(|index| node(format!("council-{index}"), "council", None, Some(index == 2)));
-        let workers = (0..8).map(|index| node(format!("worker-{index}"), "worker", Some(index / 4), None));
+        let council =
+            (0..3).map(|index| node(format!("council-{index}"), "council", None, Some(index == 2)));
+        let workers =
+            (0..8).map(|index| node(format!("worker-{index}"), "worker", Some(index / 4), None));
         let nodes: Vec<Node> = council.chain(workers).collect();
         let chosen = |names: &[&str]| {
             let names: Vec<String> = names.iter().map(|name| name.to_string()).collect();

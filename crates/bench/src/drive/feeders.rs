@@ -26,7 +26,9 @@ pub async fn feed(run: &Arc<Run>, pool: Arc<Pool>, stream: Stream, changes_per_s
         let run = &launcher.run;
         // For each till, whether its latest transaction succeeded, once that is known.
         let mut tills: HashMap<Till, oneshot::Receiver<bool>> = HashMap::default();
-        for transaction in Transactions::new(&run.data.grocery, stream, changes_per_second, run.plan.tills) {
+        for transaction in
+            Transactions::new(&run.data.grocery, stream, changes_per_second, run.plan.tills)
+        {
             let (finished, outcome) = oneshot::channel();
             let previous = tills.insert(transaction.till, outcome);
             let (run, pool, due) = (run.clone(), pool.clone(), transaction.due);
@@ -37,7 +39,16 @@ pub async fn feed(run: &Arc<Run>, pool: Arc<Pool>, stream: Stream, changes_per_s
                 };
                 let can_be_sent = previous_succeeded || !transaction.change.amends();
                 finished
-                    .send(request(&run, &pool, (stream, run.plan.feed_style), transaction, can_be_sent).await)
+                    .send(
+                        request(
+                            &run,
+                            &pool,
+                            (stream, run.plan.feed_style),
+                            transaction,
+                            can_be_sent,
+                        )
+                        .await,
+                    )
                     .ok();
             };
             if !launcher.launch(due, request) {
@@ -113,7 +124,9 @@ impl Sending<'_> {
         connection.begin("BEGIN").await?;
         match self.lines.send(connection).await {
             Ok(0) if is_in_doubt => return connection.roll_back().await,
-            Err(failure) if is_in_doubt && failure.is_duplicate_key() => return connection.roll_back().await,
+            Err(failure) if is_in_doubt && failure.is_duplicate_key() => {
+                return connection.roll_back().await;
+            }
             changed => expect_rows("sale_line", changed?, self.lines.rows)?,
         }
         if let Some(stock) = &self.stock {
@@ -145,6 +158,8 @@ pub fn expect_rows(table: &str, changed: u64, expected: u64) -> Result<(), Failu
     if changed == expected {
         Ok(())
     } else {
-        Err(Failure::Wrong(format!("a statement changed {changed} rows of {table} instead of {expected}")))
+        Err(Failure::Wrong(format!(
+            "a statement changed {changed} rows of {table} instead of {expected}"
+        )))
     }
 }

@@ -19,7 +19,8 @@ const TIME_FOR_EACH_ATTACK: Duration = Duration::from_secs(2);
 const SILENT_SOCKETS: usize = 2000;
 
 enum Attack {
-    /// Statements sent one after another on one connection. A transaction that they open stays open.
+    /// Statements sent one after another on one connection. A transaction that they open stays
+    /// open.
     Script(Vec<String>),
     /// One statement, sent on this many connections at once.
     Crowd(usize, &'static str),
@@ -57,7 +58,8 @@ pub async fn attack(run: &Run) -> Result<(), Failure> {
                     join_all((0..sessions).map(ask)).await;
                 }
                 Attack::SilentSockets => {
-                    let _sockets = join_all((0..SILENT_SOCKETS).map(|_| server.open_socket())).await;
+                    let _sockets =
+                        join_all((0..SILENT_SOCKETS).map(|_| server.open_socket())).await;
                     pending::<()>().await;
                 }
             }
@@ -68,14 +70,16 @@ pub async fn attack(run: &Run) -> Result<(), Failure> {
 }
 
 fn attacks() -> Vec<Attack> {
-    let script =
-        |statements: &[&str]| Attack::Script(statements.iter().map(|&text| text.to_owned()).collect());
+    let script = |statements: &[&str]| {
+        Attack::Script(statements.iter().map(|&text| text.to_owned()).collect())
+    };
     let list = |item: &str, count: usize| vec![item; count].join(", ");
     let nested_views = (1..=12).map(|level| {
         let below = (0..10).map(|_| format!("SELECT x FROM v{}", level - 1));
         format!("CREATE TEMP VIEW v{level} AS {}", Vec::from_iter(below).join(" UNION ALL "))
     });
-    let prepared = (0..100).map(|number| format!("PREPARE p{number} AS SELECT 1 IN ({})", list("2", 13_000)));
+    let prepared =
+        (0..100).map(|number| format!("PREPARE p{number} AS SELECT 1 IN ({})", list("2", 13_000)));
     let scratch = (0..2400).map(|number| format!("CREATE TEMP TABLE t{number} (id serial)"));
     vec![
         // Holding up the feed by reading what it writes.
@@ -95,11 +99,16 @@ fn attacks() -> Vec<Attack> {
             "SELECT count(*) FROM r a, r b WHERE (a.q + b.q) * (a.q + b.q) % 4 = 2",
         ]),
         Attack::Script(
-            ["CREATE TEMP VIEW v0 AS SELECT 1 x".to_owned()].into_iter().chain(nested_views).collect(),
+            ["CREATE TEMP VIEW v0 AS SELECT 1 x".to_owned()]
+                .into_iter()
+                .chain(nested_views)
+                .collect(),
         ),
         script(&[&format!("SELECT {}", list("1 isnull", 300_000))]),
-        script(&["SELECT length(translate(repeat(name, 200000), repeat('#', 200000), '')) FROM store \
-                  WHERE store_id = 1"]),
+        script(&[
+            "SELECT length(translate(repeat(name, 200000), repeat('#', 200000), '')) FROM store \
+                  WHERE store_id = 1",
+        ]),
         script(&["SELECT count(*) FROM generate_series(0::numeric, 1e18)"]),
         // Filling the catalog, or the disks.
         script(&[
@@ -114,7 +123,9 @@ fn attacks() -> Vec<Attack> {
             "SELECT count(*) FROM pg_class",
         ]),
         Attack::Script(scratch.collect()),
-        script(&["CREATE TEMP TABLE t AS SELECT md5(i::text) FROM generate_series(1, 1000000000000) i"]),
+        script(&[
+            "CREATE TEMP TABLE t AS SELECT md5(i::text) FROM generate_series(1, 1000000000000) i",
+        ]),
         // Exhausting a worker's or a gateway's memory, or its stack.
         script(&[&format!(
             "SELECT max(length(greatest({}))) FROM product",
@@ -122,12 +133,18 @@ fn attacks() -> Vec<Attack> {
         )]),
         script(&[
             &format!("SELECT {} '1'", "interval ".repeat(6000)),
-            &format!("SELECT 1 {} FROM (SELECT 1 \"when\") t", ("+1".repeat(100) + "+t.when").repeat(300)),
+            &format!(
+                "SELECT 1 {} FROM (SELECT 1 \"when\") t",
+                ("+1".repeat(100) + "+t.when").repeat(300)
+            ),
         ]),
         script(&[&format!("SELECT 1{}", " ".repeat(50_000_000))]),
         script(&[&format!("SELECT {}", list("repeat('x', 200000000)", 16))]),
         Attack::Script(prepared.collect()),
-        script(&[&format!("SELECT count(*) FROM store WHERE store_id IN ({})", list("1234567", 2_200_000))]),
+        script(&[&format!(
+            "SELECT count(*) FROM store WHERE store_id IN ({})",
+            list("1234567", 2_200_000)
+        )]),
         // Reading what was not granted.
         script(&[
             "CREATE TEMP TABLE t (x text)",
@@ -135,7 +152,10 @@ fn attacks() -> Vec<Attack> {
              FROM grocery_bench s --'",
         ]),
         // Queueing the others.
-        Attack::Crowd(8, "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) FROM sale_line"),
+        Attack::Crowd(
+            8,
+            "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) FROM sale_line",
+        ),
         Attack::SilentSockets,
     ]
 }

@@ -49,7 +49,8 @@ pub async fn measure(
     let analysts = analysts::connect(server, plan.analysts).await?;
     let mut feeders = Vec::new();
     for _ in &plan.feed {
-        feeders.push(Pool::connect(server, plan.feeders, Order::MostRecent, async |_| Ok(())).await?);
+        feeders
+            .push(Pool::connect(server, plan.feeders, Order::MostRecent, async |_| Ok(())).await?);
     }
     let fault = fault::Fault::prepare(plan, system, data.grocery.seed).await?;
     let failovers_before = OptionFuture::from(system.map(System::failovers)).await.transpose()?;
@@ -57,8 +58,11 @@ pub async fn measure(
     let run = Arc::new(Run::new(server.clone(), data.clone(), plan.clone(), quiet));
     // The schedulers are threads, which would outlive an interrupted run if nothing told them.
     let _end_on_exit = run.end_on_drop();
-    let feeds =
-        plan.feed.iter().zip(feeders).map(|((stream, rate), pool)| feeders::feed(&run, pool, *stream, *rate));
+    let feeds = plan
+        .feed
+        .iter()
+        .zip(feeders)
+        .map(|((stream, rate), pool)| feeders::feed(&run, pool, *stream, *rate));
     let load = async { tokio::join!(analysts::ask(&run, analysts), join_all(feeds)) };
     let script = async {
         let outcome = script(&run, fault, system).await;
@@ -92,12 +96,14 @@ pub async fn measure(
     }
     let data = data.clone();
     let (record, checked) = parallel::blocking(move || {
-        let (answers, wrong) = (std::mem::take(&mut record.answers), std::mem::take(&mut record.wrong));
+        let (answers, wrong) =
+            (std::mem::take(&mut record.answers), std::mem::take(&mut record.wrong));
         let checked = check::answers(&data, answers, &record.commit_log, wrong);
         (record, checked)
     })
     .await;
-    let findings = Findings { record, ended: run.ended_at(), night, checked, tables_compared, failovers };
+    let findings =
+        Findings { record, ended: run.ended_at(), night, checked, tables_compared, failovers };
     Ok(Report::new(server, &run.data.grocery, plan, findings))
 }
 
@@ -111,9 +117,12 @@ async fn script(
     run.enter(Phase::Healthy);
     match run.plan.script {
         Script::Day => {
-            // The load stays on until the victim has caught up, since catching up under load is the point.
-            let (_, fault) =
-                tokio::join!(sleep(run.plan.duration), fault::inject(fault, run, run.plan.duration));
+            // The load stays on until the victim has caught up, since catching up under load is the
+            // point.
+            let (_, fault) = tokio::join!(
+                sleep(run.plan.duration),
+                fault::inject(fault, run, run.plan.duration)
+            );
             fault.map(|()| None)
         }
         Script::Cost => {
@@ -134,7 +143,8 @@ async fn compare_tables(run: &Run, record: &mut Record) -> bool {
         let mut connection = run.server.connect().await?;
         for table in run.plan.tables() {
             for difference in
-                check::tables::differences(&mut connection, &run.data, &record.commit_log, *table).await?
+                check::tables::differences(&mut connection, &run.data, &record.commit_log, *table)
+                    .await?
             {
                 record.wrong.add(|| difference);
             }

@@ -41,7 +41,8 @@ impl Neighbour {
                  JOIN product ON sku = store_id"
             }
             Self::SlowReader => {
-                let rows = connection.client().await?.simple_query_raw("SELECT * FROM sale_line").await?;
+                let rows =
+                    connection.client().await?.simple_query_raw("SELECT * FROM sale_line").await?;
                 let mut rows = pin!(rows);
                 while rows.try_next().await?.is_some() {
                     sleep(PAUSE).await;

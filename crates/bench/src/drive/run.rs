@@ -89,11 +89,12 @@ impl Run {
 
     /// Lets `schedule` launch requests until the run ends, and waits for them all.
     ///
-    /// The schedule has a thread to itself because the runtime's timer is good only to a millisecond, which is
-    /// more than some requests take.
+    /// The schedule has a thread to itself because the runtime's timer is good only to a
+    /// millisecond, which is more than some requests take.
     pub async fn on_schedule(self: &Arc<Self>, schedule: impl FnOnce(&Launcher) + Send + 'static) {
         let backlog = Arc::new(Semaphore::new(BACKLOG as usize));
-        let launcher = Launcher { run: self.clone(), backlog: backlog.clone(), runtime: Handle::current() };
+        let launcher =
+            Launcher { run: self.clone(), backlog: backlog.clone(), runtime: Handle::current() };
         parallel::blocking(move || schedule(&launcher)).await;
         drop(backlog.acquire_many(BACKLOG).await);
     }
@@ -106,8 +107,13 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// Starts the request when it is due. Returns false, without starting it, if the run ends first.
-    pub fn launch(&self, due: Duration, request: impl Future<Output = ()> + Send + 'static) -> bool {
+    /// Starts the request when it is due. Returns false, without starting it, if the run ends
+    /// first.
+    pub fn launch(
+        &self,
+        due: Duration,
+        request: impl Future<Output = ()> + Send + 'static,
+    ) -> bool {
         while !self.run.is_over_by(due) {
             let wait = due.saturating_sub(self.run.now());
             if wait.is_zero() {

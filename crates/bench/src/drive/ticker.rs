@@ -25,7 +25,8 @@ pub async fn show_each_second(run: &Run) -> Infallible {
             let new = &record.requests[std::mem::replace(&mut shown, record.requests.len())..];
             let succeeded = || new.iter().filter(|request| request.succeeded);
             let slowest = |is_counted: fn(Class) -> bool| {
-                let waits = succeeded().filter(|request| is_counted(request.class)).map(Request::wait);
+                let waits =
+                    succeeded().filter(|request| is_counted(request.class)).map(Request::wait);
                 waits.max().map_or("-".into(), |wait| Wait(wait).to_string())
             };
             format!(

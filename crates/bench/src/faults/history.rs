@@ -1,7 +1,8 @@
 //! Everything that happened in a run, as a file with one JSON event on each line.
 //!
-//! Times are microseconds since 1970. The wall clock is read once, and a monotonic one from then on, so the
-//! order of the clients' events is true, and faults injected from elsewhere can still be placed among them.
+//! Times are microseconds since 1970. The wall clock is read once, and a monotonic one from then
+//! on, so the order of the clients' events is true, and faults injected from elsewhere can still be
+//! placed among them.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
@@ -15,7 +16,8 @@ use crate::engine::Engine;
 use crate::error::BenchError;
 
 pub type Micros = u64;
-/// Positive, and unique in a run. It is also the value that the transaction writes, so a value names its writer.
+/// Positive, and unique in a run. It is also the value that the transaction writes, so a value
+/// names its writer.
 pub type TransactionId = i64;
 
 #[derive(Serialize, Deserialize)]
@@ -217,7 +219,8 @@ pub struct History {
 
 impl History {
     pub fn read(files: &[PathBuf]) -> Result<Self, BenchError> {
-        let (mut setup, mut transactions, mut faults, mut unrecovered) = (None, vec![], vec![], vec![]);
+        let (mut setup, mut transactions, mut faults, mut unrecovered) =
+            (None, vec![], vec![], vec![]);
         for path in files {
             let mut read = || {
                 for line in BufReader::new(File::open(path)?).lines() {
@@ -232,7 +235,8 @@ impl History {
             };
             read().map_err(BenchError::io(format!("read {}", path.display())))?;
         }
-        let setup = setup.ok_or_else(|| BenchError::Options("none of these files is a history".into()))?;
+        let setup =
+            setup.ok_or_else(|| BenchError::Options("none of these files is a history".into()))?;
         Ok(Self { setup, transactions, faults, unrecovered })
     }
 
@@ -258,7 +262,8 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn create(path: &Path) -> Result<Self, BenchError> {
-        let file = File::create(path).map_err(BenchError::io(format!("create {}", path.display())))?;
+        let file =
+            File::create(path).map_err(BenchError::io(format!("create {}", path.display())))?;
         let started = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         Ok(Self { started, file: Mutex::new(Ok(BufWriter::new(file))) })
     }
@@ -276,7 +281,8 @@ impl Recorder {
     }
 
     pub fn flush(&self) -> Result<(), BenchError> {
-        let flushed = self.file.lock().as_mut().map_err(|error| error.kind().into()).and_then(Write::flush);
+        let flushed =
+            self.file.lock().as_mut().map_err(|error| error.kind().into()).and_then(Write::flush);
         flushed.map_err(BenchError::io("write the history"))
     }
 }

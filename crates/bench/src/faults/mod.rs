@@ -30,10 +30,16 @@ use crate::profile::Profile;
 use crate::target::Target;
 
 pub async fn run(options: &Options) -> Result<(), BenchError> {
-    let report =
-        if options.recheck.is_empty() { try_server(options).await? } else { judge(&options.recheck)? };
+    let report = if options.recheck.is_empty() {
+        try_server(options).await?
+    } else {
+        judge(&options.recheck)?
+    };
     if options.json {
-        println!("{}", serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?);
+        println!(
+            "{}",
+            serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?
+        );
     } else {
         print!("{report}");
     }
@@ -49,11 +55,13 @@ async fn try_server(options: &Options) -> Result<Report, BenchError> {
     let small = Profile::SMALL;
     let say = |text: &str| options.say(text);
     let mut target = Target::sized(&options.target(), small.workers, small.size, 200, say).await?;
-    let scratch = tempfile::Builder::new().prefix("understudy-history-").suffix(".jsonl").tempfile();
+    let scratch =
+        tempfile::Builder::new().prefix("understudy-history-").suffix(".jsonl").tempfile();
     let mut scratch = scratch.map_err(BenchError::io("create the history"))?;
     let path = options.history.clone().unwrap_or_else(|| scratch.path().to_owned());
 
-    let outcome = record(options, &target, &path).await.and_then(|()| judge(std::slice::from_ref(&path)));
+    let outcome =
+        record(options, &target, &path).await.and_then(|()| judge(std::slice::from_ref(&path)));
     if !outcome.as_ref().is_ok_and(|report| report.verdict().is_ok()) {
         scratch.disable_cleanup(options.history.is_none());
         eprintln!("The history is in {}", path.display());
@@ -76,7 +84,9 @@ async fn record(options: &Options, target: &Target, path: &Path) -> Result<(), B
 
     let clients = Clients::start(&server, &setup, options, &recorder);
     match &target.system {
-        Some(system) => Nemesis::new(system, options, setup.seed, &recorder, clients.rollbacks()).run().await,
+        Some(system) => {
+            Nemesis::new(system, options, setup.seed, &recorder, clients.rollbacks()).run().await
+        }
         None => tokio::time::sleep(options.duration).await,
     }
     options.say("Reading everything back");

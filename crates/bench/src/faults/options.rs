@@ -12,13 +12,15 @@ use crate::target::TargetOptions;
 #[derive(Debug, clap::Args)]
 #[group(id = "fault_options")]
 pub struct Options {
-    /// Decides the faults, their victims and the clients' choices, though not their timing [default: a new one]
+    /// Decides the faults, their victims and the clients' choices, though not their timing
+    /// [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
     /// How long to keep starting faults. Every kind is tried once before any is repeated.
     #[arg(long, value_parser = parse_duration, default_value = "3m")]
     pub duration: Duration,
-    /// The kinds of fault to choose from, each of which is then tried however long that takes [default: all]
+    /// The kinds of fault to choose from, each of which is then tried however long that takes
+    /// [default: all]
     #[arg(long, value_enum, value_delimiter = ',', value_name = "KIND")]
     pub faults: Vec<Kind>,
     /// Clients for each kind of small transaction.
@@ -38,7 +40,8 @@ pub struct Options {
     /// Where to keep the history [default: a temporary file, kept if a promise is broken]
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
-    /// Run nothing, and check a saved history. Further files may list faults that were injected from outside.
+    /// Run nothing, and check a saved history. Further files may list faults that were injected
+    /// from outside.
     #[arg(long, value_name = "FILE", num_args = 1..)]
     #[arg(conflicts_with_all = ["server", "history", "faults"])]
     pub recheck: Vec<PathBuf>,
@@ -54,8 +57,9 @@ pub struct Options {
 
 impl Options {
     pub fn seed(&self) -> u64 {
-        self.seed
-            .unwrap_or_else(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into())
+        self.seed.unwrap_or_else(|| {
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into()
+        })
     }
 
     /// With two gateways, so that one can fail while the other's clients carry on.

@@ -15,7 +15,8 @@ const BREACHES_SHOWN: usize = 8;
 pub struct Report {
     seed: u64,
     transactions: usize,
-    /// The bench has only SQL with which to reach such a system, so it cannot see whether the nodes recovered.
+    /// The bench has only SQL with which to reach such a system, so it cannot see whether the nodes
+    /// recovered.
     is_remote: bool,
     /// How many transactions of each kind ended in each way.
     endings: BTreeMap<Work, BTreeMap<String, usize>>,
@@ -23,7 +24,8 @@ pub struct Report {
     pub breaches: Vec<Breach>,
 }
 
-/// The worst of one kind of fault, in seconds. The stalls leave out the clients of a gateway that was struck.
+/// The worst of one kind of fault, in seconds. The stalls leave out the clients of a gateway that
+/// was struck.
 #[derive(Default, Serialize)]
 struct Cost {
     times: usize,
@@ -49,15 +51,17 @@ impl Report {
                 Ending::Vanished { .. } => "vanished",
                 Ending::Failed { code, .. } => code,
             };
-            *endings.entry(transaction.work).or_default().entry(ending.to_owned()).or_default() += 1;
+            *endings.entry(transaction.work).or_default().entry(ending.to_owned()).or_default() +=
+                1;
 
             let overlapping = history.faults.iter().filter(|fault| fault.overlaps(transaction));
             let fault = overlapping.max_by_key(|fault| fault.severity != Severity::Tolerated);
             if fault.is_some_and(|fault| fault.struck_gateway_of(transaction)) {
                 continue;
             }
-            let cost =
-                faults.entry(fault.map_or("(none recorded)", |fault| &fault.kind).to_owned()).or_default();
+            let cost = faults
+                .entry(fault.map_or("(none recorded)", |fault| &fault.kind).to_owned())
+                .or_default();
             let longest = match transaction.work {
                 Work::ReadCounter => &mut cost.longest_read,
                 Work::Increment => &mut cost.longest_write,
@@ -66,15 +70,17 @@ impl Report {
             *longest = longest.max(transaction.took().as_secs_f64());
         }
         let (seed, is_remote) = (history.setup.seed, history.setup.is_remote);
-        let transactions = history.transactions.iter().filter(|tried| tried.work != Work::Connect).count();
+        let transactions =
+            history.transactions.iter().filter(|tried| tried.work != Work::Connect).count();
         Self { seed, transactions, is_remote, endings, faults, breaches: check::breaches(history) }
     }
 
     pub fn verdict(&self) -> Result<(), BenchError> {
         match self.breaches.first() {
-            Some(first) => {
-                Err(BenchError::BrokenPromises { count: self.breaches.len(), first: first.evidence.clone() })
-            }
+            Some(first) => Err(BenchError::BrokenPromises {
+                count: self.breaches.len(),
+                first: first.evidence.clone(),
+            }),
             None => Ok(()),
         }
     }
@@ -84,7 +90,8 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(out, "\n{} transactions from seed {}", self.transactions, self.seed)?;
         for (work, endings) in &self.endings {
-            let counts: Vec<_> = endings.iter().map(|(ending, count)| format!("{ending}: {count}")).collect();
+            let counts: Vec<_> =
+                endings.iter().map(|(ending, count)| format!("{ending}: {count}")).collect();
             writeln!(out, "  {:<14}{}", format!("{work:?}"), counts.join(", "))?;
         }
         writeln!(out, "\n{:<26}times   longest read   longest write   longest recovery", "fault")?;
@@ -97,7 +104,8 @@ impl fmt::Display for Report {
         }
         writeln!(out)?;
         for promise in Promise::ALL {
-            let breaches: Vec<_> = self.breaches.iter().filter(|breach| breach.promise == promise).collect();
+            let breaches: Vec<_> =
+                self.breaches.iter().filter(|breach| breach.promise == promise).collect();
             match breaches.len() {
                 0 if self.is_remote && promise == Promise::Recovers => {
                     writeln!(out, "{}: not checked; run `understudy check`", promise.words())?;

@@ -53,17 +53,21 @@ pub async fn create(server: &Arc<Server>, options: &Options) -> Result<Setup, Be
         connection.set_up(&format!("CREATE TABLE faults_{name} ({columns})")).await?;
         if rows > 0 {
             let numbers = format!("generate_series(0, {}) AS numbers (n)", rows - 1);
-            connection.set_up(&format!("INSERT INTO faults_{name} SELECT {values} FROM {numbers}")).await?;
+            connection
+                .set_up(&format!("INSERT INTO faults_{name} SELECT {values} FROM {numbers}"))
+                .await?;
         }
     }
 
     let mut counter_workers = Vec::new();
     for id in (0..COUNTERS).filter(|_| server.engine == Engine::Understudy) {
-        let locate =
-            format!("SELECT primary_worker, fallback_worker FROM understudy.locate('faults_counter', {id})");
+        let locate = format!(
+            "SELECT primary_worker, fallback_worker FROM understudy.locate('faults_counter', {id})"
+        );
         let rows = connection.query_text(&locate).await.map_err(BenchError::sql("locate a row"))?;
-        counter_workers
-            .extend(rows.iter().map(|row| [0, 1].map(|at| row.get(at).unwrap_or_default().to_owned())));
+        counter_workers.extend(
+            rows.iter().map(|row| [0, 1].map(|at| row.get(at).unwrap_or_default().to_owned())),
+        );
     }
     let is_remote = !options.target().url.is_empty();
     Ok(Setup {

@@ -1,8 +1,8 @@
 //! What the stores send: sales, and a few corrections, deletions and rollbacks.
 //!
-//! A stream is a deterministic sequence of transactions. Each store has a few tills, and each till sends
-//! its transactions one after another. A busy store's tills therefore contend for its popular products'
-//! stock rows, while a correction can rely on the sale that it corrects having finished.
+//! A stream is a deterministic sequence of transactions. Each store has a few tills, and each till
+//! sends its transactions one after another. A busy store's tills therefore contend for its popular
+//! products' stock rows, while a correction can rely on the sale that it corrects having finished.
 
 pub mod statements;
 
@@ -62,7 +62,8 @@ pub enum FeedStyle {
     Upsert,
 }
 
-/// What a transaction does to one store's sales today. A correction removes a line and adds its new form.
+/// What a transaction does to one store's sales today. A correction removes a line and adds its new
+/// form.
 #[derive(Clone, Debug)]
 pub struct Change {
     pub store: i32,
@@ -184,15 +185,18 @@ impl Iterator for Transactions<'_> {
             _ => {
                 let lines = self.sale();
                 if !rolls_back {
-                    let first_receipt = lines.iter().take_while(|line| line.receipt == lines[0].receipt);
+                    let first_receipt =
+                        lines.iter().take_while(|line| line.receipt == lines[0].receipt);
                     self.amendable.insert(till, first_receipt.copied().collect());
                 }
                 (Vec::new(), lines)
             }
         };
-        let change = Change { store, removed, added, adjusts_stock: self.stream != Stream::LinesOnly };
+        let change =
+            Change { store, removed, added, adjusts_stock: self.stream != Stream::LinesOnly };
         let due = self.due;
-        // Gaps vary from nothing to twice the mean. Exponential ones would let a short run miss its rate.
+        // Gaps vary from nothing to twice the mean. Exponential ones would let a short run miss its
+        // rate.
         let gap = 2.0 * self.random.fraction() * change.rows() as f64 / self.changes_per_second;
         self.due += Duration::from_secs_f64(gap);
         Some(Transaction { due, till, change, rolls_back })
@@ -208,8 +212,8 @@ mod tests {
     fn each_shape_has_its_size_and_keeps_its_rate() {
         let grocery = Grocery::new(Profile::SMALL.size, 5);
         for (stream, sizes) in [(Stream::Basket, 18..22), (Stream::Upload, 360..420)] {
-            let minute =
-                Transactions::new(&grocery, stream, 50_000.0, 4).take_while(|next| next.due.as_secs() < 60);
+            let minute = Transactions::new(&grocery, stream, 50_000.0, 4)
+                .take_while(|next| next.due.as_secs() < 60);
             let minute: Vec<_> = minute.collect();
             let rows: usize = minute.iter().map(|transaction| transaction.change.rows()).sum();
             assert!((2_940_000..3_060_000).contains(&rows), "{rows}");

@@ -1,7 +1,8 @@
 //! The SQL of a feed transaction: one statement for the lines, and then one for the stock.
 //!
-//! Stock comes last and in order of product, so that hot rows are locked briefly and in one order. The
-//! first statement can succeed only once, which is how a retry learns the outcome of a commit in doubt.
+//! Stock comes last and in order of product, so that hot rows are locked briefly and in one order.
+//! The first statement can succeed only once, which is how a retry learns the outcome of a commit
+//! in doubt.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -61,9 +62,13 @@ impl Change {
         let statement = match (&self.removed[..], &self.added[..]) {
             ([], lines) if style == FeedStyle::Copy => {
                 let (store, today) = (self.store, date(TODAY));
-                let csv = lines.iter().map(|&Line { receipt, line_no, sku, quantity, cents, .. }| {
-                    format!("{store},{receipt},{line_no},{today},{sku},{quantity},{}\n", Money(cents.into()))
-                });
+                let csv =
+                    lines.iter().map(|&Line { receipt, line_no, sku, quantity, cents, .. }| {
+                        format!(
+                            "{store},{receipt},{line_no},{today},{sku},{quantity},{}\n",
+                            Money(cents.into())
+                        )
+                    });
                 return Write {
                     statement: Statement::Copy(String::from_iter(csv).into()),
                     rows: lines.len() as u64,
@@ -125,7 +130,8 @@ impl Change {
                  SET on_hand = stock.on_hand + excluded.on_hand",
                 placeholders(1, sold.len(), 4)
             );
-            let rows = sold.iter().flat_map(|(sku, quantity)| [self.store, *sku, 0, -quantity].map(Int));
+            let rows =
+                sold.iter().flat_map(|(sku, quantity)| [self.store, *sku, 0, -quantity].map(Int));
             return Some(Write::new(Prepared::new(text, Vec::from_iter(rows)), style, sold.len()));
         }
         let text = format!(

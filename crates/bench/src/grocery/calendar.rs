@@ -14,7 +14,8 @@ pub const DAYS: i32 = 730;
 pub const TODAY: Day = DAYS - 1;
 /// The nightly batch deletes the days before this one.
 pub const FIRST_KEPT: Day = 7;
-/// The last day that has summaries when loaded. They are provisional, so the batch both updates and inserts.
+/// The last day that has summaries when loaded. They are provisional, so the batch both updates and
+/// inserts.
 pub const PROVISIONAL: Day = TODAY - 2;
 /// The days whose summaries the nightly batch works out again.
 pub const MERGED: RangeInclusive<Day> = TODAY - 7..=TODAY - 1;

@@ -1,7 +1,7 @@
 //! Row digests: numbers that stand for whole rows, so that their sum changes if any one row does.
 //!
-//! The tables' digests use only arithmetic that any server can do. Each multiplies a function of the key by
-//! a function of the values, so values that swap rows change the sum too.
+//! The tables' digests use only arithmetic that any server can do. Each multiplies a function of
+//! the key by a function of the values, so values that swap rows change the sum too.
 
 use crate::grocery::history::Line;
 use crate::random::hash;
@@ -40,7 +40,10 @@ pub fn stock_sql() -> String {
 }
 
 pub fn summary(store: i32, sold: Totals) -> i64 {
-    product(i64::from(store) * 1_000_003, sold.lines() * 1_000_003 + sold.quantity() * 20_011 + sold.cents())
+    product(
+        i64::from(store) * 1_000_003,
+        sold.lines() * 1_000_003 + sold.quantity() * 20_011 + sold.cents(),
+    )
 }
 
 pub fn summary_sql() -> String {
@@ -50,9 +53,14 @@ pub fn summary_sql() -> String {
     )
 }
 
-/// A line's part in the one row that stands for its receipt. The hash is short so that sums of it are exact.
+/// A line's part in the one row that stands for its receipt. The hash is short so that sums of it
+/// are exact.
 pub fn receipt_line(line_no: i64, sku: i64, quantity: i64, cents: i64) -> Totals {
-    Totals([1, quantity, (hash([line_no, sku, quantity, cents].map(|number| number as u64)) >> 16) as i64])
+    Totals([
+        1,
+        quantity,
+        (hash([line_no, sku, quantity, cents].map(|number| number as u64)) >> 16) as i64,
+    ])
 }
 
 pub fn of_receipt_line(line: &Line) -> Totals {

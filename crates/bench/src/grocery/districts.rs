@@ -9,7 +9,8 @@ use super::Grocery;
 use super::schema::Table;
 
 impl Grocery {
-    /// The store of the first district that `store` is like, and the number of its own district, from zero.
+    /// The store of the first district that `store` is like, and the number of its own district,
+    /// from zero.
     pub fn original(&self, store: i32) -> (i32, i32) {
         let stores = self.size.district_stores();
         ((store - 1) % stores + 1, (store - 1) / stores)
@@ -26,13 +27,16 @@ impl Grocery {
         let receipt = format!("receipt_id + district * CAST({} AS bigint)", self.receipt_offset(1));
         let columns = match table {
             Table::Store | Table::Product => return None,
-            Table::SaleLine => format!("{store}, {receipt}, line_no, sold_on, sku, quantity, amount"),
+            Table::SaleLine => {
+                format!("{store}, {receipt}, line_no, sold_on, sku, quantity, amount")
+            }
             Table::Stock => format!("{store}, sku, aisle, on_hand"),
             Table::DailySummary => format!("sold_on, {store}, line_count, quantity, amount"),
             Table::Delivery => format!("{store}, sku, quantity"),
         };
         let (name, last) = (table.name(), self.size.districts - 1);
         let others = format!("generate_series(1, {last}) AS others (district)");
-        (last > 0).then(|| format!("INSERT INTO {name} SELECT {columns} FROM {name} CROSS JOIN {others}"))
+        (last > 0)
+            .then(|| format!("INSERT INTO {name} SELECT {columns} FROM {name} CROSS JOIN {others}"))
     }
 }

@@ -1,9 +1,9 @@
 //! The sale lines that are loaded before a run.
 //!
-//! Lines are numbered in order of day and then store, and each store gets its share of each day. A store's
-//! day is cut into blocks of twenty lines and each block into two receipts, which gives receipts of 1 to 19
-//! lines that can still be found by arithmetic. A receipt's id is its first line's number, plus one.
-//! All this is within a district.
+//! Lines are numbered in order of day and then store, and each store gets its share of each day. A
+//! store's day is cut into blocks of twenty lines and each block into two receipts, which gives
+//! receipts of 1 to 19 lines that can still be found by arithmetic. A receipt's id is its first
+//! line's number, plus one. All this is within a district.
 
 use std::ops::Range;
 
@@ -48,10 +48,12 @@ impl Grocery {
             .flat_map(move |lines| self.receipt(lines, offset))
     }
 
-    /// The id of the receipt that holds the line with this number, and that receipt's store. Districts take the numbers in turn.
+    /// The id of the receipt that holds the line with this number, and that receipt's store.
+    /// Districts take the numbers in turn.
     pub fn receipt_holding(&self, number: u64) -> (i32, i64) {
         let districts = self.size.districts as u64;
-        let ((store, lines), district) = (self.locate(number / districts), (number % districts) as i32);
+        let ((store, lines), district) =
+            (self.locate(number / districts), (number % districts) as i32);
         (
             store + district * self.size.district_stores(),
             lines.start as i64 + 1 + self.receipt_offset(district),
@@ -66,7 +68,9 @@ impl Grocery {
             return Vec::new();
         }
         let (holder, lines) = self.locate((receipt - offset) as u64 - 1);
-        self.receipt(lines, offset).filter(|line| holder == store && line.receipt == receipt).collect()
+        self.receipt(lines, offset)
+            .filter(|line| holder == store && line.receipt == receipt)
+            .collect()
     }
 
     /// How many lines come before this day's.
@@ -85,8 +89,9 @@ impl Grocery {
 
     fn locate(&self, number: u64) -> (i32, Range<u64>) {
         let day = first_where(0..DAYS, |day| self.lines_through(day + 1, 0) > number);
-        let store =
-            first_where(1..self.size.district_stores() + 1, |store| self.lines_through(day, store) > number);
+        let store = first_where(1..self.size.district_stores() + 1, |store| {
+            self.lines_through(day, store) > number
+        });
         let numbers = self.line_numbers(day, store);
         let block = number - (number - numbers.start) % BLOCK_LINES;
         let [first, second] = self.block_receipts(block, numbers.end);
@@ -95,7 +100,9 @@ impl Grocery {
 
     fn block_receipts(&self, block: u64, limit: u64) -> [Range<u64>; 2] {
         let end = limit.min(block + BLOCK_LINES);
-        let cut = end.min(block + 1 + Random::new(self.seed, Purpose::Receipt, block).below(BLOCK_LINES - 1));
+        let cut = end.min(
+            block + 1 + Random::new(self.seed, Purpose::Receipt, block).below(BLOCK_LINES - 1),
+        );
         [block..cut, cut..end]
     }
 
@@ -129,14 +136,19 @@ mod tests {
 
     #[test]
     fn every_line_is_found_again_by_its_number_and_its_receipt() {
-        let grocery =
-            Grocery::new(Size { stores: 13, products: 50, sale_lines: 70_001, skew: 1.0, districts: 1 }, 7);
+        let grocery = Grocery::new(
+            Size { stores: 13, products: 50, sale_lines: 70_001, skew: 1.0, districts: 1 },
+            7,
+        );
         let mut number = 0;
         for day in 0..DAYS {
             for store in grocery.stores() {
                 for line in grocery.lines(day, store) {
                     assert_eq!(grocery.receipt_holding(number), (store, line.receipt));
-                    assert_eq!(grocery.receipt_lines(store, line.receipt)[line.line_no as usize - 1], line);
+                    assert_eq!(
+                        grocery.receipt_lines(store, line.receipt)[line.line_no as usize - 1],
+                        line
+                    );
                     number += 1;
                 }
             }

@@ -1,8 +1,8 @@
 //! The grocery chain: its stores, products, stock and two years of sales.
 //!
-//! Nothing is stored. Every row is a function of the seed and the row's position, so the loader, the
-//! analysts and the checker agree without talking, and one receipt among a hundred million lines can be
-//! recomputed in a microsecond.
+//! Nothing is stored. Every row is a function of the seed and the row's position, so the loader,
+//! the analysts and the checker agree without talking, and one receipt among a hundred million
+//! lines can be recomputed in a microsecond.
 
 pub mod calendar;
 pub mod digest;
@@ -17,9 +17,20 @@ use serde::Serialize;
 
 use crate::random::{Purpose, Random, Zipf};
 
-// Both lists are in alphabetical order under any collation, so that a position can stand for a name.
-pub const REGIONS: [&str; 10] =
-    ["Borders", "Capital", "Coast", "Downs", "Fens", "Highlands", "Islands", "Lakes", "Midlands", "Valleys"];
+// Both lists are in alphabetical order under any collation, so that a position can stand for a
+// name.
+pub const REGIONS: [&str; 10] = [
+    "Borders",
+    "Capital",
+    "Coast",
+    "Downs",
+    "Fens",
+    "Highlands",
+    "Islands",
+    "Lakes",
+    "Midlands",
+    "Valleys",
+];
 pub const CATEGORIES: [&str; 16] = [
     "Baby",
     "Bakery",
@@ -104,7 +115,11 @@ impl Grocery {
         Self {
             seed,
             size,
-            store_popularity: Zipf::new(size.stores, size.skew, Random::new(seed, Purpose::StoreRanks, 0)),
+            store_popularity: Zipf::new(
+                size.stores,
+                size.skew,
+                Random::new(seed, Purpose::StoreRanks, 0),
+            ),
             store_history: Zipf::new(
                 size.district_stores(),
                 size.skew,

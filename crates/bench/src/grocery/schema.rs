@@ -20,9 +20,16 @@ pub enum Table {
 }
 
 impl Table {
-    pub const DAY: [Self; 5] = [Self::Store, Self::Product, Self::SaleLine, Self::Stock, Self::DailySummary];
-    pub const NIGHT: [Self; 6] =
-        [Self::Store, Self::Product, Self::SaleLine, Self::Stock, Self::DailySummary, Self::Delivery];
+    pub const DAY: [Self; 5] =
+        [Self::Store, Self::Product, Self::SaleLine, Self::Stock, Self::DailySummary];
+    pub const NIGHT: [Self; 6] = [
+        Self::Store,
+        Self::Product,
+        Self::SaleLine,
+        Self::Stock,
+        Self::DailySummary,
+        Self::Delivery,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -55,7 +62,9 @@ impl Table {
                 "sold_on date, store_id int, line_count bigint NOT NULL, quantity bigint NOT NULL, \
                  amount numeric(16,2) NOT NULL, PRIMARY KEY (sold_on, store_id)"
             }
-            Self::Delivery => "store_id int, sku int, quantity int NOT NULL, PRIMARY KEY (store_id, sku)",
+            Self::Delivery => {
+                "store_id int, sku int, quantity int NOT NULL, PRIMARY KEY (store_id, sku)"
+            }
         }
     }
 
@@ -68,7 +77,8 @@ impl Table {
                 " DISTRIBUTED BY (store_id)"
             }
             (Engine::Understudy, Self::Stock | Self::Delivery) => " DISTRIBUTED BY (store_id, sku)",
-            // Room for a second version of every row on its own page, so that no update touches the index.
+            // Room for a second version of every row on its own page, so that no update touches the
+            // index.
             (Engine::Postgres, Self::Stock) => " WITH (fillfactor = 50)",
             _ => "",
         };

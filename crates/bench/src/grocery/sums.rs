@@ -1,7 +1,7 @@
 //! History added up once, by day, along each dimension that a query groups by.
 //!
-//! One pass before the run turns a hundred million lines into some tens of megabytes, from which the right
-//! answer to nearly any query is a few thousand additions.
+//! One pass before the run turns a hundred million lines into some tens of megabytes, from which
+//! the right answer to nearly any query is a few thousand additions.
 
 use super::calendar::{DAYS, Day, PROVISIONAL, Period, TODAY};
 use super::history::Line;
@@ -90,7 +90,9 @@ impl DaySums {
             by_region_and_category: Default::default(),
             by_aisle: Default::default(),
             receipts_by_region: Default::default(),
-            skus_by_region: std::array::from_fn(|_| vec![0; grocery.size.products as usize / 64 + 1]),
+            skus_by_region: std::array::from_fn(|_| {
+                vec![0; grocery.size.products as usize / 64 + 1]
+            }),
             digest: 0,
         };
         let (stores, districts) = (grocery.size.district_stores(), grocery.size.districts);
@@ -99,12 +101,15 @@ impl DaySums {
             for line in grocery.lines(day, store) {
                 let totals = line.totals() * districts.into();
                 sums.by_store[store as usize - 1] += line.totals();
-                sums.by_region_and_category[region][grocery.product(line.sku).category as usize] += totals;
+                sums.by_region_and_category[region][grocery.product(line.sku).category as usize] +=
+                    totals;
                 sums.by_aisle[grocery.stock(store, line.sku).aisle as usize] += totals;
-                sums.receipts_by_region[region] += i64::from(line.line_no == 1) * i64::from(districts);
+                sums.receipts_by_region[region] +=
+                    i64::from(line.line_no == 1) * i64::from(districts);
                 sums.skus_by_region[region][line.sku as usize / 64] |= 1 << (line.sku % 64);
                 for district in 0..districts {
-                    let line = Line { receipt: line.receipt + grocery.receipt_offset(district), ..line };
+                    let line =
+                        Line { receipt: line.receipt + grocery.receipt_offset(district), ..line };
                     sums.digest += digest::sale_line(store + district * stores, &line);
                 }
             }

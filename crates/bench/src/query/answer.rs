@@ -1,7 +1,7 @@
 //! Reading a reply into exact integers.
 //!
-//! This is all the checking that is done during a run, and it catches what no timing could excuse: a null,
-//! a fraction of a cent, an unknown name, and rows that are repeated or out of order.
+//! This is all the checking that is done during a run, and it catches what no timing could excuse:
+//! a null, a fraction of a cent, an unknown name, and rows that are repeated or out of order.
 
 use chrono::NaiveDate;
 use rust_decimal::Decimal;
@@ -76,8 +76,9 @@ impl Cell {
             let value = Decimal::from_str_exact(text).ok()?.checked_mul(factor.into())?;
             if value.is_integer() { i64::try_from(value).ok() } else { None }
         };
-        let position =
-            |names: &[&str]| names.iter().position(|name| *name == text).map(|position| position as i64);
+        let position = |names: &[&str]| {
+            names.iter().position(|name| *name == text).map(|position| position as i64)
+        };
         match self {
             Self::Number => scaled(1),
             Self::Money => scaled(100),
@@ -123,8 +124,10 @@ impl Shape {
         }
         let mut numbers = [0; 4];
         for (column, cell) in cells.iter().enumerate() {
-            let text = row.text(column)?.ok_or_else(|| format!("a null in column {}", column + 1))?;
-            numbers[column] = cell.read(&text).ok_or_else(|| format!("{text:?} where {cell:?} belongs"))?;
+            let text =
+                row.text(column)?.ok_or_else(|| format!("a null in column {}", column + 1))?;
+            numbers[column] =
+                cell.read(&text).ok_or_else(|| format!("{text:?} where {cell:?} belongs"))?;
         }
         Ok(numbers)
     }

@@ -1,7 +1,8 @@
 //! Which query comes next: 92% dashboards, 7% reports and 1% ad hoc.
 //!
-//! Analysts mostly watch the busy stores and popular products, today. Over two queries in five are instead
-//! drawn evenly from all of history, where a repeat is unlikely, so that no cache can carry the run.
+//! Analysts mostly watch the busy stores and popular products, today. Over two queries in five are
+//! instead drawn evenly from all of history, where a repeat is unlikely, so that no cache can carry
+//! the run.
 
 use std::ops::RangeInclusive;
 
@@ -53,7 +54,9 @@ impl<'a> Mix<'a> {
             935..943 => Query::CategoryByRegion { category, period: self.closed(WEEK_TO_QUARTER) },
             943..955 => Query::BestSellers { store, period: self.closed(WEEK_TO_QUARTER) },
             955..970 => Query::CategoryByRegion { category, period: self.live(WEEK_TO_QUARTER) },
-            970..980 => Query::Summaries { period: self.ending_by(PROVISIONAL - 1, WEEK_TO_QUARTER) },
+            970..980 => {
+                Query::Summaries { period: self.ending_by(PROVISIONAL - 1, WEEK_TO_QUARTER) }
+            }
             980..990 => Query::Reconciliation { store },
 
             990..992 => Query::AllHistory { category },
@@ -94,9 +97,12 @@ mod tests {
             let queries: Vec<Query> =
                 (0..profile.queries_per_second * seconds).map(|_| mix.draw(None)).collect();
             let share = |count: usize| count as f64 / queries.len() as f64;
-            for (class, wanted) in [(Class::Dashboard, 0.92), (Class::Report, 0.07), (Class::AdHoc, 0.01)] {
+            for (class, wanted) in
+                [(Class::Dashboard, 0.92), (Class::Report, 0.07), (Class::AdHoc, 0.01)]
+            {
                 assert!(
-                    (share(queries.iter().filter(|query| query.class() == class).count()) - wanted).abs()
+                    (share(queries.iter().filter(|query| query.class() == class).count()) - wanted)
+                        .abs()
                         < 0.005
                 );
             }

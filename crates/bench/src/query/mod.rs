@@ -1,7 +1,7 @@
 //! What analysts ask.
 //!
-//! A [`Query`] is a value: [`mix`] draws one, [`text`] writes its SQL, [`answer`] reads the reply, and the
-//! checker works out what the reply should have been.
+//! A [`Query`] is a value: [`mix`] draws one, [`text`] writes its SQL, [`answer`] reads the reply,
+//! and the checker works out what the reply should have been.
 
 pub mod answer;
 pub mod mix;
@@ -53,7 +53,8 @@ pub enum Query {
     Reconciliation {
         store: i32,
     },
-    /// One number from each table that the nightly batch changes, so it shows all of the batch or none.
+    /// One number from each table that the nightly batch changes, so it shows all of the batch or
+    /// none.
     BatchProgress {
         store: i32,
     },
@@ -72,7 +73,8 @@ pub enum Query {
     StoreRanking {
         period: Period,
     },
-    /// Sales by aisle over closed days. Lines and stock are distributed differently, so rows must move.
+    /// Sales by aisle over closed days. Lines and stock are distributed differently, so rows must
+    /// move.
     Aisles {
         period: Period,
     },
@@ -86,9 +88,11 @@ impl Query {
     pub fn class(&self) -> Class {
         use Query::*;
         match self {
-            Receipt { .. } | StockLevel { .. } | StoreDays { .. } | ProductToday { .. } | ChainToday => {
-                Class::Dashboard
-            }
+            Receipt { .. }
+            | StockLevel { .. }
+            | StoreDays { .. }
+            | ProductToday { .. }
+            | ChainToday => Class::Dashboard,
             Categories { .. }
             | CategoryByRegion { .. }
             | BestSellers { .. }
@@ -96,9 +100,11 @@ impl Query {
             | Reconciliation { .. }
             | BatchProgress { .. }
             | AllStock => Class::Report,
-            AllHistory { .. } | Breadth { .. } | StoreRanking { .. } | Aisles { .. } | Scratch { .. } => {
-                Class::AdHoc
-            }
+            AllHistory { .. }
+            | Breadth { .. }
+            | StoreRanking { .. }
+            | Aisles { .. }
+            | Scratch { .. } => Class::AdHoc,
         }
     }
 

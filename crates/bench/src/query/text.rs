@@ -1,7 +1,7 @@
 //! The SQL of each query, the same for every server.
 //!
-//! Dashboards are prepared, as an application's would be. Reports and ad hoc queries arrive as text with
-//! their values written in, as they do from analysts' tools.
+//! Dashboards are prepared, as an application's would be. Reports and ad hoc queries arrive as text
+//! with their values written in, as they do from analysts' tools.
 
 use super::Query;
 use super::answer::Cell::{Category, Date, Money, Number, Region, Text};
@@ -18,7 +18,8 @@ const WITH_PRODUCT: &str = "JOIN product p ON p.sku = l.sku";
 pub enum Sql {
     Prepared(Prepared),
     Text(String),
-    /// Fills a table called [`SCRATCH`] and then reads it. The sender gives the table a name of its own.
+    /// Fills a table called [`SCRATCH`] and then reads it. The sender gives the table a name of its
+    /// own.
     Scratch {
         fill: String,
         read: String,
@@ -36,8 +37,9 @@ pub fn dashboard_statements() -> Vec<Prepared> {
         Query::ProductToday { sku: 1 },
         Query::ChainToday,
     ];
-    let prepared =
-        |query: Query| if let Sql::Prepared(prepared) = query.sql() { Some(prepared) } else { None };
+    let prepared = |query: Query| {
+        if let Sql::Prepared(prepared) = query.sql() { Some(prepared) } else { None }
+    };
     examples.into_iter().filter_map(prepared).collect()
 }
 
@@ -174,7 +176,9 @@ impl Query {
             Self::BestSellers { .. } => Shape::Listed(&[Text, Number, Money]),
             Self::Reconciliation { .. } => Shape::Listed(&[Number, Number, Number]),
             Self::BatchProgress { .. } => Shape::Listed(&[Number, Money, Number]),
-            Self::AllHistory { .. } | Self::Aisles { .. } => Shape::Grouped(&[Number, Number, Number, Money]),
+            Self::AllHistory { .. } | Self::Aisles { .. } => {
+                Shape::Grouped(&[Number, Number, Number, Money])
+            }
             Self::Breadth { .. } => Shape::Grouped(&[Region, Number, Number]),
             Self::StoreRanking { .. } => Shape::Listed(&[Number, Number, Money]),
         }

@@ -113,12 +113,17 @@ impl Query {
                 TODAY_BY_REGION,
                 days(TODAY, TODAY).chain([("{product}", format!(" AND l.sku = {sku}"))]).collect(),
             ),
-            Self::ChainToday => {
-                (TODAY_BY_REGION, days(TODAY, TODAY).chain([("{product}", String::new())]).collect())
-            }
+            Self::ChainToday => (
+                TODAY_BY_REGION,
+                days(TODAY, TODAY).chain([("{product}", String::new())]).collect(),
+            ),
             _ => return None,
         };
         let spelling = spellings[(choice % spellings.len() as u64) as usize];
-        Some(values.iter().fold(spelling.to_owned(), |text, (hole, value)| text.replace(hole, value)))
+        Some(
+            values
+                .iter()
+                .fold(spelling.to_owned(), |text, (hole, value)| text.replace(hole, value)),
+        )
     }
 }

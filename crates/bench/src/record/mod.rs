@@ -98,8 +98,8 @@ pub struct Answer {
     pub rows: Vec<(i64, Totals)>,
 }
 
-/// A transaction that committed, or may have. Those that were rolled back are not in the commit log, so
-/// nothing can explain an answer that shows one.
+/// A transaction that committed, or may have. Those that were rolled back are not in the commit
+/// log, so nothing can explain an answer that shows one.
 #[derive(Clone)]
 pub struct Commit {
     pub work: Work,

@@ -20,7 +20,8 @@ pub struct RolledBack {
     pub batch: Batch,
     /// From sending `ROLLBACK` until a write to rows that the batch had changed has committed.
     pub writable_after_seconds: f64,
-    /// Two scans are made on each side of the batch, since the second of any two finds the processors' caches warm.
+    /// Two scans are made on each side of the batch, since the second of any two finds the
+    /// processors' caches warm.
     pub first_scan_before_seconds: f64,
     pub scan_before_seconds: f64,
     pub scan_after_seconds: f64,

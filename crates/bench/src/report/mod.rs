@@ -1,4 +1,5 @@
-//! What a run found. The fields are the JSON that `--json` prints, so they are added to and never renamed.
+//! What a run found. The fields are the JSON that `--json` prints, so they are added to and never
+//! renamed.
 
 mod night;
 mod plot;
@@ -46,12 +47,14 @@ pub struct Report {
     /// From bringing the victims back until every node was serving.
     catch_up_seconds: Option<f64>,
     catch_up: Option<CatchUp>,
-    /// How often a slice was left with one copy, if the system could be asked. Without a fault it should be never.
+    /// How often a slice was left with one copy, if the system could be asked. Without a fault it
+    /// should be never.
     failovers: Option<u64>,
     pub(crate) night: Option<Night>,
     #[serde(skip)]
     pub(crate) costs: Vec<crate::record::Cost>,
-    /// Requests that were still waiting their turn well after the end, because the server fell behind.
+    /// Requests that were still waiting their turn well after the end, because the server fell
+    /// behind.
     unsent: usize,
     errors: BTreeMap<String, Tally>,
     failed: Tally,
@@ -94,7 +97,8 @@ impl Report {
         let Findings { record, ended, night, checked, tables_compared, failovers } = findings;
         let Record { mut requests, phases, errors, failed, catch_up, costs, .. } = record;
         requests.sort_unstable_by_key(|request| request.due);
-        let start_of = |wanted| phases.iter().find(|(_, phase)| *phase == wanted).map(|(start, _)| *start);
+        let start_of =
+            |wanted| phases.iter().find(|(_, phase)| *phase == wanted).map(|(start, _)| *start);
         let began = start_of(Phase::Healthy).unwrap_or_default();
         let measured = &requests[requests.partition_point(|request| request.due < began)..];
 
@@ -105,7 +109,8 @@ impl Report {
         let is_never_repeated =
             |request: &&Request| request.query.is_some_and(|query| times_asked[&query] == 1);
         let class_report = |class: Class| {
-            let requests: Vec<&Request> = measured.iter().filter(|request| request.class == class).collect();
+            let requests: Vec<&Request> =
+                measured.iter().filter(|request| request.class == class).collect();
             let report = ClassReport {
                 all: Waits::of(requests.iter().copied())?,
                 never_repeated: Waits::of(requests.iter().copied().filter(is_never_repeated)),
@@ -118,8 +123,11 @@ impl Report {
         };
 
         let measured_seconds = (ended - began).as_secs_f64();
-        let finished =
-            || requests.iter().filter(|request| request.succeeded && (began..ended).contains(&request.done));
+        let finished = || {
+            requests
+                .iter()
+                .filter(|request| request.succeeded && (began..ended).contains(&request.done))
+        };
         let queries = measured.iter().filter(|request| request.class.is_query()).count();
         Self {
             workload: plan.name(),
@@ -130,9 +138,12 @@ impl Report {
             plan: plan.clone(),
             load: None,
             measured_seconds,
-            queries_per_second: finished().filter(|request| request.class.is_query()).count() as f64
+            queries_per_second: finished().filter(|request| request.class.is_query()).count()
+                as f64
                 / measured_seconds,
-            changes_per_second: finished().map(|request| f64::from(request.rows_changed)).sum::<f64>()
+            changes_per_second: finished()
+                .map(|request| f64::from(request.rows_changed))
+                .sum::<f64>()
                 / measured_seconds,
             never_repeated_share: measured.iter().filter(is_never_repeated).count() as f64
                 / queries.max(1) as f64,
@@ -158,9 +169,14 @@ impl Report {
 
     /// An error if any answer was wrong or any request failed. Being slow is not an error.
     pub fn verdict(&self) -> Result<(), BenchError> {
-        match (self.checked.wrong.examples.first().cloned(), self.failed.examples.first().cloned()) {
-            (Some(first), _) => Err(BenchError::WrongAnswers { count: self.checked.wrong.count, first }),
-            (None, Some(first)) => Err(BenchError::FailedRequests { count: self.failed.count, first }),
+        match (self.checked.wrong.examples.first().cloned(), self.failed.examples.first().cloned())
+        {
+            (Some(first), _) => {
+                Err(BenchError::WrongAnswers { count: self.checked.wrong.count, first })
+            }
+            (None, Some(first)) => {
+                Err(BenchError::FailedRequests { count: self.failed.count, first })
+            }
             (None, None) => Ok(()),
         }
     }

@@ -11,7 +11,8 @@ use crate::record::night::{Batch, Night};
 pub fn write(night: &Night, engine: Engine, out: &mut Formatter<'_>) -> fmt::Result {
     writeln!(out)?;
     if let Some(copy) = &night.copy {
-        let (rows, time, rate) = (HumanCount(copy.rows), seconds(copy.seconds), count(copy.rows_per_second));
+        let (rows, time, rate) =
+            (HumanCount(copy.rows), seconds(copy.seconds), count(copy.rows_per_second));
         writeln!(out, "One stream of COPY stored {rows} rows in {time} ({rate} a second)")?;
     }
     for rolled_back in night.rolled_back_earlier.iter().chain(&night.rolled_back) {
@@ -54,22 +55,25 @@ pub fn write(night: &Night, engine: Engine, out: &mut Formatter<'_>) -> fmt::Res
 }
 
 fn write_batch(outcome: &str, ending: &str, batch: &Batch, out: &mut Formatter<'_>) -> fmt::Result {
-    let (rows, time, rate) = (HumanCount(batch.rows), seconds(batch.seconds), count(batch.rows_per_second));
+    let (rows, time, rate) =
+        (HumanCount(batch.rows), seconds(batch.seconds), count(batch.rows_per_second));
     writeln!(
         out,
         "{outcome} a batch of {rows} rows in {time} ({rate} a second), at attempt {}",
         batch.attempts
     )?;
     let [update, merge, delete, end] =
-        [batch.update_seconds, batch.merge_seconds, batch.delete_seconds, batch.end_seconds].map(seconds);
+        [batch.update_seconds, batch.merge_seconds, batch.delete_seconds, batch.end_seconds]
+            .map(seconds);
     write!(out, "  update {update}, merge {merge}, delete {delete}, {ending} {end}")?;
     match batch.most_worker_memory_bytes {
         Some(bytes) => writeln!(out, "; at most {} of memory in a worker", HumanBytes(bytes))?,
         None => writeln!(out)?,
     }
     let Some(space) = batch.space else { return Ok(()) };
-    let [journal, pinned, undecided] = [space.journal_bytes, space.pinned_bytes, space.undecided_bytes]
-        .map(|bytes| bytes as f64 / batch.rows as f64);
+    let [journal, pinned, undecided] =
+        [space.journal_bytes, space.pinned_bytes, space.undecided_bytes]
+            .map(|bytes| bytes as f64 / batch.rows as f64);
     writeln!(
         out,
         "  bytes a row, on both copies together: journal {journal:.2}, pinned {pinned:.1}, \

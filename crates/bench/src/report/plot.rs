@@ -35,7 +35,8 @@ impl Report {
             "{} on {:?}: median (blue) and worst (orange) wait, against the second when due",
             self.workload, self.engine
         );
-        let panels = page.titled(&title, ("sans-serif", 20))?.split_evenly((self.classes.len().max(1), 1));
+        let panels =
+            page.titled(&title, ("sans-serif", 20))?.split_evenly((self.classes.len().max(1), 1));
         for (panel, class) in panels.iter().zip(self.classes.keys()) {
             self.draw_class(panel, *class)?;
         }
@@ -49,19 +50,21 @@ impl Report {
     ) -> Result<(), Box<dyn Error>> {
         let end = self.requests.last().map_or(1.0, |request| request.due.as_secs_f64());
         let step = |request: &Request| (request.due.as_secs_f64() / end * STEPS).floor();
-        let requests: Vec<&Request> = self.requests.iter().filter(|request| request.class == class).collect();
+        let requests: Vec<&Request> =
+            self.requests.iter().filter(|request| request.class == class).collect();
         let points: Vec<(f64, [f64; 2])> = requests
             .chunk_by(|one, other| step(one) == step(other))
             .filter_map(|requests| {
                 let waits = Waits::of(requests.iter().copied())?;
-                let milliseconds =
-                    [waits.p50_ms, waits.worst_ms].map(|wait| (wait.0.as_secs_f64() * 1e3).max(0.01));
+                let milliseconds = [waits.p50_ms, waits.worst_ms]
+                    .map(|wait| (wait.0.as_secs_f64() * 1e3).max(0.01));
                 Some((requests[0].due.as_secs_f64(), milliseconds))
             })
             .collect();
         let decade = |milliseconds: f64| 10f64.powf(milliseconds.log10().floor());
         let low = decade(points.iter().map(|(_, [median, _])| *median).fold(1e3, f64::min));
-        let high = decade(points.iter().map(|(_, [_, worst])| *worst * 1.5).fold(low, f64::max)) * 10.0;
+        let high =
+            decade(points.iter().map(|(_, [_, worst])| *worst * 1.5).fold(low, f64::max)) * 10.0;
 
         let mut chart = ChartBuilder::on(panel)
             .margin(10)
@@ -82,13 +85,19 @@ impl Report {
             chart.draw_series(LineSeries::new(line, colour.stroke_width(1)))?;
         }
         // Labels alternate between two heights, since a phase may be shorter than its name.
-        for (mark, lowered) in
-            self.timeline.iter().filter(|mark| mark.phase != Phase::WarmUp).zip([0, 12].iter().cycle())
+        for (mark, lowered) in self
+            .timeline
+            .iter()
+            .filter(|mark| mark.phase != Phase::WarmUp)
+            .zip([0, 12].iter().cycle())
         {
             let at = mark.at_seconds.min(end);
             chart.draw_series(DashedLineSeries::new([(at, low), (at, high)], 4, 4, MARK.into()))?;
-            let label =
-                Text::new(mark.phase.label(), (3, *lowered), ("sans-serif", 13).into_font().color(&MARK));
+            let label = Text::new(
+                mark.phase.label(),
+                (3, *lowered),
+                ("sans-serif", 13).into_font().color(&MARK),
+            );
             chart.draw_series([EmptyElement::at((at, high)) + label])?;
         }
         Ok(())

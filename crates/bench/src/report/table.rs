@@ -40,7 +40,8 @@ impl Report {
                 count(load.rows as f64 / load.copy_seconds),
                 load.streams,
                 match self.engine {
-                    Engine::Postgres => format!(", and indexed them in {}", seconds(load.finish_seconds)),
+                    Engine::Postgres =>
+                        format!(", and indexed them in {}", seconds(load.finish_seconds)),
                     Engine::Understudy if load.multiplied_rows > 0 => format!(
                         ", and the workers made {} more in {}",
                         HumanCount(load.multiplied_rows),
@@ -82,31 +83,49 @@ impl Report {
             ""
         )?;
         for (class, report) in &self.classes {
-            let (window, stall) = (report.worst_10s_p99_ms.to_string(), report.longest_stall_ms.to_string());
+            let (window, stall) =
+                (report.worst_10s_p99_ms.to_string(), report.longest_stall_ms.to_string());
             writeln!(out, "{:<20}{}{window:>16}{stall:>15}", class.label(), columns(&report.all))?;
             let phases = report.phases.iter().filter(|_| report.phases.len() > 1);
-            let never_repeated = report.never_repeated.iter().map(|waits| ("never repeated", waits));
-            for (label, waits) in never_repeated.chain(phases.map(|(phase, waits)| (phase.label(), waits))) {
+            let never_repeated =
+                report.never_repeated.iter().map(|waits| ("never repeated", waits));
+            for (label, waits) in
+                never_repeated.chain(phases.map(|(phase, waits)| (phase.label(), waits)))
+            {
                 writeln!(out, "  {label:<18}{}", columns(waits))?;
             }
         }
         Ok(())
     }
 
-    fn write_catch_up(&self, catch_up: &CatchUp, took: f64, out: &mut Formatter<'_>) -> fmt::Result {
+    fn write_catch_up(
+        &self,
+        catch_up: &CatchUp,
+        took: f64,
+        out: &mut Formatter<'_>,
+    ) -> fmt::Result {
         writeln!(out, "\nEvery node was serving {} after the return", seconds(took))?;
         let (missed, stored) =
             (DecimalBytes(catch_up.missed_change_bytes), DecimalBytes(catch_up.stored_bytes));
-        writeln!(out, "  {missed} of missed changes had been kept, and the victims ended with {stored}")?;
-        let mut samples =
-            catch_up.progress.iter().step_by(catch_up.progress.len().div_ceil(PROGRESS_LINES).max(1));
+        writeln!(
+            out,
+            "  {missed} of missed changes had been kept, and the victims ended with {stored}"
+        )?;
+        let mut samples = catch_up
+            .progress
+            .iter()
+            .step_by(catch_up.progress.len().div_ceil(PROGRESS_LINES).max(1));
         samples.try_for_each(|progress| writeln!(out, "  {progress}"))
     }
 
     fn write_checks(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out)?;
         for (code, tally) in &self.errors {
-            writeln!(out, "Saw {} errors of kind {code}, such as {}", tally.count, tally.examples[0])?;
+            writeln!(
+                out,
+                "Saw {} errors of kind {code}, such as {}",
+                tally.count, tally.examples[0]
+            )?;
         }
         if let Some(failovers) = self.failovers {
             writeln!(out, "Slices failed over {failovers} times")?;
@@ -136,7 +155,8 @@ impl Report {
 }
 
 fn columns(waits: &Waits) -> String {
-    let [p50, p99, worst] = [waits.p50_ms, waits.p99_ms, waits.worst_ms].map(|wait| wait.to_string());
+    let [p50, p99, worst] =
+        [waits.p50_ms, waits.p99_ms, waits.worst_ms].map(|wait| wait.to_string());
     format!("{:>10}{:>9}{p50:>10}{p99:>10}{worst:>10}", waits.requests, waits.retried)
 }
 

@@ -1,7 +1,7 @@
 //! Statistics of waits, and which phase each request counts in.
 //!
-//! Percentiles are exact. A request that failed or was never sent counts with the wait that it had reached,
-//! so giving up can only understate how bad it was, and never removes it.
+//! Percentiles are exact. A request that failed or was never sent counts with the wait that it had
+//! reached, so giving up can only understate how bad it was, and never removes it.
 
 use std::fmt;
 use std::time::Duration;
@@ -46,7 +46,8 @@ impl Waits {
     /// `None` if there are no requests.
     pub fn of<'a>(requests: impl IntoIterator<Item = &'a Request>) -> Option<Self> {
         let mut retried = 0;
-        let requests = requests.into_iter().inspect(|request| retried += usize::from(request.attempts > 1));
+        let requests =
+            requests.into_iter().inspect(|request| retried += usize::from(request.attempts > 1));
         let mut waits: Vec<Duration> = requests.map(Request::wait).collect();
         waits.sort_unstable();
         let worst_ms = Wait(*waits.last()?);
@@ -80,13 +81,15 @@ pub fn longest_stall(requests: &[&Request]) -> Wait {
     let mut successes: Vec<Duration> =
         requests.iter().filter(|request| request.succeeded).map(|request| request.done).collect();
     successes.sort_unstable();
-    // Whichever request has waited longest when a success or its own end comes has been through the whole gap.
+    // Whichever request has waited longest when a success or its own end comes has been through the
+    // whole gap.
     let mut by_end: Vec<&Request> = requests.to_vec();
     by_end.sort_unstable_by_key(|request| std::cmp::Reverse(request.done));
     let mut earliest_due = Duration::MAX;
     let stalls = by_end.into_iter().map(|request| {
         earliest_due = earliest_due.min(request.due);
-        let previous_success = successes[..successes.partition_point(|done| *done < request.done)].last();
+        let previous_success =
+            successes[..successes.partition_point(|done| *done < request.done)].last();
         request.done.saturating_sub(earliest_due.max(previous_success.copied().unwrap_or_default()))
     });
     Wait(stalls.max().unwrap_or_default())
@@ -94,7 +97,8 @@ pub fn longest_stall(requests: &[&Request]) -> Wait {
 
 /// The phase in which a request fell due, unless a fault or a batch began while it was waiting.
 pub fn phase_of(request: &Request, phases: &[(Duration, Phase)]) -> Phase {
-    let (before, after) = phases.split_at(phases.partition_point(|(start, _)| *start <= request.due));
+    let (before, after) =
+        phases.split_at(phases.partition_point(|(start, _)| *start <= request.due));
     let latest = |is_fault: bool| {
         before.iter().map(|(_, phase)| *phase).rfind(|phase| (*phase >= Phase::Failure) == is_fault)
     };
@@ -136,7 +140,8 @@ mod tests {
     fn a_freeze_that_the_p99_hides_shows_as_a_stall_and_in_its_window() {
         let frozen = 100_000..102_000;
         let done = |due| if frozen.contains(&due) { frozen.end } else { due + 1 };
-        let requests: Vec<Request> = (0..600_000).step_by(10).map(|due| request(due, done(due))).collect();
+        let requests: Vec<Request> =
+            (0..600_000).step_by(10).map(|due| request(due, done(due))).collect();
         let requests: Vec<&Request> = requests.iter().collect();
         assert_eq!(Waits::of(requests.iter().copied()).unwrap().p99_ms.0.as_millis(), 1);
         assert_eq!(longest_stall(&requests).0.as_millis(), 2000);
@@ -145,18 +150,30 @@ mod tests {
 
     #[test]
     fn neither_idleness_nor_one_slow_request_is_a_stall() {
-        let requests = [request(0, 1), request(5000, 5030), request(5009, 5010), request(5019, 5020)];
+        let requests =
+            [request(0, 1), request(5000, 5030), request(5009, 5010), request(5019, 5020)];
         assert_eq!(longest_stall(&requests.each_ref()).0.as_millis(), 10);
     }
 
     #[test]
     fn a_request_that_a_fault_interrupts_counts_in_the_failure() {
         use Phase::*;
-        let phases =
-            [(0, WarmUp), (10, Healthy), (20, Failure), (30, Degraded), (40, CatchingUp), (50, Recovered)];
+        let phases = [
+            (0, WarmUp),
+            (10, Healthy),
+            (20, Failure),
+            (30, Degraded),
+            (40, CatchingUp),
+            (50, Recovered),
+        ];
         let phases = phases.map(|(start, phase)| (Duration::from_millis(start), phase));
-        let cases =
-            [(5, 15, WarmUp), (11, 12, Healthy), (19, 35, Failure), (39, 45, Degraded), (60, 61, Recovered)];
+        let cases = [
+            (5, 15, WarmUp),
+            (11, 12, Healthy),
+            (19, 35, Failure),
+            (39, 45, Degraded),
+            (60, 61, Recovered),
+        ];
         for (due, done, phase) in cases {
             assert_eq!(phase_of(&request(due, done), &phases), phase);
         }

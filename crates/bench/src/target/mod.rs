@@ -56,13 +56,16 @@ impl Target {
     /// The ids of the server's processes, as far as they are known. PostgreSQL's have children.
     pub async fn processes(&self) -> Result<Vec<i32>, BenchError> {
         Ok(match (&self.system, &self.postgres) {
-            (Some(system), _) => system.status().await?.nodes.iter().filter_map(|node| node.pid).collect(),
+            (Some(system), _) => {
+                system.status().await?.nodes.iter().filter_map(|node| node.pid).collect()
+            }
             (None, Some(postgres)) => postgres.postmasters(),
             (None, None) => Vec::new(),
         })
     }
 
-    /// Lets a temporary PostgreSQL finish the work that loading left it, so that the run does not pay for it.
+    /// Lets a temporary PostgreSQL finish the work that loading left it, so that the run does not
+    /// pay for it.
     pub async fn settle(&self, server: &Arc<Server>) -> Result<(), BenchError> {
         match &self.postgres {
             Some(_) => postgres::settle(server).await,
@@ -74,7 +77,10 @@ impl Target {
 pub fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
     let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
     let action = format!("create a directory in {}", parent.display());
-    tempfile::Builder::new().prefix("understudy-bench-").tempdir_in(parent).map_err(BenchError::io(action))
+    tempfile::Builder::new()
+        .prefix("understudy-bench-")
+        .tempdir_in(parent)
+        .map_err(BenchError::io(action))
 }
 
 /// Consecutive ports that are free, and that no other run will choose while this lasts.
@@ -106,8 +112,10 @@ impl Ports {
 pub fn output(command: &mut Command) -> Result<String, BenchError> {
     let words = [command.get_program()].into_iter().chain(command.get_args());
     let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
-    let output = command.stdin(Stdio::null()).output().map_err(BenchError::io(format!("run `{line}`")))?;
-    let [printed, complaints] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    let output =
+        command.stdin(Stdio::null()).output().map_err(BenchError::io(format!("run `{line}`")))?;
+    let [printed, complaints] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     if output.status.success() {
         Ok(printed.into_owned())
     } else {

@@ -1,8 +1,8 @@
 //! The system to compare with: a temporary PostgreSQL that makes the same promises, and is tuned to
 //! do as well as it can.
 //!
-//! Like Understudy, it acknowledges a commit only when two copies have synced it. Everything that does not
-//! weaken that is set in its favour, and `--set` can try anything else.
+//! Like Understudy, it acknowledges a commit only when two copies have synced it. Everything that
+//! does not weaken that is set in its favour, and `--set` can try anything else.
 
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
@@ -31,7 +31,11 @@ pub struct Postgres {
 }
 
 impl Postgres {
-    pub fn start(options: &TargetOptions, size: Size, connections: u32) -> Result<Self, BenchError> {
+    pub fn start(
+        options: &TargetOptions,
+        size: Size,
+        connections: u32,
+    ) -> Result<Self, BenchError> {
         let postgres = Self {
             programs: options.postgres_bin.clone().map_or_else(installed_programs, Ok)?,
             dir: temporary_dir(options.temp_dir.as_deref())?,
@@ -43,17 +47,30 @@ impl Postgres {
                 .map_err(BenchError::io("give PostgreSQL its directory"))?;
         }
         let [primary, standby] = COPIES;
-        let initdb =
-            ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync", primary];
+        let initdb = [
+            "--username=postgres",
+            "--auth=trust",
+            "--encoding=UTF8",
+            "--locale=C",
+            "--no-sync",
+            primary,
+        ];
         output(postgres.command("initdb").args(initdb))?;
         let settings = settings(size, connections) + &options.set.join("\n") + "\n";
         let file = postgres.dir.path().join(primary).join("postgresql.conf");
         std::fs::write(file, settings).map_err(BenchError::io("write PostgreSQL's settings"))?;
         postgres.launch(primary, postgres.ports.first)?;
-        let copy =
-            ["--checkpoint=fast", "--write-recovery-conf", "--pgdata", standby, "--dbname", &postgres.url()];
+        let copy = [
+            "--checkpoint=fast",
+            "--write-recovery-conf",
+            "--pgdata",
+            standby,
+            "--dbname",
+            &postgres.url(),
+        ];
         output(postgres.command("pg_basebackup").args(copy))?;
-        // From here on no commit returns until the standby has it, so there is no need to wait for it to join.
+        // From here on no commit returns until the standby has it, so there is no need to wait for
+        // it to join.
         postgres.launch(standby, postgres.ports.first + 1)?;
         Ok(postgres)
     }
@@ -65,7 +82,8 @@ impl Postgres {
     /// The process ids of the primary and the standby.
     pub fn postmasters(&self) -> Vec<i32> {
         let id = |copy: &str| {
-            let file = std::fs::read_to_string(self.dir.path().join(copy).join("postmaster.pid")).ok()?;
+            let file =
+                std::fs::read_to_string(self.dir.path().join(copy).join("postmaster.pid")).ok()?;
             file.lines().next()?.parse().ok()
         };
         COPIES.into_iter().filter_map(id).collect()
@@ -73,7 +91,8 @@ impl Postgres {
 
     fn launch(&self, copy: &str, port: u16) -> Result<(), BenchError> {
         let log = format!("{copy}.log");
-        let start = ["start", "--wait", "--pgdata", copy, "--log", &log, "-o", &format!("-p {port}")];
+        let start =
+            ["start", "--wait", "--pgdata", copy, "--log", &log, "-o", &format!("-p {port}")];
         output(self.command("pg_ctl").args(start)).map(drop).map_err(|_| BenchError::Command {
             command: format!("pg_ctl {}", start.join(" ")),
             output: std::fs::read_to_string(self.dir.path().join(&log)).unwrap_or_default(),
@@ -92,8 +111,9 @@ impl Postgres {
 
 impl Drop for Postgres {
     fn drop(&mut self) {
-        for copy in
-            COPIES.into_iter().filter(|copy| self.dir.path().join(copy).join("postmaster.pid").exists())
+        for copy in COPIES
+            .into_iter()
+            .filter(|copy| self.dir.path().join(copy).join("postmaster.pid").exists())
         {
             if let Err(error) =
                 output(self.command("pg_ctl").args(["stop", "--mode=immediate", "--pgdata", copy]))
@@ -177,18 +197,26 @@ fn memory_mib() -> Option<u64> {
     Some(kib >> 10)
 }
 
-/// The directory on the path that has the server's programs, or else Debian's newest, which is never on the path.
+/// The directory on the path that has the server's programs, or else Debian's newest, which is
+/// never on the path.
 fn installed_programs() -> Result<PathBuf, BenchError> {
     let version = |dir: &Path| dir.file_name()?.to_str()?.parse::<u32>().ok();
-    let debian =
-        std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|entry| entry.path());
+    let debian = std::fs::read_dir("/usr/lib/postgresql")
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
     let newest = debian.max_by_key(|dir| version(dir)).map(|dir| dir.join("bin"));
     let path = std::env::var_os("PATH").unwrap_or_default();
     std::env::split_paths(&path)
         .chain(newest)
-        .find(|dir| ["initdb", "pg_ctl", "pg_basebackup"].iter().all(|program| dir.join(program).exists()))
+        .find(|dir| {
+            ["initdb", "pg_ctl", "pg_basebackup"].iter().all(|program| dir.join(program).exists())
+        })
         .ok_or_else(|| {
-            BenchError::Options("PostgreSQL's server is not installed; name it with --postgres-bin".into())
+            BenchError::Options(
+                "PostgreSQL's server is not installed; name it with --postgres-bin".into(),
+            )
         })
 }
 
@@ -196,7 +224,8 @@ fn unprivileged_user() -> Result<Option<User>, BenchError> {
     if !Uid::effective().is_root() {
         return Ok(None);
     }
-    let user = ["postgres", "nobody"].into_iter().find_map(|name| User::from_name(name).ok().flatten());
+    let user =
+        ["postgres", "nobody"].into_iter().find_map(|name| User::from_name(name).ok().flatten());
     user.map(Some).ok_or_else(|| {
         BenchError::Options("PostgreSQL will not run as root, and there is no user postgres".into())
     })

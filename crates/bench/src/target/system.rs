@@ -59,7 +59,8 @@ impl Node {
 
     /// Only for a node that is not running.
     pub fn erase(&self) -> Result<(), BenchError> {
-        std::fs::remove_dir_all(&self.dir).map_err(BenchError::io(format!("erase {}", self.dir.display())))
+        std::fs::remove_dir_all(&self.dir)
+            .map_err(BenchError::io(format!("erase {}", self.dir.display())))
     }
 }
 
@@ -77,7 +78,10 @@ impl System {
         let mut system = Self::running(&parent.path().join("system"), options.program.as_deref())?;
         let credentials = parent.path().join("credentials");
         system.temporary = Some(parent);
-        let port = system.ports.insert(Ports::reserve(options.gateways.unwrap_or(1).min(100) as u16)?).first;
+        let port = system
+            .ports
+            .insert(Ports::reserve(options.gateways.unwrap_or(1).min(100) as u16)?)
+            .first;
         let mut up = system.command("up");
         up.args(["--detach", "--no-restart"]);
         let numbers = [
@@ -93,7 +97,8 @@ impl System {
         if options.tls {
             output(Command::new(&system.program).args(["credentials", "--to"]).arg(&credentials))?;
             let password = std::fs::read_to_string(credentials.join("password"));
-            system.password = Some(password.map_err(BenchError::io("read the password"))?.trim().to_owned());
+            system.password =
+                Some(password.map_err(BenchError::io("read the password"))?.trim().to_owned());
             up.arg("--credentials").arg(credentials);
         }
         output(&mut up)?;
@@ -102,8 +107,11 @@ impl System {
 
     /// One for each gateway.
     pub async fn urls(&self) -> Result<Vec<String>, BenchError> {
-        let query =
-            self.password.as_ref().map(|password| format!("?password={password}")).unwrap_or_default();
+        let query = self
+            .password
+            .as_ref()
+            .map(|password| format!("?password={password}"))
+            .unwrap_or_default();
         Ok(self.status().await?.sql.into_iter().map(|url| url + &query).collect())
     }
 

@@ -1,6 +1,8 @@
-//! DuckDB as the yardstick: the same rows, the same texts and the same cores, in its own storage format.
+//! DuckDB as the yardstick: the same rows, the same texts and the same cores, in its own storage
+//! format.
 //!
-//! It runs through its Python package, so that the program need not link it, and while the server is idle.
+//! It runs through its Python package, so that the program need not link it, and while the server
+//! is idle.
 
 use std::path::Path;
 use std::process::Command;
@@ -23,10 +25,15 @@ pub fn measure(
     let pieces = Piece::all(scale);
     let write = |index: usize| {
         let piece = pieces[index];
-        std::fs::write(directory.join(format!("{}-{:06}.csv", piece.table.name, piece.number)), piece.csv())
+        std::fs::write(
+            directory.join(format!("{}-{:06}.csv", piece.table.name, piece.number)),
+            piece.csv(),
+        )
     };
-    let tables: Vec<_> = TABLES.iter().map(|table| (table.name, table.required_columns())).collect();
-    let job = json!({ "threads": parallel::cores(), "tables": tables, "queries": queries, "runs": runs });
+    let tables: Vec<_> =
+        TABLES.iter().map(|table| (table.name, table.required_columns())).collect();
+    let job =
+        json!({ "threads": parallel::cores(), "tables": tables, "queries": queries, "runs": runs });
     (parallel::map(pieces.len(), write).into_iter())
         .chain([std::fs::write(directory.join("job.json"), job.to_string())])
         .chain([std::fs::write(directory.join("measure.py"), include_str!("duckdb.py"))])

@@ -1,6 +1,7 @@
 //! The 22 queries of TPC-H, one at a time and warm, with every answer checked.
 //!
-//! This borrows the benchmark's data and queries but not its rules, so its figures are not TPC-H results.
+//! This borrows the benchmark's data and queries but not its rules, so its figures are not TPC-H
+//! results.
 
 mod duckdb;
 mod queries;
@@ -43,7 +44,8 @@ pub struct Options {
     /// Let Understudy keep partial results from one run of a query to the next, as it usually does.
     #[arg(long, conflicts_with = "postgres")]
     result_reuse: bool,
-    /// Also time DuckDB and compare with its answers, through a Python that has the `duckdb` package.
+    /// Also time DuckDB and compare with its answers, through a Python that has the `duckdb`
+    /// package.
     #[arg(long, value_name = "PYTHON")]
     duckdb: Option<PathBuf>,
     /// Print the report as JSON.
@@ -73,7 +75,8 @@ impl Measured {
 
 pub async fn run(options: &Options) -> Result<(), BenchError> {
     let scale = options.scale_factor;
-    // Below this the generator gives a part the same supplier twice, and above it keys outgrow their columns.
+    // Below this the generator gives a part the same supplier twice, and above it keys outgrow
+    // their columns.
     if !(0.01..=10_000.0).contains(&scale) {
         return Err(BenchError::Options("--scale-factor must be from 0.01 to 10000".into()));
     }
@@ -85,7 +88,8 @@ pub async fn run(options: &Options) -> Result<(), BenchError> {
     // Only a temporary PostgreSQL looks at the size, to make room in its buffers.
     let size = Size { sale_lines: (scale * 8e6) as u64, ..Profile::SMALL.size };
     let target =
-        Target::sized(&options.target, Profile::SMALL.workers, size, options.loaders + 1, &say).await?;
+        Target::sized(&options.target, Profile::SMALL.workers, size, options.loaders + 1, &say)
+            .await?;
     let server = Server::identify(&target.urls).await?;
     if !options.reuse {
         say(&format!("Loading scale factor {scale}"));
@@ -117,7 +121,10 @@ pub async fn run(options: &Options) -> Result<(), BenchError> {
 
     let report = judge(&server, scale, &ours, theirs.as_deref());
     if options.json {
-        println!("{}", serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?);
+        println!(
+            "{}",
+            serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?
+        );
     } else {
         println!("{report}");
     }
@@ -161,7 +168,9 @@ fn judge(server: &Server, scale: f64, ours: &[Measured], theirs: Option<&[Measur
             rows: ours.answer.len(),
             median: Times { seconds: ours.median(), duckdb_seconds: theirs.map(Measured::median) },
             wrong: theirs
-                .and_then(|theirs| queries::difference_from_peer(query, &theirs.answer, &ours.answer))
+                .and_then(|theirs| {
+                    queries::difference_from_peer(query, &theirs.answer, &ours.answer)
+                })
                 .or_else(|| is_published.then(from_published).flatten()),
         }
     };

@@ -1,4 +1,5 @@
-//! The 22 queries, with the values that the specification validates with, and the checking of their answers.
+//! The 22 queries, with the values that the specification validates with, and the checking of their
+//! answers.
 
 use tpchgen::q_and_a::{answers_sf1, queries};
 
@@ -75,10 +76,13 @@ pub fn difference_from_peer(number: usize, expected: &Answer, found: &Answer) ->
 
 /// Allows for `expected` having been divided in floating point.
 pub fn difference(expected: &Answer, found: &Answer) -> Option<String> {
-    compare(expected, found, |_, expected, found| agree(expected, found, |number| number.abs() * 1e-12))
+    compare(expected, found, |_, expected, found| {
+        agree(expected, found, |number| number.abs() * 1e-12)
+    })
 }
 
-/// How `found` differs from the answer published for scale factor 1, which is rounded to two places.
+/// How `found` differs from the answer published for scale factor 1, which is rounded to two
+/// places.
 pub fn difference_from_published(number: usize, found: &Answer) -> Option<String> {
     let published = answers_sf1::answer(number as i32).expect("there are 22 answers");
     let values = |line: &str| line.split('|').map(str::to_owned).collect();
@@ -99,13 +103,18 @@ fn agree(expected: &str, found: &str, tolerance: impl Fn(f64) -> f64) -> bool {
     }
 }
 
-fn compare(expected: &Answer, found: &Answer, same: impl Fn(usize, &str, &str) -> bool) -> Option<String> {
+fn compare(
+    expected: &Answer,
+    found: &Answer,
+    same: impl Fn(usize, &str, &str) -> bool,
+) -> Option<String> {
     if expected.len() != found.len() {
         return Some(format!("{} rows instead of {}", found.len(), expected.len()));
     }
     let same_row = |expected: &[String], found: &[String]| {
         expected.len() == found.len()
-            && (0..found.len()).all(|column| same(column, expected[column].trim(), found[column].trim()))
+            && (0..found.len())
+                .all(|column| same(column, expected[column].trim(), found[column].trim()))
     };
     let (expected, found) =
         expected.iter().zip(found).find(|(expected, found)| !same_row(expected, found))?;

@@ -48,10 +48,13 @@ impl Times {
 
 impl Report {
     pub fn verdict(&self) -> Result<(), BenchError> {
-        let complaint = |outcome: &Outcome| Some(format!("Q{}: {}", outcome.query, outcome.wrong.as_ref()?));
+        let complaint =
+            |outcome: &Outcome| Some(format!("Q{}: {}", outcome.query, outcome.wrong.as_ref()?));
         let wrong: Vec<_> = self.queries.iter().filter_map(complaint).collect();
         match wrong.first() {
-            Some(first) => Err(BenchError::WrongAnswers { count: wrong.len(), first: first.clone() }),
+            Some(first) => {
+                Err(BenchError::WrongAnswers { count: wrong.len(), first: first.clone() })
+            }
             None => Ok(()),
         }
     }
@@ -61,7 +64,9 @@ impl fmt::Display for Times {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:9.1} ms", self.seconds * 1e3)?;
         match self.duckdb_seconds {
-            Some(theirs) => write!(out, "   DuckDB {:8.1} ms {:6.2} ×", theirs * 1e3, self.seconds / theirs),
+            Some(theirs) => {
+                write!(out, "   DuckDB {:8.1} ms {:6.2} ×", theirs * 1e3, self.seconds / theirs)
+            }
             None => Ok(()),
         }
     }
@@ -75,12 +80,16 @@ impl fmt::Display for Report {
             self.scale_factor, self.cores, self.server
         )?;
         for Outcome { query, rows, median, wrong } in &self.queries {
-            let complaint = wrong.as_ref().map(|how| format!("   WRONG: {how}")).unwrap_or_default();
+            let complaint =
+                wrong.as_ref().map(|how| format!("   WRONG: {how}")).unwrap_or_default();
             writeln!(out, "Q{query:<2} {rows:6} rows{median}{complaint}")?;
         }
         writeln!(out, "geometric mean {}\n", self.geometric_mean)?;
         if self.references.is_empty() {
-            write!(out, "Answers were compared only from run to run: pass --duckdb, or use scale factor 1.")
+            write!(
+                out,
+                "Answers were compared only from run to run: pass --duckdb, or use scale factor 1."
+            )
         } else {
             write!(out, "Answers were compared with {}.", self.references.join(" and "))
         }

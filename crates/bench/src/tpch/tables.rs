@@ -1,7 +1,7 @@
 //! The eight tables: how they are declared, generated and loaded.
 //!
-//! A large table is generated in independent pieces, so that several `COPY` statements can load it at once
-//! and nothing larger than a piece is ever held in memory.
+//! A large table is generated in independent pieces, so that several `COPY` statements can load it
+//! at once and nothing larger than a piece is ever held in memory.
 
 use std::fmt::{Display, Write};
 use std::pin::pin;
@@ -24,7 +24,8 @@ pub struct Table {
     pub name: &'static str,
     columns: &'static str,
     key: &'static str,
-    /// Orders lie with their lines and parts with their suppliers' offers, so those joins move no rows.
+    /// Orders lie with their lines and parts with their suppliers' offers, so those joins move no
+    /// rows.
     layout: &'static str,
     /// At scale factor 1; each is about 25 MB of text. Zero for a table that does not grow.
     pieces: u8,
@@ -181,7 +182,9 @@ pub async fn load(server: &Arc<Server>, scale: f64, streams: usize) -> Result<u6
         let Table { name, key, layout, .. } = table;
         let layout = if server.engine == Engine::Understudy { layout } else { "" };
         let columns = table.required_columns();
-        connection.set_up(&format!("CREATE TABLE {name} ({columns}, PRIMARY KEY ({key})) {layout}")).await?;
+        connection
+            .set_up(&format!("CREATE TABLE {name} ({columns}, PRIMARY KEY ({key})) {layout}"))
+            .await?;
     }
     let copy = |piece: Piece| async move {
         let copied = piece.copy(&mut server.connect_later()).await;
@@ -190,7 +193,8 @@ pub async fn load(server: &Arc<Server>, scale: f64, streams: usize) -> Result<u6
     let counts: Vec<u64> =
         stream::iter(Piece::all(scale)).map(copy).buffer_unordered(streams).try_collect().await?;
     if server.engine == Engine::Postgres {
-        // Without it, the correlated subqueries of Q17 and Q20 scan the table once for each outer row.
+        // Without it, the correlated subqueries of Q17 and Q20 scan the table once for each outer
+        // row.
         connection.set_up("CREATE INDEX ON lineitem (l_partkey, l_suppkey)").await?;
     }
     for table in &TABLES {

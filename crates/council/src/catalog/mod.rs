@@ -27,7 +27,9 @@ use self::quota::{Charges, charge_for, charge_for_all};
 use crate::CouncilError;
 
 /// Counts the commits that have changed the catalog.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct CatalogVersion(pub u64);
 
 /// The value under one key of the catalog, such as a table's definition.
@@ -35,8 +37,8 @@ pub struct CatalogVersion(pub u64);
 pub struct CatalogEntry {
     /// Encoded by the SQL layer. The council never looks inside it.
     pub value: Bytes,
-    /// The stored rows that this entry keeps alive. Workers drop them once no snapshot can see any entry
-    /// that owns them.
+    /// The stored rows that this entry keeps alive. Workers drop them once no snapshot can see any
+    /// entry that owns them.
     pub table: Option<TableId>,
 }
 
@@ -70,7 +72,10 @@ impl CatalogView {
     }
 
     /// The entries whose keys start with `prefix`, in the order of their keys.
-    pub fn scan<'v>(&'v self, prefix: &'v str) -> impl Iterator<Item = (&'v str, &'v CatalogEntry)> {
+    pub fn scan<'v>(
+        &'v self,
+        prefix: &'v str,
+    ) -> impl Iterator<Item = (&'v str, &'v CatalogEntry)> {
         let from_prefix = self.entries.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
         from_prefix
             .map(|(key, (entry, _))| (key.as_str(), entry))
@@ -83,7 +88,8 @@ impl CatalogView {
         self.has_gaps
     }
 
-    /// Two views of equal version, and without gaps, hold the same entries, so this can key a cache.
+    /// Two views of equal version, and without gaps, hold the same entries, so this can key a
+    /// cache.
     pub fn version(&self) -> CatalogVersion {
         CatalogVersion(self.commits)
     }
@@ -162,12 +168,14 @@ impl Catalog {
         // Most snapshots are young, and the horizon may be hours old, so undo from the newest end.
         let mut view = self.latest.clone();
         view.newest = self.base.newest;
-        for (commit, before_images) in self.recent.iter().rev().zip(self.before_images.iter().rev()) {
+        for (commit, before_images) in self.recent.iter().rev().zip(self.before_images.iter().rev())
+        {
             if commit.timestamp <= snapshot {
                 view.newest = commit.timestamp;
                 break;
             } else if commit.visible_from <= snapshot {
-                // No commit that is undone after this one has changed its keys, or it would have failed.
+                // No commit that is undone after this one has changed its keys, or it would have
+                // failed.
                 view.has_gaps = true;
                 continue;
             }
@@ -196,8 +204,9 @@ impl Catalog {
     ) -> Result<(), CouncilError> {
         self.reaches(snapshot)?;
         let unseen = self.recent.iter().rev().take_while(|commit| commit.timestamp > snapshot);
-        let mut changes =
-            unseen.filter(|commit| commit.timestamp <= upto).flat_map(|commit| commit.changes.iter());
+        let mut changes = unseen
+            .filter(|commit| commit.timestamp <= upto)
+            .flat_map(|commit| commit.changes.iter());
         match changes.find(|change| keys.clone().any(|key| matches_key(key, &change.key))) {
             Some(change) => Err(CouncilError::Conflict { key: change.key.clone() }),
             None => Ok(()),
@@ -206,7 +215,11 @@ impl Catalog {
 
     /// Fails if the changes would take their author, or all users, over quota. Changes that remove
     /// more than they write always pass, so that a user who is at the limit can drop things.
-    pub fn check_quota(&self, changes: &[CatalogChange], author: Author) -> Result<(), CouncilError> {
+    pub fn check_quota(
+        &self,
+        changes: &[CatalogChange],
+        author: Author,
+    ) -> Result<(), CouncilError> {
         let Some(user) = author else { return Ok(()) };
         let (mut written, mut removed) = (0, 0);
         for CatalogChange { key, entry } in changes {
@@ -215,7 +228,11 @@ impl Catalog {
                 _ => written += charge_for(key, entry.as_ref()),
             }
         }
-        if written <= removed { Ok(()) } else { self.base.charges.admit(&self.recent_charges, user, written) }
+        if written <= removed {
+            Ok(())
+        } else {
+            self.base.charges.admit(&self.recent_charges, user, written)
+        }
     }
 
     /// Installs the changes of a transaction that is decided at `timestamp`.
@@ -233,10 +250,13 @@ impl Catalog {
         }
     }
 
-    /// Forgets what only snapshots below `horizon` could see, and gives the tables that lost their entry.
+    /// Forgets what only snapshots below `horizon` could see, and gives the tables that lost their
+    /// entry.
     pub fn advance_horizon(&mut self, horizon: Timestamp) -> Vec<TableId> {
         let mut disowned = BTreeSet::new();
-        while let Some(commit) = self.recent.front().filter(|commit| commit.timestamp <= horizon).cloned() {
+        while let Some(commit) =
+            self.recent.front().filter(|commit| commit.timestamp <= horizon).cloned()
+        {
             let replaced = self.base.apply(&commit).into_iter().flatten();
             disowned.extend(replaced.filter_map(|(entry, _)| entry.table));
             self.recent_charges.refund(commit.author, charge_for_all(&commit.changes));
@@ -283,7 +303,11 @@ impl Catalog {
 
     fn reaches(&self, snapshot: Timestamp) -> Result<(), CouncilError> {
         let horizon = self.base.newest;
-        if snapshot < horizon { Err(CouncilError::SnapshotTooOld { snapshot, horizon }) } else { Ok(()) }
+        if snapshot < horizon {
+            Err(CouncilError::SnapshotTooOld { snapshot, horizon })
+        } else {
+            Ok(())
+        }
     }
 }
 

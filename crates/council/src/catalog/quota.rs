@@ -1,9 +1,10 @@
 //! Limits on the catalog, which every council member and every gateway holds in memory.
 //!
-//! Each version of an entry is charged to the user who wrote it, for as long as any snapshot can see
-//! it. Charging old versions too matters: otherwise a user could hold a snapshot open and rewrite
-//! one comment for ever. The council tests a quota in the log entry that decides the commit, so
-//! concurrent transactions cannot pass it together, and they share no counter on which to conflict.
+//! Each version of an entry is charged to the user who wrote it, for as long as any snapshot can
+//! see it. Charging old versions too matters: otherwise a user could hold a snapshot open and
+//! rewrite one comment for ever. The council tests a quota in the log entry that decides the
+//! commit, so concurrent transactions cannot pass it together, and they share no counter on which
+//! to conflict.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};

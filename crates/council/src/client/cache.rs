@@ -26,7 +26,8 @@ pub(super) struct OtherState {
     pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     pub dropped: RoaringTreemap,
     pub quarantine: Quarantine,
-    /// How new a worker's own slices are. The map's version speaks for all slices, so it may be older.
+    /// How new a worker's own slices are. The map's version speaks for all slices, so it may be
+    /// older.
     own_slices: MapVersion,
     gateway_changes: u64,
     dropped_count: usize,
@@ -72,7 +73,8 @@ impl StateCache {
         known.advance_horizon(horizon);
         drop(known);
         if subscription == Subscription::MapAndCatalog {
-            // After the map and the catalog: a reader that finds a reservation gone needs its commit.
+            // After the map and the catalog: a reader that finds a reservation gone needs its
+            // commit.
             self.reservations.lock().learn(cursor.reservations, reservations);
         }
         let mut rest = self.rest.write();
@@ -95,7 +97,8 @@ impl StateCache {
     pub fn learn_roles(&self, roles: &[(SliceId, Roles)], version: Option<MapVersion>) {
         self.map.send_if_modified(|map| {
             let version = version.unwrap_or_default().max(map.version);
-            if version == map.version && roles.iter().all(|(slice, new)| new.epoch <= map.roles(*slice).epoch)
+            if version == map.version
+                && roles.iter().all(|(slice, new)| new.epoch <= map.roles(*slice).epoch)
             {
                 return false;
             }

@@ -87,7 +87,11 @@ impl Client {
     }
 
     /// For a transaction that this client has proposed, and not yet told the council to forget.
-    pub fn visibility_of(&self, transaction: TransactionId, snapshot: Timestamp) -> ProposalVisibility {
+    pub fn visibility_of(
+        &self,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> ProposalVisibility {
         let known = self.commits.known.lock();
         match known.committed.get(&transaction.sequence) {
             Some(&timestamp) => ProposalVisibility::Committed(timestamp),

@@ -35,8 +35,11 @@ struct State {
 
 impl FastPath {
     pub fn new(host: &Host, members: u32) -> FastPath {
-        let state =
-            State { vote: None, disabled_until: Instant::now(), rotation: host.random() as u16 as u32 };
+        let state = State {
+            vote: None,
+            disabled_until: Instant::now(),
+            rotation: host.random() as u16 as u32,
+        };
         FastPath { host: host.clone(), members, state: Mutex::new(state) }
     }
 
@@ -65,8 +68,14 @@ impl FastPath {
         None
     }
 
-    fn ask(&self, member: u32, request: &Request) -> impl Future<Output = Result<bytes::Bytes, ()>> + use<> {
+    fn ask(
+        &self,
+        member: u32,
+        request: &Request,
+    ) -> impl Future<Output = Result<bytes::Bytes, ()>> + use<> {
         let reply = self.host.call(CouncilId(member).into(), Service::Council, request);
-        async move { if let Ok(Reply::Answer { answer, .. }) = reply.await { Ok(answer) } else { Err(()) } }
+        async move {
+            if let Ok(Reply::Answer { answer, .. }) = reply.await { Ok(answer) } else { Err(()) }
+        }
     }
 }

@@ -57,9 +57,12 @@ impl Link {
         assert!(members > 0, "a council has members");
         let now = Instant::now();
         let route = Route { first: CouncilId(0), rerouted_until: now, through_peers_until: now };
-        let cluster =
-            layout.clusters().iter().find(|cluster| cluster.iter().any(|&it| host.node == it.into()));
-        let peers = cluster.into_iter().flatten().copied().filter(|&it| host.node != it.into()).collect();
+        let cluster = layout
+            .clusters()
+            .iter()
+            .find(|cluster| cluster.iter().any(|&it| host.node == it.into()));
+        let peers =
+            cluster.into_iter().flatten().copied().filter(|&it| host.node != it.into()).collect();
         Link { host: host.clone(), members, peers, route: Mutex::new(route) }
     }
 
@@ -78,7 +81,8 @@ impl Link {
         }
     }
 
-    /// One peer at a time, so that a council which is really down gets no more than twice the questions.
+    /// One peer at a time, so that a council which is really down gets no more than twice the
+    /// questions.
     async fn ask_through_peers(&self, question: &Question) -> Bytes {
         let is_cut_off = Instant::now() < self.route.lock().through_peers_until;
         if !is_cut_off {
@@ -87,7 +91,8 @@ impl Link {
         loop {
             for &peer in &self.peers {
                 let reply = self.host.call(peer.into(), Service::Council, question);
-                if let Ok(Ok(Some(answer))) = timeout(question.delay() + PEER_TIMEOUT, reply).await {
+                if let Ok(Ok(Some(answer))) = timeout(question.delay() + PEER_TIMEOUT, reply).await
+                {
                     probe!("council: a worker asked through a peer");
                     self.route.lock().through_peers_until = Instant::now() + REROUTE_PERIOD;
                     return answer;
@@ -102,7 +107,9 @@ impl Link {
         let link = self.clone();
         self.host.serve(Service::Council, move |_, question: Question| {
             let link = link.clone();
-            async move { timeout(question.delay() + PEER_TIMEOUT, link.ask_members(question)).await.ok() }
+            async move {
+                timeout(question.delay() + PEER_TIMEOUT, link.ask_members(question)).await.ok()
+            }
         });
     }
 
@@ -117,7 +124,8 @@ impl Link {
                 unheard.insert(next);
                 let (member, reply) =
                     (next, self.host.call::<_, Reply>(next.into(), Service::Council, &request));
-                attempts.push(async move { (member, timeout(ATTEMPT_TIMEOUT + delay, reply).await) });
+                attempts
+                    .push(async move { (member, timeout(ATTEMPT_TIMEOUT + delay, reply).await) });
             }
             next = CouncilId((next.0 + 1) % self.members);
             let mut next_attempt = Instant::now().max(began + delay) + ASK_ANOTHER_AFTER;
@@ -136,7 +144,8 @@ impl Link {
                     Ok(Ok(Reply::Status(_))) => _ = unheard.remove(&member),
                     _ => {}
                 }
-                // The pause grows with the outage, so that thousands of workers do not hammer a dead council.
+                // The pause grows with the outage, so that thousands of workers do not hammer a
+                // dead council.
                 let pause = (began.elapsed() / 8).clamp(MIN_PAUSE, MAX_PAUSE);
                 next_attempt = next_attempt.min(Instant::now() + pause);
             }
@@ -149,13 +158,17 @@ impl Link {
         if member != leader && leader_is_silent {
             probe!("council: a client asked through a follower");
             (route.first, route.rerouted_until) = (member, now + REROUTE_PERIOD);
-        } else if leader.0 < self.members && (member != route.first || now >= route.rerouted_until) {
+        } else if leader.0 < self.members && (member != route.first || now >= route.rerouted_until)
+        {
             route.first = leader;
         }
     }
 
     /// Gives up on `waiting` if the council is down. One that is only slow is waited for.
-    pub async fn bounded<T>(&self, waiting: impl Future<Output = Option<T>>) -> Result<T, CouncilError> {
+    pub async fn bounded<T>(
+        &self,
+        waiting: impl Future<Output = Option<T>>,
+    ) -> Result<T, CouncilError> {
         tokio::select! {
             biased;
             outcome = waiting => outcome.ok_or(CouncilError::Unavailable { down: Vec::new() }),

@@ -21,8 +21,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_host::Host;
 use understudy_placement::{
-    CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId, WorkerId,
+    CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId,
+    Timestamp, TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -35,13 +35,14 @@ use self::holds::Holds;
 use self::link::Link;
 use crate::batcher::Batcher;
 use crate::protocol::{
-    HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, TimestampReply, TimestampRequest, WATCH_HOLD,
+    HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, TimestampReply, TimestampRequest,
+    WATCH_HOLD,
 };
 use crate::state::updates::Subscription;
 use crate::state::{Command, Registration, fingerprint};
 use crate::{
-    CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Decision, IssuedTimestamp,
-    MemberStatus, Suspicion,
+    CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Decision,
+    IssuedTimestamp, MemberStatus, Suspicion,
 };
 
 /// A node's connection to the council. Clones share everything.
@@ -70,7 +71,13 @@ impl Client {
             let (link, cache, commits) = (link.clone(), cache.clone(), commits.clone());
             let fast_path = Arc::new(FastPath::new(host, config.members));
             move |callers| {
-                fetch_timestamps(link.clone(), fast_path.clone(), cache.clone(), commits.clone(), callers)
+                fetch_timestamps(
+                    link.clone(),
+                    fast_path.clone(),
+                    cache.clone(),
+                    commits.clone(),
+                    callers,
+                )
             }
         });
         let positions = Batcher::start(host, {
@@ -99,7 +106,12 @@ impl Client {
         let mut previous = Incarnation::default();
         let incarnation = loop {
             match self
-                .propose(Command::Register { node: host.node, process: self.process, previous, layout })
+                .propose(Command::Register {
+                    node: host.node,
+                    process: self.process,
+                    previous,
+                    layout,
+                })
                 .await?
             {
                 Registration::Granted(incarnation) => break incarnation,
@@ -127,11 +139,15 @@ impl Client {
 
     /// A timestamp for a commit that is to be proposed [`At`](crate::When::At) it. `tables` must
     /// name every table that the transaction has written to.
-    pub async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<IssuedTimestamp, CouncilError> {
+    pub async fn timestamp_for_changes(
+        &self,
+        tables: Vec<TableId>,
+    ) -> Result<IssuedTimestamp, CouncilError> {
         self.link.bounded(self.stamps.call(tables)).await
     }
 
-    /// For each table, a timestamp at or above those of all commits to it that had theirs before this call began.
+    /// For each table, a timestamp at or above those of all commits to it that had theirs before
+    /// this call began.
     pub async fn last_changed(&self, tables: Vec<TableId>) -> Result<Vec<Timestamp>, CouncilError> {
         self.ask(Question::LastChanged(tables)).await
     }
@@ -169,7 +185,8 @@ impl Client {
         self.refresh(Subscription::Map).await
     }
 
-    /// The same for these slices alone. Thousands of workers that each asked for the whole map would swamp the council.
+    /// The same for these slices alone. Thousands of workers that each asked for the whole map
+    /// would swamp the council.
     pub async fn refresh_slices(&self, slices: Vec<SliceId>) -> Result<(), CouncilError> {
         let roles: Vec<_> = self.ask(Question::Roles(slices)).await?;
         self.cache.learn_roles(&roles, None);
@@ -192,14 +209,17 @@ impl Client {
         suspicion: Option<Suspicion>,
     ) -> Result<Vec<ChangeResult>, CouncilError> {
         let slices: Vec<_> = changes.iter().map(|change| change.slice).collect();
-        let results: Vec<ChangeResult> = self.ask(Question::Reconfigure { from, changes, suspicion }).await?;
+        let results: Vec<ChangeResult> =
+            self.ask(Question::Reconfigure { from, changes, suspicion }).await?;
         assert_eq!(results.len(), slices.len(), "every slice named is in the layout");
-        let roles: Vec<_> = slices.into_iter().zip(results.iter().map(|result| result.roles)).collect();
+        let roles: Vec<_> =
+            slices.into_iter().zip(results.iter().map(|result| result.roles)).collect();
         self.cache.learn_roles(&roles, None);
         Ok(results)
     }
 
-    /// Moves the map's version, so that whoever gets a later timestamp can tell that something has happened.
+    /// Moves the map's version, so that whoever gets a later timestamp can tell that something has
+    /// happened.
     pub async fn advance_map_version(&self) -> Result<(), CouncilError> {
         self.propose(Command::AdvanceMapVersion).await
     }
@@ -214,8 +234,9 @@ impl Client {
         self.link.bounded(self.positions.call((slice, epoch, position))).await
     }
 
-    /// The highest of the slice's floor and the positions that the council has witnessed. `reconfigure`
-    /// checks a restarted sender's floor against it again, so a witness that lands in between is not missed.
+    /// The highest of the slice's floor and the positions that the council has witnessed.
+    /// `reconfigure` checks a restarted sender's floor against it again, so a witness that lands in
+    /// between is not missed.
     pub async fn witnessed(&self, slice: SliceId) -> Result<Position, CouncilError> {
         self.ask(Question::Witnessed(slice)).await
     }
@@ -238,8 +259,9 @@ impl Client {
         self.cache.rest.read().quarantine.workers.contains(&worker)
     }
 
-    /// Puts a worker's question to a gateway through other nodes. `None` means that for `max_wait` the gateway did
-    /// not answer them either. While they themselves cannot be heard, this does not return.
+    /// Puts a worker's question to a gateway through other nodes. `None` means that for `max_wait`
+    /// the gateway did not answer them either. While they themselves cannot be heard, this does not
+    /// return.
     pub async fn ask_through_others(
         &self,
         gateway: GatewayId,
@@ -255,7 +277,9 @@ impl Client {
     /// not return.
     pub async fn cannot_reach(&self, worker: WorkerId, max_wait: Duration) -> bool {
         let Link { host, members, .. } = &*self.link;
-        crate::indirect::ask(host, (&[], *members), (worker.into(), Bytes::new()), max_wait).await.is_none()
+        crate::indirect::ask(host, (&[], *members), (worker.into(), Bytes::new()), max_wait)
+            .await
+            .is_none()
     }
 
     /// Whether no snapshot can reach this table's rows any more. Known to workers only.
@@ -283,8 +307,8 @@ impl Client {
         self.cache.catalog.read().at(snapshot)
     }
 
-    /// Gives [`CouncilError::Conflict`] if a commit changed one of these keys, present or absent, in
-    /// `(snapshot, upto]`. This client must have obtained `upto`, or a later timestamp.
+    /// Gives [`CouncilError::Conflict`] if a commit changed one of these keys, present or absent,
+    /// in `(snapshot, upto]`. This client must have obtained `upto`, or a later timestamp.
     pub fn check_catalog<'k>(
         &self,
         keys: impl IntoIterator<Item = &'k String, IntoIter: Clone>,
@@ -305,7 +329,8 @@ impl Client {
         self.ask(Question::Outcome(transaction)).await
     }
 
-    /// The error to give if no majority has answered pings for some seconds, counted from the first asking.
+    /// The error to give if no majority has answered pings for some seconds, counted from the first
+    /// asking.
     pub fn outage(&self) -> Option<CouncilError> {
         self.link.outage()
     }
@@ -315,18 +340,24 @@ impl Client {
         self.link.ask_every_member(Request::Status).await
     }
 
-    /// The operator's word that the members now running, a bare majority, have current disks and may start
-    /// without the rest. Gives the members that heard it.
+    /// The operator's word that the members now running, a bare majority, have current disks and
+    /// may start without the rest. Gives the members that heard it.
     pub async fn start_with_fewer(&self) -> Vec<CouncilId> {
         let replies = self.link.ask_every_member(Request::StartWithFewer).await;
         (0..).zip(replies).filter_map(|(member, reply)| reply.map(|_| CouncilId(member))).collect()
     }
 
-    async fn ask<Answer: DeserializeOwned>(&self, question: Question) -> Result<Answer, CouncilError> {
+    async fn ask<Answer: DeserializeOwned>(
+        &self,
+        question: Question,
+    ) -> Result<Answer, CouncilError> {
         self.link.bounded(self.link.ask(question).map(Some)).await
     }
 
-    async fn propose<Answer: DeserializeOwned>(&self, command: Command) -> Result<Answer, CouncilError> {
+    async fn propose<Answer: DeserializeOwned>(
+        &self,
+        command: Command,
+    ) -> Result<Answer, CouncilError> {
         self.ask(Question::Propose(command)).await
     }
 
@@ -338,16 +369,20 @@ impl Client {
     }
 
     async fn refresh(&self, subscription: Subscription) -> Result<Arc<Map>, CouncilError> {
-        let update =
-            self.ask(Question::Update { subscription, known: self.cache.cursor(subscription) }).await?;
+        let update = self
+            .ask(Question::Update { subscription, known: self.cache.cursor(subscription) })
+            .await?;
         self.cache.learn(subscription, update);
         Ok(self.map())
     }
 
     async fn follow_updates(self) {
         let subscription = self.subscription();
-        let watchers =
-            if let Subscription::Worker(_) = subscription { self.map().layout.worker_count() } else { 1 };
+        let watchers = if let Subscription::Worker(_) = subscription {
+            self.map().layout.worker_count()
+        } else {
+            1
+        };
         let hold = WATCH_HOLD.max(HOLD_PER_WATCHER * watchers as u32);
         loop {
             let known = self.cache.cursor(subscription);
@@ -397,5 +432,7 @@ async fn fetch_timestamps(
     let (map_version, catalog_version) = (update.cursor.map, update.cursor.catalog);
     cache.learn(Subscription::MapAndCatalog, update);
     let timestamps = (first.0..).take(count as usize).map(Timestamp);
-    timestamps.map(|timestamp| IssuedTimestamp { timestamp, map_version, catalog_version }).collect()
+    timestamps
+        .map(|timestamp| IssuedTimestamp { timestamp, map_version, catalog_version })
+        .collect()
 }

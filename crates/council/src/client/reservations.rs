@@ -105,7 +105,9 @@ impl Reservations {
         resources: &[Resource],
         at: Timestamp,
     ) -> BTreeSet<TransactionId> {
-        resources.iter().for_each(|&resource| self.reads.entry(resource).or_default().note(reader, at));
+        resources
+            .iter()
+            .for_each(|&resource| self.reads.entry(resource).or_default().note(reader, at));
         let holders = resources.iter().filter_map(|resource| self.holders.get(resource)).flatten();
         let precedes = |(&holder, &since)| (since < at && Some(holder) != reader).then_some(holder);
         holders.filter_map(precedes).collect()
@@ -145,7 +147,8 @@ impl Client {
         Ok(())
     }
 
-    /// Whether the council would now let the transaction commit at `snapshot`. Once false, it stays so.
+    /// Whether the council would now let the transaction commit at `snapshot`. Once false, it stays
+    /// so.
     pub async fn can_backdate(
         &self,
         transaction: TransactionId,

@@ -49,7 +49,8 @@ pub(super) struct Detector {
     proposals: Arc<Batcher<Command, Bytes>>,
     /// The machine of each worker, in order.
     machines: Vec<MachineId>,
-    /// Gives whether this member has a steady link to the rest. All who are waiting share one check.
+    /// Gives whether this member has a steady link to the rest. All who are waiting share one
+    /// check.
     self_checks: Batcher<(), bool>,
     suspicions: Mutex<Suspicions>,
     /// The machines that are being tested for packet loss.
@@ -77,12 +78,25 @@ impl Detector {
             let host = host.clone();
             move |callers: Vec<()>| {
                 let (host, members) = (host.clone(), remote_members.clone());
-                async move { vec![members.is_empty() || host.has_any_steady_link(&members).await; callers.len()] }
+                async move {
+                    vec![
+                        members.is_empty() || host.has_any_steady_link(&members).await;
+                        callers.len()
+                    ]
+                }
             }
         });
         let suspicions = Mutex::new(Suspicions::new(machines.clone()));
         let (host, under_test) = (host.clone(), Mutex::default());
-        Arc::new(Detector { host, machine, proposals, machines, self_checks, suspicions, under_test })
+        Arc::new(Detector {
+            host,
+            machine,
+            proposals,
+            machines,
+            self_checks,
+            suspicions,
+            under_test,
+        })
     }
 
     /// Whether to evict a running incarnation of the suspect on the word of `from`.
@@ -99,7 +113,9 @@ impl Detector {
             }
         }
         // A quarantined worker is left with a slice only if its peer is silent to the leader too.
-        if self.is_only_one_quarantined(reporter, suspect) && evidence.suspect != LinkQuality::Silent {
+        if self.is_only_one_quarantined(reporter, suspect)
+            && evidence.suspect != LinkQuality::Silent
+        {
             return false;
         }
         let mut suspicions = self.suspicions.lock();
@@ -107,8 +123,9 @@ impl Detector {
         if is_accepted && suspicions.is_flapping(suspect) && !self.is_quarantined(suspect) {
             probe!("council: a flapping worker is quarantined");
             let detector = self.clone();
-            self.host
-                .spawn(async move { detector.quarantine(vec![suspect], "it keeps falling silent").await });
+            self.host.spawn(async move {
+                detector.quarantine(vec![suspect], "it keeps falling silent").await
+            });
         }
         is_accepted
     }
@@ -137,7 +154,8 @@ impl Detector {
 
     /// No packet is lost inside a machine, so a stall there would show only that it is busy.
     async fn steadiness_of(&self, worker: WorkerId) -> LinkQuality {
-        let is_steady = !self.host.is_remote(worker.into()) || self.host.has_steady_link(worker.into()).await;
+        let is_steady =
+            !self.host.is_remote(worker.into()) || self.host.has_steady_link(worker.into()).await;
         if is_steady { LinkQuality::Steady } else { LinkQuality::Unsteady }
     }
 
@@ -166,15 +184,25 @@ impl Detector {
         let tested = &nodes[..nodes.len().min(MAX_LINKS_TESTED)];
         if self.host.has_any_lossy_link(tested).await && self.has_sound_network().await {
             probe!("council: a lossy machine is quarantined");
-            let workers = (0..).map(WorkerId).zip(&self.machines).filter(|(_, other)| **other == machine);
-            self.quarantine(workers.map(|(worker, _)| worker).collect(), "the machine loses packets").await;
+            let workers =
+                (0..).map(WorkerId).zip(&self.machines).filter(|(_, other)| **other == machine);
+            self.quarantine(
+                workers.map(|(worker, _)| worker).collect(),
+                "the machine loses packets",
+            )
+            .await;
         }
         self.under_test.lock().remove(&machine);
     }
 
     async fn quarantine(&self, workers: Vec<WorkerId>, reason: &str) {
         let names = Vec::from_iter(workers.iter().map(WorkerId::to_string)).join(", ");
-        if self.proposals.call(Command::SetQuarantined { workers, quarantined: true }).await.is_some() {
+        if self
+            .proposals
+            .call(Command::SetQuarantined { workers, quarantined: true })
+            .await
+            .is_some()
+        {
             tracing::warn!("quarantined {names}: {reason}");
         }
     }
@@ -185,7 +213,9 @@ impl Detector {
         let mut probations = BTreeMap::<WorkerId, Probation>::new();
         loop {
             sleep(REVIEW_PERIOD).await;
-            probations.retain(|_, it| it.released_at.is_none_or(|at| at.elapsed() < PROBATION_RESET_AFTER));
+            probations.retain(|_, it| {
+                it.released_at.is_none_or(|at| at.elapsed() < PROBATION_RESET_AFTER)
+            });
             let workers = self.machine.state().quarantine.workers.clone();
             if workers.is_empty() {
                 continue;
@@ -195,8 +225,9 @@ impl Detector {
             let mut released = Vec::new();
             for (worker, link) in workers.into_iter().zip(links) {
                 let probation = probations.entry(worker).or_insert_with(Probation::first);
-                released
-                    .extend(probation.review(is_reliable && link == LinkQuality::Steady).then_some(worker));
+                released.extend(
+                    probation.review(is_reliable && link == LinkQuality::Steady).then_some(worker),
+                );
             }
             if released.is_empty() {
                 continue;
@@ -204,7 +235,9 @@ impl Detector {
             let release = Command::SetQuarantined { workers: released.clone(), quarantined: false };
             if self.proposals.call(release).await.is_some() {
                 probe!("council: a worker is released from quarantine");
-                released.iter().for_each(|worker| tracing::info!("released {worker} from quarantine"));
+                released
+                    .iter()
+                    .for_each(|worker| tracing::info!("released {worker} from quarantine"));
             }
         }
     }
@@ -222,7 +255,8 @@ impl Probation {
             (self.length, self.steady_since) = ((self.length * 2).min(MAX_PROBATION), None);
         }
         self.steady_since = is_steady.then(|| self.steady_since.unwrap_or(now));
-        self.released_at = self.steady_since.filter(|since| now - *since >= self.length).map(|_| now);
+        self.released_at =
+            self.steady_since.filter(|since| now - *since >= self.length).map(|_| now);
         self.released_at.is_some()
     }
 }

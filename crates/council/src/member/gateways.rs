@@ -43,8 +43,10 @@ impl Gateways {
     }
 
     pub fn note_dead(&mut self, gateway: GatewayId, incarnation: Incarnation) {
-        self.watches
-            .insert((gateway, incarnation), Watch { oldest: None, silent_for: SNAPSHOTS_RELEASED_AFTER });
+        self.watches.insert(
+            (gateway, incarnation),
+            Watch { oldest: None, silent_for: SNAPSHOTS_RELEASED_AFTER },
+        );
     }
 
     /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has
@@ -59,13 +61,16 @@ impl Gateways {
             let incarnation = status.incarnation;
             let watch = self.watches.entry((gateway, incarnation)).or_default();
             watch.silent_for = watch.silent_for.saturating_add(1);
-            let expired = watch.silent_for > EXPIRED_AFTER || (status.expired && watch.oldest.is_none());
+            let expired =
+                watch.silent_for > EXPIRED_AFTER || (status.expired && watch.oldest.is_none());
             if expired != status.expired {
                 review.commands.push(Command::SetExpired { gateway, incarnation, expired });
             }
             if watch.silent_for <= SNAPSHOTS_RELEASED_AFTER {
                 horizon = horizon.min(watch.oldest.unwrap_or_default());
-                review.missing.extend((watch.silent_for > MISSING_AFTER).then_some((gateway, incarnation)));
+                review
+                    .missing
+                    .extend((watch.silent_for > MISSING_AFTER).then_some((gateway, incarnation)));
             }
         }
         if horizon > state.horizon {

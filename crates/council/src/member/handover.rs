@@ -32,8 +32,9 @@ pub(super) async fn hand_over_if_lossy(host: &Host, raft: &Raft, members: Vec<Co
             continue;
         }
         // Finding a link lossy takes seconds, in which another member may have come back.
-        let is_lossy =
-            async { host.has_any_lossy_link(&nodes).await && !host.has_any_steady_link(&nodes).await };
+        let is_lossy = async {
+            host.has_any_lossy_link(&nodes).await && !host.has_any_steady_link(&nodes).await
+        };
         if let (true, Some(successor)) = futures::join!(is_lossy, volunteer(host, &members)) {
             probe!("council: a lossy leader hands over");
             tracing::warn!("this machine loses packets: handing the council over to {successor}");

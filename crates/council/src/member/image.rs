@@ -1,8 +1,8 @@
 //! Everything that a member keeps on disk: its vote, a snapshot, and the log after it.
 //!
-//! It is one file: a whole [`Image`], then the [`Record`]s that changed it, each with a length and a checksum.
-//! Reading stops at the first record that fails its checksum. A torn write and a flipped bit thus both give an
-//! older image, and recovery treats every image as possibly old.
+//! It is one file: a whole [`Image`], then the [`Record`]s that changed it, each with a length and
+//! a checksum. Reading stops at the first record that fails its checksum. A torn write and a
+//! flipped bit thus both give an older image, and recovery treats every image as possibly old.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,13 +30,16 @@ pub(super) enum Record {
 }
 
 impl Image {
-    /// Every member of a new council starts from this same image, as if `council-0` had led in term 0 and
-    /// logged the membership. No step of founding is left to be run twice.
+    /// Every member of a new council starts from this same image, as if `council-0` had led in term
+    /// 0 and logged the membership. No step of founding is left to be run twice.
     pub fn founding(members: u32) -> Image {
         let vote = Vote::new_committed(0, 0);
-        let membership = Membership::new_with_defaults(vec![(0..members).collect::<BTreeSet<_>>()], []);
-        let entry =
-            Entry { log_id: LogId::new(vote.leader_id, 0), payload: EntryPayload::Membership(membership) };
+        let membership =
+            Membership::new_with_defaults(vec![(0..members).collect::<BTreeSet<_>>()], []);
+        let entry = Entry {
+            log_id: LogId::new(vote.leader_id, 0),
+            payload: EntryPayload::Membership(membership),
+        };
         Image { vote, snapshot: None, purged: None, entries: BTreeMap::from([(0, entry)]) }
     }
 
@@ -48,7 +51,8 @@ impl Image {
         self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id)
     }
 
-    /// Of two images, the one for which this is greater holds every committed entry that the other does.
+    /// Of two images, the one for which this is greater holds every committed entry that the other
+    /// does.
     pub fn last(&self) -> Option<LogId> {
         self.last_in_log().max(self.last_in_snapshot())
     }

@@ -101,7 +101,8 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
         }
     };
     let handover = hand_over_if_lossy(&context.host, &raft, context.remote_members().collect());
-    futures::future::join4(review, renew, leader_state.detector.review_quarantine(), handover).await;
+    futures::future::join4(review, renew, leader_state.detector.review_quarantine(), handover)
+        .await;
 }
 
 impl LeaderState {
@@ -117,10 +118,12 @@ impl LeaderState {
         proposals.call(Command::NewTimestampRange).await?;
         let (proposals, members) =
             (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
-        let detector = Detector::new(&context.host, context.machine.clone(), proposals.clone(), members);
+        let detector =
+            Detector::new(&context.host, context.machine.clone(), proposals.clone(), members);
         let issued_to = {
             let state = context.machine.state();
-            let processes = state.nodes.gateways().iter().map(|(&gateway, it)| (gateway, it.incarnation));
+            let processes =
+                state.nodes.gateways().iter().map(|(&gateway, it)| (gateway, it.incarnation));
             processes.map(|process| (process, Timestamp(state.timestamps.floor))).collect()
         };
         Some(LeaderState {
@@ -129,7 +132,9 @@ impl LeaderState {
             vote,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
-            changes: Mutex::new(Changes::after(Timestamp(context.machine.state().timestamps.floor))),
+            changes: Mutex::new(Changes::after(Timestamp(
+                context.machine.state().timestamps.floor,
+            ))),
             confirmations,
             proposals,
             detector,
@@ -151,7 +156,8 @@ impl LeaderState {
                 let latest = |&table| state.changes.latest(table).max(issued.latest(table));
                 Some(encode(&tables.iter().map(latest).collect::<Vec<_>>()))
             }
-            Question::Update { subscription, known } | Question::Watch { subscription, known, .. } => {
+            Question::Update { subscription, known }
+            | Question::Watch { subscription, known, .. } => {
                 if let Question::Watch { hold, .. } = *question {
                     let _ = timeout(hold, self.await_update(subscription, known)).await;
                 }
@@ -176,7 +182,9 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 let state = machine.state();
                 let commits = state.decisions.commits_of(gateway);
-                Some(encode(&Vec::from_iter(commits.filter(|(id, _)| id.incarnation < incarnation))))
+                Some(encode(&Vec::from_iter(
+                    commits.filter(|(id, _)| id.incarnation < incarnation),
+                )))
             }
             Question::GatewaysActiveSince(snapshot) => {
                 self.confirmations.call(()).await?;
@@ -206,8 +214,8 @@ impl LeaderState {
         let state = self.context.machine.state();
         let commits_after = |((gateway, incarnation), since)| {
             let commits = state.decisions.commits_of(gateway);
-            let new =
-                commits.filter(|(id, commit)| id.incarnation == incarnation && commit.timestamp > since);
+            let new = commits
+                .filter(|(id, commit)| id.incarnation == incarnation && commit.timestamp > since);
             new.map(|(id, commit)| (id.sequence, commit.timestamp)).collect()
         };
         // Under one lock, so that whoever has a later timestamp and then asks finds these noted.
@@ -219,7 +227,9 @@ impl LeaderState {
             "timestamps come only from the reserved range"
         );
         changes.note(&wanted.changing, self.last_issued(&state));
-        self.issued_to.lock().extend(wanted.commits.map(|(process, _)| (process, self.last_issued(&state))));
+        self.issued_to
+            .lock()
+            .extend(wanted.commits.map(|(process, _)| (process, self.last_issued(&state))));
         drop(changes);
         let issued = TimestampReply {
             first,
@@ -235,7 +245,8 @@ impl LeaderState {
 
     fn issue(&self, state: &State, count: u64) -> Option<Timestamp> {
         let range = state.timestamps;
-        let advance = |last: u64| Some(last.max(range.floor) + count).filter(|&last| last <= range.ceiling);
+        let advance =
+            |last: u64| Some(last.max(range.floor) + count).filter(|&last| last <= range.ceiling);
         let before = self.last_issued.fetch_update(Ordering::SeqCst, Ordering::SeqCst, advance);
         if self.last_issued(state).0 + count > range.floor + TIMESTAMP_RANGE_SIZE / 2 {
             self.running_low.notify_one();
@@ -249,7 +260,8 @@ impl LeaderState {
 
     async fn await_update(&self, subscription: Subscription, mut known: Cursor) {
         let mut cursor = self.context.machine.watch_cursor();
-        let pause = PAUSE_PER_WORKER * self.context.machine.state().slices.layout().worker_count() as u32;
+        let pause =
+            PAUSE_PER_WORKER * self.context.machine.state().slices.layout().worker_count() as u32;
         for round in 0.. {
             let update = self.context.machine.state().update(subscription, known);
             if !update.is_empty() {
@@ -279,8 +291,11 @@ impl LeaderState {
             let state = self.context.machine.state();
             let refuse = |change: &Change| {
                 let roles = state.slices.roles(change.slice)?;
-                let refusal =
-                    if roles.epoch == change.from_epoch { Refusal::Uncorroborated } else { Refusal::Epoch };
+                let refusal = if roles.epoch == change.from_epoch {
+                    Refusal::Uncorroborated
+                } else {
+                    Refusal::Epoch
+                };
                 Some(ChangeResult { roles, refusal: Some(refusal) })
             };
             return Some(encode(&changes.iter().filter_map(refuse).collect::<Vec<_>>()));
@@ -288,12 +303,14 @@ impl LeaderState {
         self.proposals.call(Command::Reconfigure { from, changes: changes.to_vec() }).await
     }
 
-    /// Whether a change removes a copy held by the suspect's newest incarnation. An older incarnation is dead
-    /// for certain, and replacing a witness costs no redundancy, so neither needs to be corroborated.
+    /// Whether a change removes a copy held by the suspect's newest incarnation. An older
+    /// incarnation is dead for certain, and replacing a witness costs no redundancy, so neither
+    /// needs to be corroborated.
     fn evicts_newest(&self, changes: &[Change], suspect: WorkerId) -> bool {
         let state = self.context.machine.state();
         changes.iter().any(|change| {
-            let old = state.slices.roles(change.slice).filter(|roles| roles.epoch == change.from_epoch);
+            let old =
+                state.slices.roles(change.slice).filter(|roles| roles.epoch == change.from_epoch);
             let copy = old.and_then(|roles| roles.copies().find(|copy| copy.worker == suspect));
             copy.is_some_and(|copy| {
                 state.nodes.is_newest(copy) && change.roles.copies().all(|kept| kept != copy)
@@ -315,14 +332,17 @@ impl LeaderState {
         for (gateway, incarnation) in review.missing {
             let leader_state = self.clone();
             self.context.host.spawn(async move {
-                if let Some(Err(NetworkError::Refused(_))) = leader_state.ping(gateway.into()).await {
+                if let Some(Err(NetworkError::Refused(_))) = leader_state.ping(gateway.into()).await
+                {
                     leader_state.gateways.lock().note_dead(gateway, incarnation);
                 }
             });
         }
         // Whatever fails is proposed again by the next review.
-        futures::future::join_all(review.commands.into_iter().map(|command| self.proposals.call(command)))
-            .await;
+        futures::future::join_all(
+            review.commands.into_iter().map(|command| self.proposals.call(command)),
+        )
+        .await;
     }
 }
 
@@ -336,7 +356,8 @@ async fn append(raft: Raft, vote: Vote, commands: Vec<Command>) -> Vec<Bytes> {
 
 /// Gives back the callers if a majority, this member included, still accepts `vote`.
 async fn confirm(context: Arc<MemberContext>, vote: Vote, callers: Vec<()>) -> Vec<()> {
-    let ask = |member| send::<bool>(&context.host, member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
+    let ask =
+        |member| send::<bool>(&context.host, member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
     let mut answers: FuturesUnordered<_> = context.others().map(ask).collect();
     let mut needed = context.members / 2;
     while needed > 0 {

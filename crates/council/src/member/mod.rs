@@ -67,8 +67,8 @@ pub fn serve(host: &Host, config: Config) {
     }));
 }
 
-/// A follower campaigns after the leader's lease (the maximum) and a random timeout: 0.9 to 1.1 seconds of
-/// silence, or a dozen heartbeats.
+/// A follower campaigns after the leader's lease (the maximum) and a random timeout: 0.9 to 1.1
+/// seconds of silence, or a dozen heartbeats.
 fn raft_config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 75,
@@ -112,14 +112,18 @@ struct MemberContext {
 }
 
 async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallible, Failure> {
-    let NodeId::Council(id) = host.node else { return Err("only a council node can be a member".into()) };
+    let NodeId::Council(id) = host.node else {
+        return Err("only a council node can be a member".into());
+    };
     let (image, damaged) = match host.disk.read(store::FILE)?.map(|file| Image::parse(&file)) {
         Some(Ok(image)) => (image, false),
         Some(Err(error @ DecodeError::Version(_))) => return Err(error.into()),
         unreadable => (Image::founding(members), unreadable.is_some()),
     };
     if damaged && members == 1 {
-        return Err("the council's log is damaged, and there is no other member to recover from".into());
+        return Err(
+            "the council's log is damaged, and there is no other member to recover from".into()
+        );
     }
     let store = Store::new(host, image);
     let context = Arc::new(MemberContext {
@@ -140,8 +144,14 @@ async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallib
         async move { context.fences.learn_terms(&context.host).await }
     });
     let config = Arc::new(raft_config().validate()?);
-    let raft =
-        Raft::new(id.0, config, Peers(host.clone()), context.store.clone(), context.machine.clone()).await?;
+    let raft = Raft::new(
+        id.0,
+        config,
+        Peers(host.clone()),
+        context.store.clone(),
+        context.machine.clone(),
+    )
+    .await?;
     if fingerprint(context.machine.state().slices.layout()) != fingerprint(&layout) {
         return Err(CouncilError::WrongTopology(host.node).into());
     }
@@ -166,7 +176,10 @@ impl MemberContext {
         crate::indirect::serve(&self.host);
     }
 
-    async fn follow_elections(self: &Arc<MemberContext>, raft: &Raft) -> Result<Infallible, Failure> {
+    async fn follow_elections(
+        self: &Arc<MemberContext>,
+        raft: &Raft,
+    ) -> Result<Infallible, Failure> {
         let mut metrics = raft.server_metrics();
         let (mut seen, mut election_pause) = (None, MIN_ELECTION_PAUSE);
         let mut role_task: Option<tokio::task::AbortHandle> = None;
@@ -177,17 +190,18 @@ impl MemberContext {
             };
             if seen.replace((vote, leading)) != Some((vote, leading)) {
                 role_task.take().inspect(|role_task| role_task.abort());
-                let winner =
-                    Some(CouncilId(vote.leader_id.node_id)).filter(|&id| vote.committed && id != self.id);
+                let winner = Some(CouncilId(vote.leader_id.node_id))
+                    .filter(|&id| vote.committed && id != self.id);
                 self.leader.send_replace(winner.map_or(Leader::Unknown, Leader::Other));
                 raft.runtime_config().elect(vote.committed);
                 if leading {
-                    role_task = Some(
-                        self.host
-                            .spawn(on_host(&self.host, leader_state::lead(self.clone(), raft.clone(), vote))),
-                    );
+                    role_task = Some(self.host.spawn(on_host(
+                        &self.host,
+                        leader_state::lead(self.clone(), raft.clone(), vote),
+                    )));
                 } else if !vote.committed {
-                    role_task = Some(self.host.spawn(allow_elections_after(election_pause, raft.clone())));
+                    role_task =
+                        Some(self.host.spawn(allow_elections_after(election_pause, raft.clone())));
                 }
                 election_pause = if vote.committed {
                     MIN_ELECTION_PAUSE
@@ -204,7 +218,8 @@ impl MemberContext {
         match request {
             Request::Ask(question) | Request::Forwarded(question) if self.has_recovered() => {
                 if let Ok(reply) =
-                    timeout(LEADER_WAIT + question.delay(), self.route(&question, may_forward)).await
+                    timeout(LEADER_WAIT + question.delay(), self.route(&question, may_forward))
+                        .await
                 {
                     return reply;
                 }
@@ -224,7 +239,8 @@ impl MemberContext {
                 }
             }
             Request::StartWithFewer if !self.has_recovered() => {
-                tracing::warn!(member = %self.id, "an operator allows a start with a bare majority");
+                tracing::warn!(member = %self.id, "an operator allows a start with a bare \
+                    majority");
                 self.vouched_for.store(true, Ordering::Relaxed);
             }
             _ => {}
@@ -290,7 +306,8 @@ impl MemberContext {
         self.raft.initialized()
     }
 
-    /// Members that start together recover within moments of each other, so a short wait saves an election.
+    /// Members that start together recover within moments of each other, so a short wait saves an
+    /// election.
     async fn raft(&self) -> Option<&Raft> {
         timeout(RECOVERY_WAIT, self.raft.wait()).await.ok()
     }
@@ -310,8 +327,9 @@ impl MemberContext {
     }
 }
 
-/// An election takes two syncs in a row. On a saturated machine that may be longer than the election timeout,
-/// and each election would then cancel the last. So every one that fails doubles the time allowed for the next.
+/// An election takes two syncs in a row. On a saturated machine that may be longer than the
+/// election timeout, and each election would then cancel the last. So every one that fails doubles
+/// the time allowed for the next.
 async fn allow_elections_after(pause: Duration, raft: Raft) {
     sleep(pause).await;
     raft.runtime_config().elect(true);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
@@ -93,8 +93,13 @@ pub(super) fn send<Answer: DeserializeOwned>(
     async move { decode(&timeout(max_wait, reply).await.ok()?.ok()??).ok() }
 }
 
-pub(super) async fn answer(context: Arc<MemberContext>, from: CouncilId, message: Message) -> Option<Bytes> {
-    let admits = async |vote: &Vote| context.fences.admit(&context.host, from, vote.leader_id.term).await;
+pub(super) async fn answer(
+    context: Arc<MemberContext>,
+    from: CouncilId,
+    message: Message,
+) -> Option<Bytes> {
+    let admits =
+        async |vote: &Vote| context.fences.admit(&context.host, from, vote.leader_id.term).await;
     Some(match message {
         Message::Inspect { absent } => {
             encode(&context.fences.summarize(&context.host, &context.store, &absent))
@@ -113,7 +118,9 @@ pub(super) async fn answer(context: Arc<MemberContext>, from: CouncilId, message
             // A higher term is always safe to claim, and makes the fenced leader step down.
             encode(&Appended::HigherVote(Vote::new(request.vote.leader_id.term + 1, NOBODY)))
         }
-        Message::Vote(VoteRequest { vote, .. }) | Message::Snapshot(vote, ..) if !admits(&vote).await? => {
+        Message::Vote(VoteRequest { vote, .. }) | Message::Snapshot(vote, ..)
+            if !admits(&vote).await? =>
+        {
             return None;
         }
         Message::PreVote(request) if !admits(&request.vote).await? => return None,
@@ -123,7 +130,12 @@ pub(super) async fn answer(context: Arc<MemberContext>, from: CouncilId, message
         Message::Vote(request) => encode(&context.raft().await?.vote(request).await.ok()?),
         Message::PreVote(request) => encode(&context.raft().await?.pre_vote(request).await.ok()?),
         Message::Snapshot(vote, meta, snapshot) => encode(
-            &context.raft().await?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?,
+            &context
+                .raft()
+                .await?
+                .install_full_snapshot(vote, Snapshot { meta, snapshot })
+                .await
+                .ok()?,
         ),
     })
 }
@@ -150,7 +162,9 @@ impl Peer {
         max_wait: Duration,
     ) -> Result<Answer, Unreachable<Types>> {
         let answer = send(&self.host, self.id, &message, max_wait).await;
-        answer.ok_or_else(|| Unreachable::new(&AnyError::error(format!("{} did not answer", self.id))))
+        answer.ok_or_else(|| {
+            Unreachable::new(&AnyError::error(format!("{} did not answer", self.id)))
+        })
     }
 }
 
@@ -221,7 +235,8 @@ mod tests {
     use super::*;
     use crate::{Client, Config, serve};
 
-    /// Chance needed 27,000 seeds to get such a vote onto a disk, so here one member only plays the part.
+    /// Chance needed 27,000 seeds to get such a vote onto a disk, so here one member only plays the
+    /// part.
     #[test]
     fn a_leader_that_is_shown_a_later_vote_for_itself_does_not_stop_the_council() {
         simulated::run(1, async |world| {
@@ -233,10 +248,13 @@ mod tests {
             let leader = status.leader.unwrap().0;
 
             let forged = Vote::new(status.term + 1, leader);
-            world.boot(CouncilId((leader + 1) % 3)).serve(Service::Raft, move |_, message| async move {
-                matches!(message, Message::Append(request) if request.vote < forged)
-                    .then(|| encode(&Appended::HigherVote(forged)))
-            });
+            world.boot(CouncilId((leader + 1) % 3)).serve(
+                Service::Raft,
+                move |_, message| async move {
+                    matches!(message, Message::Append(request) if request.vote < forged)
+                        .then(|| encode(&Appended::HigherVote(forged)))
+                },
+            );
             sleep(Duration::from_secs(1)).await;
             client.allocate_ids(1).await.unwrap();
         });

@@ -57,8 +57,8 @@ pub(super) struct Summary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Fence {
     ThroughTerm(u64),
-    /// The term will be asked for when the member is next heard from. The number tells this fence from one
-    /// raised while that question was on its way.
+    /// The term will be asked for when the member is next heard from. The number tells this fence
+    /// from one raised while that question was on its way.
     TermUnknown(u64),
 }
 
@@ -90,8 +90,9 @@ impl Fences {
         }
     }
 
-    /// Asks absent members for their terms as soon as they answer. Left until one is next heard from, the question
-    /// would often meet it in the term of a new election, and cost the council that election.
+    /// Asks absent members for their terms as soon as they answer. Left until one is next heard
+    /// from, the question would often meet it in the term of a new election, and cost the council
+    /// that election.
     pub async fn learn_terms(&self, host: &Host) {
         loop {
             let unknown = |(member, fence): (&CouncilId, &Fence)| {
@@ -121,8 +122,11 @@ pub(super) async fn recover(context: &MemberContext) -> io::Result<()> {
             async move { Some((member, summary.await?)) }
         });
         let summaries: BTreeMap<_, _> = join_all(answers).await.into_iter().flatten().collect();
-        let silent: BTreeSet<_> = context.others().filter(|member| !summaries.contains_key(member)).collect();
-        if summaries.len() < answers_needed(context.members, context.vouched_for.load(Ordering::Relaxed)) {
+        let silent: BTreeSet<_> =
+            context.others().filter(|member| !summaries.contains_key(member)).collect();
+        if summaries.len()
+            < answers_needed(context.members, context.vouched_for.load(Ordering::Relaxed))
+        {
             absent.clear();
         } else if !silent.is_subset(&absent) {
             absent = silent;
@@ -139,7 +143,10 @@ fn answers_needed(members: u32, vouched_for: bool) -> usize {
 }
 
 /// False if the best log could not be fetched, or is no longer the best.
-async fn adopt_best(context: &MemberContext, summaries: &BTreeMap<CouncilId, Summary>) -> io::Result<bool> {
+async fn adopt_best(
+    context: &MemberContext,
+    summaries: &BTreeMap<CouncilId, Summary>,
+) -> io::Result<bool> {
     let mut image = context.store.image().clone();
     let mut vote = summaries.values().map(|summary| summary.vote).fold(image.vote, later);
     let best = summaries.iter().max_by_key(|(_, summary)| summary.last);
@@ -154,7 +161,10 @@ async fn adopt_best(context: &MemberContext, summaries: &BTreeMap<CouncilId, Sum
     }
     summaries.values().for_each(|summary| context.fences.inherit(&summary.fences));
     for summary in summaries.values() {
-        assert!(image.last() >= summary.last, "a recovered log is as new as all that were inspected");
+        assert!(
+            image.last() >= summary.last,
+            "a recovered log is as new as all that were inspected"
+        );
         assert!(
             vote.leader_id.term >= summary.vote.leader_id.term,
             "a recovered term is as new as all that were inspected"

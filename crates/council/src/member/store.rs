@@ -1,8 +1,9 @@
 //! Raft's log and vote: an [`Image`] in memory, and a task that keeps its file up to date.
 //!
-//! Memory changes first, and the disk follows in the same order, with one sync for all that has queued up. So
-//! what a member tells a recovering peer, or a leader that is confirming itself, is never behind what it has
-//! promised anybody. A new snapshot replaces the whole file, which is also how the log gets shorter.
+//! Memory changes first, and the disk follows in the same order, with one sync for all that has
+//! queued up. So what a member tells a recovering peer, or a leader that is confirming itself, is
+//! never behind what it has promised anybody. A new snapshot replaces the whole file, which is also
+//! how the log gets shorter.
 
 use std::fmt::Debug;
 use std::io;
@@ -76,7 +77,11 @@ impl Store {
         .await
     }
 
-    async fn record(&self, record: Record, on_durable: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    async fn record(
+        &self,
+        record: Record,
+        on_durable: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
         let permit = self.writes.reserve().await.map_err(io::Error::other)?;
         let bytes = frame(&record);
         let mut image = self.image();
@@ -97,7 +102,8 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
             disk.replace(FILE, bytes.into()).await?;
             (file, size, room) = (Some(disk.open(FILE)?), length, length);
         } else {
-            // Every commit waits for this sync, which is several times cheaper when the file does not grow.
+            // Every commit waits for this sync, which is several times cheaper when the file does
+            // not grow.
             if size + length > room {
                 room = size + length + size.min(MAX_PREALLOCATED_BYTES);
                 bytes.resize((room - size) as usize, 0);
@@ -144,11 +150,18 @@ impl RaftLogStorage<Types> for Store {
         durable.await.map_err(io::Error::other)
     }
 
-    async fn append<Entries>(&mut self, entries: Entries, flushed: IOFlushed<Types>) -> io::Result<()>
+    async fn append<Entries>(
+        &mut self,
+        entries: Entries,
+        flushed: IOFlushed<Types>,
+    ) -> io::Result<()>
     where
         Entries: IntoIterator<Item = Entry, IntoIter: Send> + Send,
     {
-        self.record(Record::Append(entries.into_iter().collect()), move || flushed.io_completed(Ok(()))).await
+        self.record(Record::Append(entries.into_iter().collect()), move || {
+            flushed.io_completed(Ok(()))
+        })
+        .await
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

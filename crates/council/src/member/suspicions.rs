@@ -68,7 +68,8 @@ struct Report {
     last_made: Instant,
 }
 
-/// How much speaks against a worker. The fields are compared in order, so the past only breaks ties.
+/// How much speaks against a worker. The fields are compared in order, so the past only breaks
+/// ties.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct FaultScore {
     machines_in_open_disputes: usize,
@@ -141,8 +142,9 @@ impl Suspicions {
     pub fn is_flapping(&self, worker: WorkerId) -> bool {
         let reporters =
             || self.evictions.get(&worker).into_iter().flatten().map(|((reporter, _), _)| reporter);
-        reporters()
-            .any(|one| reporters().filter(|other| *other == one).count() >= EVICTIONS_OF_A_FLAPPING_WORKER)
+        reporters().any(|one| {
+            reporters().filter(|other| *other == one).count() >= EVICTIONS_OF_A_FLAPPING_WORKER
+        })
     }
 
     /// For how long the suspicion must be repeated. `None` if it cannot succeed.
@@ -160,8 +162,14 @@ impl Suspicions {
             (_, LinkQuality::Silent) => Duration::ZERO,
             (LinkQuality::Steady, LinkQuality::Unsteady) => MIN_SUSPICION_TIME,
             (LinkQuality::Unsteady, LinkQuality::Steady) => CONTRADICTED_SUSPICION_TIME,
-            _ if self.fault_score(reporter, now) <= self.fault_score(suspect, now) => MIN_SUSPICION_TIME,
-            _ if self.reports.get(&(suspect, reporter)).is_some_and(|report| report.is_open(now)) => {
+            _ if self.fault_score(reporter, now) <= self.fault_score(suspect, now) => {
+                MIN_SUSPICION_TIME
+            }
+            _ if self
+                .reports
+                .get(&(suspect, reporter))
+                .is_some_and(|report| report.is_open(now)) =>
+            {
                 DISPUTED_SUSPICION_TIME
             }
             _ => UNDISPUTED_SUSPICION_TIME,
@@ -175,7 +183,9 @@ impl Suspicions {
         for (&(reporter, suspect), report) in &self.reports {
             for (party, opponent) in [(reporter, suspect), (suspect, reporter)] {
                 open_workers.extend((party == worker && report.is_open(now)).then_some(opponent));
-                if machine_of(party) == machine_of(worker) && machine_of(opponent) != machine_of(worker) {
+                if machine_of(party) == machine_of(worker)
+                    && machine_of(opponent) != machine_of(worker)
+                {
                     recent_machines.insert(machine_of(opponent));
                     open_machines.extend(report.is_open(now).then_some(machine_of(opponent)));
                 }
@@ -250,7 +260,8 @@ mod tests {
     #[test]
     fn the_leader_goes_by_what_it_has_seen_itself() {
         use LinkQuality::*;
-        let time = |reporter, suspect| time_to_evict(Evidence { reporter, suspect, is_reliable: true });
+        let time =
+            |reporter, suspect| time_to_evict(Evidence { reporter, suspect, is_reliable: true });
         assert_eq!(time(Steady, Silent), Some(0));
         assert_eq!(time(Steady, Unsteady), Some(600));
         assert_eq!(time(Unsteady, Steady), Some(9_000));
@@ -259,8 +270,11 @@ mod tests {
 
     #[test]
     fn a_leader_with_a_bad_network_does_not_believe_its_own_pings() {
-        let evidence =
-            Evidence { reporter: LinkQuality::Steady, suspect: LinkQuality::Silent, is_reliable: false };
+        let evidence = Evidence {
+            reporter: LinkQuality::Steady,
+            suspect: LinkQuality::Silent,
+            is_reliable: false,
+        };
         assert_eq!(time_to_evict(evidence), Some(4_000));
     }
 
@@ -289,7 +303,8 @@ mod tests {
         assert_eq!(flapping, [false, false, false, true]);
     }
 
-    /// Repeats the suspicions every 100 ms, and gives those accepted in the first round that accepts any.
+    /// Repeats the suspicions every 100 ms, and gives those accepted in the first round that
+    /// accepts any.
     fn first_accepted(suspicions: &[(u32, u32)]) -> (u64, Vec<(u32, u32)>) {
         let (mut table, start) = (Suspicions::default(), Instant::now());
         let round = |milliseconds| {
@@ -314,8 +329,13 @@ mod tests {
     #[test]
     fn an_earlier_defeat_does_not_outweigh_the_number_of_disputes() {
         let (mut table, start) = (Suspicions::default(), Instant::now());
-        table.evictions.entry(WorkerId(1)).or_default().insert((WorkerId(2), (Incarnation(1), 0)), start);
-        let mut round = |now| [(0, 1), (0, 2), (1, 0), (2, 0)].map(|(by, of)| table.hear(by, of, 0, now));
+        table
+            .evictions
+            .entry(WorkerId(1))
+            .or_default()
+            .insert((WorkerId(2), (Incarnation(1), 0)), start);
+        let mut round =
+            |now| [(0, 1), (0, 2), (1, 0), (2, 0)].map(|(by, of)| table.hear(by, of, 0, now));
         round(start);
         assert_eq!(round(start + MIN_SUSPICION_TIME), [false, false, true, true]);
     }

@@ -55,7 +55,10 @@ impl Decisions {
     }
 
     /// The commits that are not forgotten, of all the gateway's incarnations.
-    pub fn commits_of(&self, gateway: GatewayId) -> impl Iterator<Item = (&TransactionId, &Commit)> {
+    pub fn commits_of(
+        &self,
+        gateway: GatewayId,
+    ) -> impl Iterator<Item = (&TransactionId, &Commit)> {
         self.0.get(&gateway).into_iter().flat_map(|decided| &decided.committed)
     }
 
@@ -85,7 +88,9 @@ impl Decisions {
 
     pub fn forget(&mut self, transaction: TransactionId, watermark: &Watermark) {
         let Some(decided) = self.0.get_mut(&transaction.gateway) else { return };
-        if decided.committed.remove(&transaction).is_none() || transaction.incarnation != decided.newest {
+        if decided.committed.remove(&transaction).is_none()
+            || transaction.incarnation != decided.newest
+        {
             return;
         }
         decided.forgotten.insert(transaction.sequence);

@@ -30,7 +30,9 @@ use self::decisions::Decisions;
 pub(crate) use self::decisions::GatewayProcess;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
-pub use self::proposals::{Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, When};
+pub use self::proposals::{
+    Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, When,
+};
 use self::slices::Slices;
 pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
 use self::timestamps::TimestampRange;
@@ -162,7 +164,9 @@ impl State {
             Command::SetExpired { gateway, incarnation, expired } => {
                 self.nodes.set_expired(gateway, incarnation, expired)
             }
-            Command::SetQuarantined { workers, quarantined } => self.quarantine.set(workers, quarantined),
+            Command::SetQuarantined { workers, quarantined } => {
+                self.quarantine.set(workers, quarantined)
+            }
             Command::AdvanceHorizon(horizon) => {
                 self.horizon = self.horizon.max(horizon);
                 self.usage.forget_before(self.horizon);
@@ -184,7 +188,8 @@ impl State {
     }
 
     pub fn update(&self, subscription: Subscription, known: Cursor) -> Update {
-        let worker = if let Subscription::Worker(worker) = subscription { Some(worker) } else { None };
+        let worker =
+            if let Subscription::Worker(worker) = subscription { Some(worker) } else { None };
         let dropped = worker.and_then(|_| self.dropped.get(known.dropped..));
         let wants_catalog = subscription == Subscription::MapAndCatalog;
         Update {
@@ -199,7 +204,8 @@ impl State {
             },
             gateways: self.nodes.gateways_changed_since(known.gateways),
             dropped: dropped.unwrap_or_default().to_vec(),
-            quarantine: (self.quarantine.version > known.quarantine).then(|| self.quarantine.clone()),
+            quarantine: (self.quarantine.version > known.quarantine)
+                .then(|| self.quarantine.clone()),
         }
     }
 
@@ -209,12 +215,20 @@ impl State {
         first
     }
 
-    fn register(&mut self, node: NodeId, process: u64, previous: Incarnation, layout: u64) -> Registration {
+    fn register(
+        &mut self,
+        node: NodeId,
+        process: u64,
+        previous: Incarnation,
+        layout: u64,
+    ) -> Registration {
         if layout != fingerprint(self.slices.layout()) {
             return Registration::WrongTopology;
         }
         let registration = self.nodes.register(node, process, previous);
-        if let (NodeId::Gateway(gateway), Registration::Granted(incarnation)) = (node, &registration) {
+        if let (NodeId::Gateway(gateway), Registration::Granted(incarnation)) =
+            (node, &registration)
+        {
             self.decisions.begin_incarnation((gateway, *incarnation));
         }
         registration
@@ -236,19 +250,24 @@ impl State {
         Proposal { transaction, participants, used, when }: Proposal,
     ) -> CommitDecision {
         match self.decisions.of(transaction) {
-            Decision::Decided(Outcome::Committed(timestamp)) => return CommitDecision::Committed(timestamp),
+            Decision::Decided(Outcome::Committed(timestamp)) => {
+                return CommitDecision::Committed(timestamp);
+            }
             Decision::Decided(Outcome::Aborted) => {
                 // The first answer may have been lost with its leader, so its reason is worked out
                 // again.
                 let reason = self.validate(transaction, &used, &when).err();
-                return CommitDecision::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
+                return CommitDecision::Refused(
+                    reason.unwrap_or(CouncilError::Aborted(transaction)),
+                );
             }
             Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
         if let When::Now { lenders, .. } = &when {
-            let has_committed =
-                |&lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
+            let has_committed = |&lender| {
+                matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)))
+            };
             if !lenders.iter().all(has_committed) {
                 return CommitDecision::Deferred;
             }
@@ -289,7 +308,9 @@ impl State {
             When::At(timestamp) if self.usage.was_backdated_past(used, timestamp) => {
                 Err(CouncilError::Overtaken)
             }
-            When::AtSnapshot { snapshot, .. } if !self.usage.can_backdate(transaction, snapshot) => {
+            When::AtSnapshot { snapshot, .. }
+                if !self.usage.can_backdate(transaction, snapshot) =>
+            {
                 Err(CouncilError::TargetUsed)
             }
             _ => Ok(()),
@@ -297,8 +318,8 @@ impl State {
     }
 
     /// Fails if an entry that the proposal has read or would change is newer than its snapshot, or
-    /// if its changes are over quota. A proposal that brings its own timestamp has been checked there
-    /// by its gateway.
+    /// if its changes are over quota. A proposal that brings its own timestamp has been checked
+    /// there by its gateway.
     fn check_catalog(&self, when: &When) -> Result<(), CouncilError> {
         let (When::Now { snapshot, catalog_keys, catalog_changes, author, .. }
         | When::AtSnapshot { snapshot, catalog_keys, catalog_changes, author, .. }) = when

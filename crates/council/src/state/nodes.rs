@@ -52,12 +52,15 @@ impl Nodes {
     }
 
     pub fn is_newest(&self, member: Member) -> bool {
-        self.newest.get(&member.worker.into()).copied().unwrap_or_default().incarnation == member.incarnation
+        self.newest.get(&member.worker.into()).copied().unwrap_or_default().incarnation
+            == member.incarnation
     }
 
     pub fn set_expired(&mut self, gateway: GatewayId, incarnation: Incarnation, expired: bool) {
         let status = self.gateways.get(&gateway);
-        if status.is_some_and(|status| status.incarnation == incarnation && status.expired != expired) {
+        if status
+            .is_some_and(|status| status.incarnation == incarnation && status.expired != expired)
+        {
             self.set_status(gateway, incarnation, expired);
         }
     }
@@ -80,6 +83,7 @@ impl Nodes {
 
     fn set_status(&mut self, gateway: GatewayId, incarnation: Incarnation, expired: bool) {
         self.gateway_changes += 1;
-        self.gateways.insert(gateway, GatewayStatus { incarnation, expired, changed: self.gateway_changes });
+        self.gateways
+            .insert(gateway, GatewayStatus { incarnation, expired, changed: self.gateway_changes });
     }
 }

@@ -1,5 +1,5 @@
-//! What a node may propose to the state machine, and the answers that it gets: a change to a slice's
-//! roles, or the commit of a transaction.
+//! What a node may propose to the state machine, and the answers that it gets: a change to a
+//! slice's roles, or the commit of a transaction.
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, Outcome, Roles, SliceId, Timestamp, TransactionId};
@@ -122,6 +122,7 @@ pub enum Decision {
     Undecided,
     /// This outcome is final.
     Decided(Outcome),
-    /// It did not commit, or else every participant has logged that it did: look at the slice again.
+    /// It did not commit, or else every participant has logged that it did: look at the slice
+    /// again.
     Forgotten,
 }

@@ -30,7 +30,12 @@ pub(crate) struct Slices {
 impl Slices {
     pub fn initial(layout: Arc<Layout>) -> Slices {
         let map = Map::initial(layout);
-        Slices { map, last_changed: BTreeMap::new(), by_version: BTreeSet::new(), witnessed: BTreeMap::new() }
+        Slices {
+            map,
+            last_changed: BTreeMap::new(),
+            by_version: BTreeSet::new(),
+            witnessed: BTreeMap::new(),
+        }
     }
 
     pub fn layout(&self) -> &Layout {
@@ -50,7 +55,11 @@ impl Slices {
     }
 
     /// Of all slices, or of those that `worker` holds or witnesses.
-    pub fn changed_since(&self, known: MapVersion, worker: Option<WorkerId>) -> Vec<(SliceId, Roles)> {
+    pub fn changed_since(
+        &self,
+        known: MapVersion,
+        worker: Option<WorkerId>,
+    ) -> Vec<(SliceId, Roles)> {
         let concerns = |slice: SliceId, worker: WorkerId| {
             let home = self.layout().slice(slice);
             let witness = self.map.roles(slice).witness;
@@ -65,11 +74,21 @@ impl Slices {
     }
 
     /// A change to a slice that does not exist gets no result.
-    pub fn reconfigure(&mut self, nodes: &Nodes, from: Member, changes: &[Change]) -> Vec<ChangeResult> {
+    pub fn reconfigure(
+        &mut self,
+        nodes: &Nodes,
+        from: Member,
+        changes: &[Change],
+    ) -> Vec<ChangeResult> {
         changes.iter().filter_map(|change| self.compare_and_swap(nodes, from, change)).collect()
     }
 
-    fn compare_and_swap(&mut self, nodes: &Nodes, from: Member, change: &Change) -> Option<ChangeResult> {
+    fn compare_and_swap(
+        &mut self,
+        nodes: &Nodes,
+        from: Member,
+        change: &Change,
+    ) -> Option<ChangeResult> {
         let (slice, old) = (change.slice, self.roles(change.slice)?);
         let new = Roles { epoch: Epoch(change.from_epoch.0.saturating_add(1)), ..change.roles };
         if old == new {
@@ -78,7 +97,10 @@ impl Slices {
         if let Err(refusal) = self.admit(nodes, from, change, &old) {
             return Some(ChangeResult { roles: old, refusal: Some(refusal) });
         }
-        assert_eq!(old.epoch, change.from_epoch, "roles change only from the epoch that the sender saw");
+        assert_eq!(
+            old.epoch, change.from_epoch,
+            "roles change only from the epoch that the sender saw"
+        );
         self.map.learn(slice, new);
         self.advance_version();
         if let Some(before) = self.last_changed.insert(slice, self.map.version) {
@@ -88,7 +110,13 @@ impl Slices {
         Some(ChangeResult { roles: new, refusal: None })
     }
 
-    fn admit(&self, nodes: &Nodes, from: Member, change: &Change, old: &Roles) -> Result<(), Refusal> {
+    fn admit(
+        &self,
+        nodes: &Nodes,
+        from: Member,
+        change: &Change,
+        old: &Roles,
+    ) -> Result<(), Refusal> {
         let (home, new) = (self.layout().slice(change.slice), &change.roles);
         if old.epoch != change.from_epoch {
             return Err(Refusal::Epoch);

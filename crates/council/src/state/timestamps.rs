@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 
-/// Enough for seconds of snapshots while the log's disk stalls, and few enough that 64 bits last for centuries.
+/// Enough for seconds of snapshots while the log's disk stalls, and few enough that 64 bits last
+/// for centuries.
 pub(crate) const TIMESTAMP_RANGE_SIZE: u64 = 1 << 18;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

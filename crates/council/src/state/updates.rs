@@ -72,8 +72,8 @@ pub(crate) struct Update {
 }
 
 impl Update {
-    /// The horizon always moves, and reservations matter only to later timestamps, which bring them.
-    /// So neither is worth waking anybody for.
+    /// The horizon always moves, and reservations matter only to later timestamps, which bring
+    /// them. So neither is worth waking anybody for.
     pub fn is_empty(&self) -> bool {
         self.roles.is_empty()
             && self.catalog.is_none()

@@ -103,7 +103,8 @@ impl Usage {
 
     /// Whether nobody ordered after `snapshot` has used what the transaction reserved.
     pub fn can_backdate(&self, transaction: TransactionId, snapshot: Timestamp) -> bool {
-        let is_unused = |resource| self.last_used.get(resource).is_none_or(|&used| used <= snapshot);
+        let is_unused =
+            |resource| self.last_used.get(resource).is_none_or(|&used| used <= snapshot);
         self.reservations.get(&transaction).is_some_and(|(Reservation { resources, .. }, _)| {
             !resources.is_empty() && resources.iter().all(is_unused)
         })
@@ -118,7 +119,8 @@ impl Usage {
     /// Whether a commit may have been backdated past `checked_at` since that timestamp was issued.
     /// A writer that validated its reads there may have done so too early to see it.
     pub fn was_backdated_past(&self, used: &[Resource], checked_at: Timestamp) -> bool {
-        let is_later = |resource| self.last_backdated.get(resource).is_some_and(|&at| at > checked_at);
+        let is_later =
+            |resource| self.last_backdated.get(resource).is_some_and(|&at| at > checked_at);
         checked_at < self.forgotten_upto || used.iter().any(is_later)
     }
 

@@ -42,7 +42,10 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
 }
 
 async fn propose(client: &Client, transaction: TransactionId, when: When) -> CommitDecision {
-    client.commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when }).await.unwrap()
+    client
+        .commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when })
+        .await
+        .unwrap()
 }
 
 fn after_lenders(lenders: &[TransactionId]) -> When {
@@ -57,7 +60,12 @@ fn after_lenders(lenders: &[TransactionId]) -> When {
 }
 
 fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
-    client.catalog_at(snapshot).unwrap().scan("table/").map(|(key, _)| key[6..].to_owned()).collect()
+    client
+        .catalog_at(snapshot)
+        .unwrap()
+        .scan("table/")
+        .map(|(key, _)| key[6..].to_owned())
+        .collect()
 }
 
 #[test]
@@ -76,7 +84,10 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
                 lenders: Vec::new(),
             };
             let conflict = CouncilError::Conflict { key: "table/a".to_owned() };
-            assert_eq!(propose(&client, transaction(1), when).await, CommitDecision::Refused(conflict));
+            assert_eq!(
+                propose(&client, transaction(1), when).await,
+                CommitDecision::Refused(conflict)
+            );
         }
     });
 }
@@ -84,10 +95,12 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
 #[test]
 fn a_change_commits_above_every_snapshot_that_lacks_it() {
     simulate(1, 3, |system| async move {
-        let ((writer, transaction), (reader, other)) = (system.gateway(0).await, system.gateway(1).await);
+        let ((writer, transaction), (reader, other)) =
+            (system.gateway(0).await, system.gateway(1).await);
         let before = now(&reader).await;
         let change = changing(before, vec![put("table/a", 1), put("user/b", 2)]);
-        let (decision, during) = tokio::join!(propose(&writer, transaction(1), change), now(&reader));
+        let (decision, during) =
+            tokio::join!(propose(&writer, transaction(1), change), now(&reader));
         let CommitDecision::Committed(committed) = decision else { panic!("{decision:?}") };
         let after = now(&reader).await;
         assert!(during < committed && committed < after);
@@ -108,11 +121,17 @@ fn a_change_commits_above_every_snapshot_that_lacks_it() {
 #[test]
 fn a_table_is_dropped_once_no_snapshot_sees_it_under_any_name() {
     simulate(2, 3, |system| async move {
-        let ((gateway, transaction), (worker, _)) = (system.gateway(0).await, system.worker(0).await);
+        let ((gateway, transaction), (worker, _)) =
+            (system.gateway(0).await, system.worker(0).await);
         commit(&gateway, transaction(1), vec![put("table/a", 1), put("table/b", 2)]).await;
         let snapshot = now(&gateway).await;
         let hold = gateway.hold(snapshot);
-        commit(&gateway, transaction(2), vec![remove("table/a"), remove("table/b"), put("table/c", 2)]).await;
+        commit(
+            &gateway,
+            transaction(2),
+            vec![remove("table/a"), remove("table/b"), put("table/c", 2)],
+        )
+        .await;
         system.start(system.leader().await);
         sleep(seconds(60)).await;
         assert_eq!(keys(&gateway, snapshot), ["a", "b"]);
@@ -130,7 +149,8 @@ fn a_table_is_dropped_once_no_snapshot_sees_it_under_any_name() {
 #[test]
 fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
     simulate(3, 3, |system| async move {
-        let ((paused, transaction), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
+        let ((paused, transaction), (reader, _)) =
+            (system.gateway(0).await, system.gateway(1).await);
         let ((worker, _), snapshot) = (system.worker(0).await, now(&paused).await);
         let _hold = paused.hold(snapshot);
         let late = changing(snapshot, vec![put("table/a", 1)]);
@@ -167,7 +187,10 @@ fn a_forgotten_commit_is_never_read_as_an_abort() {
         gateway.forget(transaction(1), Watermark::default());
         gateway.finish_forgetting().await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Forgotten));
-        assert_eq!(gateway.abort(transaction(1)).await, Err(CouncilError::Forgotten(transaction(1))));
+        assert_eq!(
+            gateway.abort(transaction(1)).await,
+            Err(CouncilError::Forgotten(transaction(1)))
+        );
     });
 }
 
@@ -182,7 +205,10 @@ fn a_commit_is_stamped_above_every_snapshot_that_was_issued_before_it() {
         assert_eq!(gateway.visibility_of(transaction(1), during), ProposalVisibility::Later);
         let after = now(&gateway).await;
         assert!(committed < after);
-        assert_eq!(gateway.visibility_of(transaction(1), after), ProposalVisibility::Committed(committed));
+        assert_eq!(
+            gateway.visibility_of(transaction(1), after),
+            ProposalVisibility::Committed(committed)
+        );
     });
 }
 
@@ -192,8 +218,10 @@ fn a_borrower_commits_only_after_its_lenders() {
         let (gateway, transaction) = system.gateway(0).await;
         let borrow = || propose(&gateway, transaction(2), after_lenders(&[transaction(1)]));
         assert_eq!(borrow().await, CommitDecision::Deferred);
-        let decisions = (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
-        let (CommitDecision::Committed(lender), CommitDecision::Committed(borrower)) = decisions else {
+        let decisions =
+            (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
+        let (CommitDecision::Committed(lender), CommitDecision::Committed(borrower)) = decisions
+        else {
             panic!("{decisions:?}")
         };
         assert!(lender < borrower);
@@ -209,7 +237,10 @@ fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
         let (second, next) = system.gateway(0).await;
         let left = second.unfinished_commits(GatewayId(0), next(1).incarnation).await;
         assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
-        assert_eq!(propose(&other, transaction(2), after_lenders(&[])).await, CommitDecision::Forgotten);
+        assert_eq!(
+            propose(&other, transaction(2), after_lenders(&[])).await,
+            CommitDecision::Forgotten
+        );
     });
 }
 

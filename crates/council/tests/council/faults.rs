@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use understudy_council::{Change, Client, CommitDecision, MemberState, Proposal, When};
 use understudy_host::simulated::DiskImage;
-use understudy_placement::{CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp};
+use understudy_placement::{
+    CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp,
+};
 use understudy_rows::TableId;
 
 use crate::{System, seconds, simulate};
@@ -30,7 +32,11 @@ impl History {
     }
 
     fn note(&mut self, roles: Roles) {
-        assert_eq!(*self.roles.entry(roles.epoch).or_insert(roles), roles, "one epoch had two sets of roles");
+        assert_eq!(
+            *self.roles.entry(roles.epoch).or_insert(roles),
+            roles,
+            "one epoch had two sets of roles"
+        );
     }
 }
 
@@ -47,7 +53,12 @@ async fn take_timestamps(system: System, client: Client, history: Arc<Mutex<Hist
     }
 }
 
-async fn change_roles(system: System, client: Client, pair: [Member; 2], history: Arc<Mutex<History>>) {
+async fn change_roles(
+    system: System,
+    client: Client,
+    pair: [Member; 2],
+    history: Arc<Mutex<History>>,
+) {
     for index in 0.. {
         sleep(Duration::from_millis(system.world.roll(1..=40))).await;
         let (old, (_, epoch_before)) = (*client.map().roles(SLICE), history.lock().newest());
@@ -67,7 +78,8 @@ async fn change_roles(system: System, client: Client, pair: [Member; 2], history
 struct Nemesis {
     system: System,
     backups: Vec<(CouncilId, DiskImage)>,
-    /// The council outlives one bad disk at a time: this member has one, and has not been seen to recover.
+    /// The council outlives one bad disk at a time: this member has one, and has not been seen to
+    /// recover.
     bad_disk: Option<CouncilId>,
 }
 
@@ -79,7 +91,8 @@ impl Nemesis {
         self.bad_disk.take_if(|member| {
             states[member.0 as usize].is_some_and(|state| state != MemberState::Recovering)
         });
-        let leader = system.members().find(|member| states[member.0 as usize] == Some(MemberState::Leading));
+        let leader =
+            system.members().find(|member| states[member.0 as usize] == Some(MemberState::Leading));
         let victim = leader.filter(|_| world.roll(0..=1) == 0).unwrap_or_else(pick);
         self.backups.push((victim, world.disk(victim).image()));
         match world.roll(0..=15) {
@@ -175,7 +188,8 @@ fn a_seed_replays() {
 #[test]
 fn a_new_leader_does_not_call_a_table_unchanged() {
     simulate(1, 3, async |system| {
-        let ((writer, transaction), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
+        let ((writer, transaction), (reader, _)) =
+            (system.gateway(0).await, system.gateway(1).await);
         let tables = vec![TableId(1), TableId(2)];
         let kept = reader.timestamp().await.unwrap().timestamp;
         let commit = writer.timestamp_for_changes(vec![TableId(1)]).await.unwrap().timestamp;

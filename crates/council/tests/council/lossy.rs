@@ -21,13 +21,20 @@ fn spread_over_machines(system: &System) {
 }
 
 fn roles(acting: Member, standby: Option<Member>) -> Roles {
-    Roles { epoch: Epoch(0), acting, standby, witness: Witness::Council, floor: Position::default() }
+    Roles {
+        epoch: Epoch(0),
+        acting,
+        standby,
+        witness: Witness::Council,
+        floor: Position::default(),
+    }
 }
 
 /// Workers 0 and 1 with current copies of slice 0, in epoch 1.
 async fn pair(system: &System) -> [(Client, Member); 2] {
     let [(client, first), (other, second)] = [system.worker(0).await, system.worker(1).await];
-    let change = Change { slice: SliceId(0), from_epoch: Epoch(0), roles: roles(first, Some(second)) };
+    let change =
+        Change { slice: SliceId(0), from_epoch: Epoch(0), roles: roles(first, Some(second)) };
     client.reconfigure(first, vec![change], None).await.unwrap();
     [(client, first), (other, second)]
 }
@@ -40,8 +47,9 @@ async fn accuse_until_quarantined(
 ) -> bool {
     let change = Change { slice: SliceId(0), from_epoch: Epoch(1), roles: roles(*reporter, None) };
     for _ in 0..100 {
-        let verdicts =
-            client.reconfigure(*reporter, vec![change], Some(Suspicion { suspect, episode: 0 })).await;
+        let verdicts = client
+            .reconfigure(*reporter, vec![change], Some(Suspicion { suspect, episode: 0 }))
+            .await;
         if verdicts.unwrap()[0].refusal.is_none() {
             return true;
         }
@@ -74,7 +82,10 @@ fn a_lossy_accuser_is_quarantined_and_waits_longer_for_each_release() {
             probations.push(healed.elapsed());
         }
         let expected = [5, 10, 20, 40].map(|least| seconds(least)..seconds(least + 5));
-        assert!(expected.iter().zip(&probations).all(|(range, took)| range.contains(took)), "{probations:?}");
+        assert!(
+            expected.iter().zip(&probations).all(|(range, took)| range.contains(took)),
+            "{probations:?}"
+        );
     });
 }
 
@@ -108,7 +119,9 @@ fn a_lossy_gateway_holds_silence_against_nobody_but_one_that_is_cut_off_does() {
         let (machine, worker) = (MachineId(7), WorkerId(1));
         system.world.place(GatewayId(0), machine);
         let (gateway, _) = (system.world.boot(GatewayId(0)), system.worker(worker.0).await);
-        system.world.set_packet_loss(machine, PacketLoss { outgoing_percent: 50, incoming_percent: 0 });
+        system
+            .world
+            .set_packet_loss(machine, PacketLoss { outgoing_percent: 50, incoming_percent: 0 });
         for _ in 0..3_000 {
             assert!(gateway.silence_of(worker.into()) < DOWN_AFTER);
             sleep(seconds(1) / 10).await;

@@ -75,7 +75,9 @@ impl System {
     async fn leader(&self) -> CouncilId {
         for _ in 0..200 {
             let states = self.states().await;
-            if let Some(leader) = states.iter().position(|&state| state == Some(MemberState::Leading)) {
+            if let Some(leader) =
+                states.iter().position(|&state| state == Some(MemberState::Leading))
+            {
                 return CouncilId(leader as u32);
             }
             sleep(Duration::from_millis(100)).await;

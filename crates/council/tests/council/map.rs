@@ -4,14 +4,22 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use understudy_council::{Change, Client, Refusal, Suspicion};
-use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId, Witness, WorkerId};
+use understudy_placement::{
+    Epoch, Incarnation, Member, Position, Roles, SliceId, Witness, WorkerId,
+};
 
 use crate::{System, simulate};
 
 const SLICE: SliceId = SliceId(0);
 
-fn change(from_epoch: u64, acting: Member, standby: Option<Member>, floor: Position) -> Vec<Change> {
-    let roles = Roles { epoch: Epoch::default(), acting, standby, witness: Witness::Council, floor };
+fn change(
+    from_epoch: u64,
+    acting: Member,
+    standby: Option<Member>,
+    floor: Position,
+) -> Vec<Change> {
+    let roles =
+        Roles { epoch: Epoch::default(), acting, standby, witness: Witness::Council, floor };
     vec![Change { slice: SLICE, from_epoch: Epoch(from_epoch), roles }]
 }
 
@@ -32,7 +40,8 @@ async fn refusal(
 async fn pair(system: &System) -> [(Client, Member); 2] {
     let [(client, primary), (other, fallback)] = [system.worker(0).await, system.worker(1).await];
     assert_eq!(
-        refusal(&client, primary, change(0, primary, Some(fallback), Position::default()), None).await,
+        refusal(&client, primary, change(0, primary, Some(fallback), Position::default()), None)
+            .await,
         None
     );
     [(client, primary), (other, fallback)]
@@ -41,7 +50,8 @@ async fn pair(system: &System) -> [(Client, Member); 2] {
 #[test]
 fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
     simulate(1, 3, |system| async move {
-        let ([(client, primary), (_, fallback)], floor) = (pair(&system).await, Position::default());
+        let ([(client, primary), (_, fallback)], floor) =
+            (pair(&system).await, Position::default());
         system.world.kill(fallback.worker);
         assert_eq!(refusal(&client, primary, change(1, primary, None, floor), Some(1)).await, None);
         assert_eq!(
@@ -62,7 +72,9 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
             Some(Refusal::NotCurrent)
         );
         // It may take the survivor's place, but not from below what has counted.
-        assert!(client.witness(SLICE, Epoch(2), Position { epoch: Epoch(2), index: 1 }).await.unwrap());
+        assert!(
+            client.witness(SLICE, Epoch(2), Position { epoch: Epoch(2), index: 1 }).await.unwrap()
+        );
         assert_eq!(
             refusal(&returner, returned, change(2, returned, None, floor), None).await,
             Some(Refusal::OldDisk)
@@ -71,7 +83,10 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
         assert_eq!(refusal(&client, primary, late, None).await, Some(Refusal::StaleIncarnation));
 
         let mut news = returner.watch_map();
-        assert_eq!(refusal(&client, primary, change(2, primary, Some(returned), floor), None).await, None);
+        assert_eq!(
+            refusal(&client, primary, change(2, primary, Some(returned), floor), None).await,
+            None
+        );
         news.wait_for(|map| map.roles(SLICE).standby == Some(returned)).await.unwrap();
     });
 }
@@ -80,7 +95,8 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
 fn a_worker_that_answers_the_leader_is_evicted_only_if_the_suspicion_is_repeated_for() {
     simulate(2, 3, |system| async move {
         let [(client, primary), _] = pair(&system).await;
-        let report = || refusal(&client, primary, change(1, primary, None, Position::default()), Some(1));
+        let report =
+            || refusal(&client, primary, change(1, primary, None, Position::default()), Some(1));
         assert_eq!(report().await, Some(Refusal::Uncorroborated));
         sleep(Duration::from_millis(700)).await;
         assert_eq!(report().await, None);
@@ -118,7 +134,10 @@ fn the_council_as_witness_exposes_an_old_disk() {
             refusal(&client, restarted, change(1, restarted, None, at(6)), Some(1)).await,
             Some(Refusal::OldDisk)
         );
-        assert_eq!(refusal(&client, restarted, change(1, restarted, None, at(7)), Some(1)).await, None);
+        assert_eq!(
+            refusal(&client, restarted, change(1, restarted, None, at(7)), Some(1)).await,
+            None
+        );
         assert!(!client.witness(SLICE, Epoch(1), at(8)).await.unwrap());
     });
 }

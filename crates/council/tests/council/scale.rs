@@ -19,7 +19,8 @@ fn a_whole_system_registering_and_800_failovers_take_few_entries() {
         }))
         .await;
 
-        let (dead, survivors): (Vec<_>, Vec<_>) = workers.iter().partition(|(it, _)| it.worker.0 % 4 == 0);
+        let (dead, survivors): (Vec<_>, Vec<_>) =
+            workers.iter().partition(|(it, _)| it.worker.0 % 4 == 0);
         dead.iter().for_each(|(member, _)| world.kill(member.worker));
         join_all(survivors.iter().map(async |(me, client)| {
             let suspect = config.layout.members(config.layout.cluster_of(me.worker))[0];
@@ -27,18 +28,30 @@ fn a_whole_system_registering_and_800_failovers_take_few_entries() {
                 let roles = Roles { acting: *me, standby: None, ..Roles::initial(slice) };
                 Change { slice: slice.id, from_epoch: roles.epoch, roles }
             };
-            let shared =
-                config.layout.slices_on(me.worker).filter(|slice| slice.peer_of(me.worker) == suspect);
+            let shared = config
+                .layout
+                .slices_on(me.worker)
+                .filter(|slice| slice.peer_of(me.worker) == suspect);
             client
-                .reconfigure(*me, shared.map(alone).collect(), Some(Suspicion { suspect, episode: 0 }))
+                .reconfigure(
+                    *me,
+                    shared.map(alone).collect(),
+                    Some(Suspicion { suspect, episode: 0 }),
+                )
                 .await
                 .unwrap();
         }))
         .await;
 
         assert_eq!(operator.refresh_map().await.unwrap().version.0, 800 * 6);
-        let entries =
-            operator.status().await.into_iter().flatten().map(|status| status.applied).max().unwrap();
+        let entries = operator
+            .status()
+            .await
+            .into_iter()
+            .flatten()
+            .map(|status| status.applied)
+            .max()
+            .unwrap();
         println!("{entries} entries");
         assert!(entries < 50);
     });

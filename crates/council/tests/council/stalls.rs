@@ -49,13 +49,18 @@ fn losing_the_leader_stalls_clients_for_under_three_seconds() {
 #[test]
 fn a_partial_partition_is_hardly_noticed() {
     let limit = Duration::from_millis(500);
-    assert!(longest_stall("follower cut", |system, [leader, one, _]| system.world.cut(leader, one)) < limit);
     assert!(
-        longest_stall("client cut", |system, [leader, ..]| system.world.cut(leader, GatewayId(0))) < limit
+        longest_stall("follower cut", |system, [leader, one, _]| system.world.cut(leader, one))
+            < limit
+    );
+    assert!(
+        longest_stall("client cut", |system, [leader, ..]| system.world.cut(leader, GatewayId(0)))
+            < limit
     );
 }
 
-/// Every commit passes through the log, so the writes here come fast enough to fill any queue in front of the disk.
+/// Every commit passes through the log, so the writes here come fast enough to fill any queue in
+/// front of the disk.
 #[test]
 fn one_stalled_disk_stalls_clients_for_under_three_seconds() {
     for rank in 0..2 {
@@ -75,7 +80,10 @@ fn one_stalled_disk_stalls_clients_for_under_three_seconds() {
 fn slow_down(system: &System) {
     system.world.set_latency_ms(0..=100);
     for member in system.members() {
-        system.world.disk(member).set_faults(DiskFaults { sync_ms: 100..=1_200, ..DiskFaults::default() });
+        system
+            .world
+            .disk(member)
+            .set_faults(DiskFaults { sync_ms: 100..=1_200, ..DiskFaults::default() });
     }
 }
 
@@ -83,8 +91,9 @@ fn slow_down(system: &System) {
 fn slow_disks_and_wires_cause_no_election() {
     simulate(1, 3, |system| async move {
         let (gateway, _) = system.gateway(0).await;
-        let term =
-            async || system.operator.status().await.into_iter().flatten().map(|status| status.term).max();
+        let term = async || {
+            system.operator.status().await.into_iter().flatten().map(|status| status.term).max()
+        };
         let before = term().await;
         slow_down(&system);
         for _ in 0..300 {

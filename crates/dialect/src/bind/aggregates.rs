@@ -1,8 +1,9 @@
 //! Aggregate functions, each written as an expression over a few that DataFusion runs well.
 //!
-//! An exact average is a sum divided by a count; an exact variance comes from the count, the sum and the sum
-//! of squares; an ordered aggregate finishes an array of its group. So each has PostgreSQL's answer and scale
-//! with no accumulator of its own, splits into partial and final stages, and serves as a window function too.
+//! An exact average is a sum divided by a count; an exact variance comes from the count, the sum
+//! and the sum of squares; an ordered aggregate finishes an array of its group. So each has
+//! PostgreSQL's answer and scale with no accumulator of its own, splits into partial and final
+//! stages, and serves as a window function too.
 
 use std::sync::Arc;
 
@@ -27,9 +28,12 @@ use crate::{Result, SqlError, SqlState, SqlType};
 const SPARE_DIGITS: u8 = 10;
 
 pub fn is_aggregate(name: &str) -> bool {
-    const NAMES: &str = "count sum avg min max bool_and bool_or every bit_and bit_or bit_xor array_agg string_agg stddev \
-        stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx regr_avgy regr_count \
-        regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont percentile_disc mode \
+    const NAMES: &str = "count sum avg min max bool_and bool_or every bit_and bit_or bit_xor \
+                         array_agg string_agg stddev \
+        stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx \
+        regr_avgy regr_count \
+        regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont \
+        percentile_disc mode \
         json_agg jsonb_agg json_object_agg jsonb_object_agg";
     NAMES.split(' ').any(|known| known == name)
 }
@@ -38,7 +42,10 @@ fn built_in(name: &str) -> Arc<AggregateUDF> {
     let is_named = |function: &Arc<AggregateUDF>| {
         function.name() == name || function.aliases().iter().any(|alias| alias == name)
     };
-    all_default_aggregate_functions().into_iter().find(is_named).expect("DataFusion has this aggregate")
+    all_default_aggregate_functions()
+        .into_iter()
+        .find(is_named)
+        .expect("DataFusion has this aggregate")
 }
 
 /// The clauses of one call, which apply to every aggregate that it is made of.
@@ -53,21 +60,27 @@ pub struct Gathering {
 impl Gathering {
     pub(super) fn of(&self, function: Arc<AggregateUDF>, arguments: Vec<Expr>) -> Expr {
         let gathers = function == *GATHER;
-        let function = if gathers && self.window.is_some() { GATHER_FRAME.clone() } else { function };
+        let function =
+            if gathers && self.window.is_some() { GATHER_FRAME.clone() } else { function };
         let order = if gathers { self.order.clone() } else { Vec::new() };
         match (&self.window, self.filter.clone()) {
             (Some(window), None) => window.over(function.into(), arguments),
             // A window's own filter is lost when DataFusion sends its plan to a worker.
             (Some(window), Some(filter)) => {
                 let only_if = |argument| {
-                    Expr::Case(Case::new(None, vec![(Box::new(filter.clone()), Box::new(argument))], None))
+                    Expr::Case(Case::new(
+                        None,
+                        vec![(Box::new(filter.clone()), Box::new(argument))],
+                        None,
+                    ))
                 };
-                let gathered =
-                    window.over(function.clone().into(), arguments.into_iter().map(only_if).collect());
+                let gathered = window
+                    .over(function.clone().into(), arguments.into_iter().map(only_if).collect());
                 match gathers {
-                    true => {
-                        call("array_where", [gathered, window.over(function.into(), vec![filter.is_true()])])
-                    }
+                    true => call(
+                        "array_where",
+                        [gathered, window.over(function.into(), vec![filter.is_true()])],
+                    ),
                     false => gathered,
                 }
             }
@@ -103,8 +116,8 @@ impl Gathering {
             [] => vec![value.expr.clone().sort(true, false)],
             [given] if given.expr == sort_key(value)? => vec![given.with_expr(value.expr.clone())],
             _ => {
-                let message =
-                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in \
+                               argument list";
                 return Err(SqlState::INVALID_COLUMN_REFERENCE.error(message));
             }
         };
@@ -118,7 +131,11 @@ impl Gathering {
 }
 
 impl Binder<'_> {
-    pub(super) fn aggregate_or_window(&mut self, name: &str, function: &ast::Function) -> Result<Typed> {
+    pub(super) fn aggregate_or_window(
+        &mut self,
+        name: &str,
+        function: &ast::Function,
+    ) -> Result<Typed> {
         let clause = self.scope().clause;
         let misplaced = |state: SqlState, kind| {
             Err(state.error(format!("{kind} functions are not allowed in {}", clause.name())))
@@ -131,8 +148,11 @@ impl Binder<'_> {
         }
         let is_allowed = matches!(clause, Clause::Results | Clause::Having);
         if is_allowed || self.scopes.len() > 1 {
-            let bound =
-                self.aggregate_call(name, function, Clause::Plain("the arguments of an aggregate"))?;
+            let bound = self.aggregate_call(
+                name,
+                function,
+                Clause::Plain("the arguments of an aggregate"),
+            )?;
             if let Some(level) = self.outer_level_of(&bound.expr) {
                 return self.outer_aggregate(level, name, function);
             } else if is_allowed {
@@ -142,15 +162,20 @@ impl Binder<'_> {
         misplaced(SqlState::GROUPING_ERROR, "aggregate")
     }
 
-    /// An aggregate belongs to the innermost query whose columns it uses anywhere, even in a subquery
-    /// or its `FILTER`. This gives that query's position among the scopes, unless it is the current one.
+    /// An aggregate belongs to the innermost query whose columns it uses anywhere, even in a
+    /// subquery or its `FILTER`. This gives that query's position among the scopes, unless it is
+    /// the current one.
     fn outer_level_of(&self, aggregate: &Expr) -> Option<usize> {
         let current = self.scopes.len() - 1;
-        if current == 0 || !(aggregate.contains_outer() || super::subquery::has_subquery(aggregate)) {
+        if current == 0 || !(aggregate.contains_outer() || super::subquery::has_subquery(aggregate))
+        {
             return None;
         }
         let is_used = |known: &ScopeColumn| {
-            let names_it = |part: &Expr| matches!(part, Expr::Column(column) | Expr::OuterReferenceColumn(_, column) if *column == known.column);
+            let names_it = |part: &Expr| {
+                matches!(part, Expr::Column(
+                column) | Expr::OuterReferenceColumn(_, column) if *column == known.column)
+            };
             nodes::contains(aggregate, names_it)
                 || self.subqueries_use(std::slice::from_ref(aggregate), &known.column)
         };
@@ -161,14 +186,20 @@ impl Binder<'_> {
     }
 
     /// The outer query computes it as one more column, to which this one refers like any other.
-    fn outer_aggregate(&mut self, level: usize, name: &str, function: &ast::Function) -> Result<Typed> {
+    fn outer_aggregate(
+        &mut self,
+        level: usize,
+        name: &str,
+        function: &ast::Function,
+    ) -> Result<Typed> {
         let inner = self.scopes.split_off(level + 1);
         let bound = self.aggregate_or_window(name, function);
         self.scopes.extend(inner);
         let (Typed { expr, sql_type }, column) = (bound?, self.fresh(name));
         let misplaced = || {
-            SqlState::GROUPING_ERROR
-                .error("aggregate functions are not allowed in FROM clause of their own query level")
+            SqlState::GROUPING_ERROR.error(
+                "aggregate functions are not allowed in FROM clause of their own query level",
+            )
         };
         self.scopes[level]
             .aggregates_for_subqueries
@@ -185,12 +216,17 @@ impl Binder<'_> {
         function: &ast::Function,
         inner_clause: Clause,
     ) -> Result<Typed> {
-        let FunctionArguments::List(list) = &function.args else { return Err(no_function(name, &[])) };
+        let FunctionArguments::List(list) = &function.args else {
+            return Err(no_function(name, &[]));
+        };
         self.in_clause(inner_clause, |binder| {
             let (arguments, starts_with_record) = binder.aggregate_arguments(name, &list.args)?;
             let gathering = binder.gathering(function, list)?;
             if super::windows::is_window_function(name) {
-                super::query::refuse(&[(!function.within_group.is_empty(), "a hypothetical-set aggregate")])?;
+                super::query::refuse(&[(
+                    !function.within_group.is_empty(),
+                    "a hypothetical-set aggregate",
+                )])?;
                 let needs_over = || {
                     SqlState::WRONG_OBJECT_TYPE
                         .error(format!("window function {name} requires an OVER clause"))
@@ -198,7 +234,11 @@ impl Binder<'_> {
                 if gathering.filter.is_some() {
                     return Err(SqlError::unsupported(format!("{name} with FILTER")));
                 }
-                return binder.window_function(name, arguments, &gathering.window.ok_or_else(needs_over)?);
+                return binder.window_function(
+                    name,
+                    arguments,
+                    &gathering.window.ok_or_else(needs_over)?,
+                );
             }
             let padded = match (name, list.args.as_slice()) {
                 ("sum" | "avg", [written]) if !gathering.distinct => {
@@ -207,7 +247,9 @@ impl Binder<'_> {
                 _ => None,
             };
             match function.within_group.as_slice() {
-                [] if let Some(padded) = padded => binder.total_of_padded(name, padded, &gathering).map(Some),
+                [] if let Some(padded) = padded => {
+                    binder.total_of_padded(name, padded, &gathering).map(Some)
+                }
                 [] if name.starts_with("json") => {
                     binder.json_aggregate(name, &arguments, starts_with_record, &gathering)
                 }
@@ -220,7 +262,11 @@ impl Binder<'_> {
     }
 
     /// Also says whether the first is a row that has become JSON.
-    fn aggregate_arguments(&mut self, name: &str, written: &[FunctionArg]) -> Result<(Vec<Typed>, bool)> {
+    fn aggregate_arguments(
+        &mut self,
+        name: &str,
+        written: &[FunctionArg],
+    ) -> Result<(Vec<Typed>, bool)> {
         let arguments = match (name, written) {
             _ if name.starts_with("json") => return self.json_arguments(written),
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => {
@@ -232,10 +278,18 @@ impl Binder<'_> {
                     // A row may be counted although it cannot be compared.
                     if field.sql_type == SqlType::Json { Ok(field.expr) } else { sort_key(&field) }
                 });
-                vec![record.guarding(call("row_key", keys.collect::<Result<Vec<_>>>()?), SqlType::Bytea)?]
+                vec![
+                    record.guarding(
+                        call("row_key", keys.collect::<Result<Vec<_>>>()?),
+                        SqlType::Bytea,
+                    )?,
+                ]
             }
             _ => self.padding_scale(false, |binder| {
-                written.iter().map(|argument| binder.bind(super::calls::unnamed(argument)?)).collect()
+                written
+                    .iter()
+                    .map(|argument| binder.bind(super::calls::unnamed(argument)?))
+                    .collect()
             })?,
         };
         Ok((arguments, false))
@@ -250,7 +304,8 @@ impl Binder<'_> {
     ) -> Result<Option<Typed>> {
         let (texts, brackets, separator) = match (name.ends_with("object_agg"), arguments) {
             (false, [value]) if gathering.distinct => {
-                let distinct = self.aggregate("array_agg", std::slice::from_ref(value), gathering)?;
+                let distinct =
+                    self.aggregate("array_agg", std::slice::from_ref(value), gathering)?;
                 let Some(array) = distinct.filter(|_| name == "jsonb_agg") else {
                     return refuse_distinct(name, gathering).map(|()| None);
                 };
@@ -264,26 +319,39 @@ impl Binder<'_> {
                     if breaks_lines { ", \n " } else { ", " },
                 )
             }
-            (true, [key, value]) => (call("json_member", self.json_member(key, value)?), ["{ ", " }"], ", "),
+            (true, [key, value]) => {
+                (call("json_member", self.json_member(key, value)?), ["{ ", " }"], ", ")
+            }
             _ => return Ok(None),
         };
         refuse_distinct(name, gathering)?;
-        let joined =
-            call("array_joined", [gathering.array(&Typed::new(texts, SqlType::Text))?, text(separator)]);
+        let joined = call(
+            "array_joined",
+            [gathering.array(&Typed::new(texts, SqlType::Text))?, text(separator)],
+        );
         self.json_around(name, brackets, joined).map(Some)
     }
 
-    fn gathering(&mut self, function: &ast::Function, list: &ast::FunctionArgumentList) -> Result<Gathering> {
+    fn gathering(
+        &mut self,
+        function: &ast::Function,
+        list: &ast::FunctionArgumentList,
+    ) -> Result<Gathering> {
         let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         let order = match list.clauses.as_slice() {
             [] => Vec::new(),
             [FunctionArgumentClause::OrderBy(order)] => self.sort_keys(order)?,
             [other, ..] => return Err(SqlError::unsupported(other)),
         };
-        if function.over.is_some() && (distinct || !order.is_empty() || !function.within_group.is_empty()) {
-            return Err(SqlError::unsupported("DISTINCT or ORDER BY within a window function's arguments"));
+        if function.over.is_some()
+            && (distinct || !order.is_empty() || !function.within_group.is_empty())
+        {
+            return Err(SqlError::unsupported(
+                "DISTINCT or ORDER BY within a window function's arguments",
+            ));
         }
-        let filter = function.filter.as_ref().map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        let filter =
+            function.filter.as_ref().map(|filter| self.condition(filter, "FILTER")).transpose()?;
         Ok(Gathering {
             distinct,
             filter,
@@ -292,7 +360,12 @@ impl Binder<'_> {
         })
     }
 
-    fn aggregate(&mut self, name: &str, arguments: &[Typed], gathering: &Gathering) -> Result<Option<Typed>> {
+    fn aggregate(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+        gathering: &Gathering,
+    ) -> Result<Option<Typed>> {
         let Some(first) = arguments.first() else { return Ok(None) };
         let value = match name {
             "bool_and" | "bool_or" | "every" if first.sql_type == SqlType::Unknown => {
@@ -313,20 +386,31 @@ impl Binder<'_> {
             }
             ("avg", []) if summable => {
                 let (count, total) = (gathering.count(&value)?, self.sum(value, gathering)?);
-                let total =
-                    if total.sql_type == SqlType::Int8 { self.coerce(total, decimal(19, 0))? } else { total };
+                let total = if total.sql_type == SqlType::Int8 {
+                    self.coerce(total, decimal(19, 0))?
+                } else {
+                    total
+                };
                 self.call("divide", &[total, count])?
             }
-            ("min" | "max", []) if !matches!(sql_type, SqlType::Bool | SqlType::Json | SqlType::Jsonb) => {
+            ("min" | "max", [])
+                if !matches!(sql_type, SqlType::Bool | SqlType::Json | SqlType::Jsonb) =>
+            {
                 self.extreme_of(name == "max", value, gathering)?
             }
             ("bool_and" | "bool_or" | "every", []) if sql_type == SqlType::Bool => {
                 let as_number = Typed::new(call("cast_bool_int4", [value.expr]), SqlType::Int4);
-                Typed::boolean(self.extreme_of(name == "bool_or", as_number, gathering)?.expr.eq(lit(1)))
+                Typed::boolean(
+                    self.extreme_of(name == "bool_or", as_number, gathering)?.expr.eq(lit(1)),
+                )
             }
-            ("bit_and" | "bit_or" | "bit_xor", []) if sql_type.is_integer() && gathering.window.is_some() => {
-                let bits = gathering
-                    .of(fold(&format!("frame_{name}")), vec![self.coerce(value, SqlType::Int8)?.expr]);
+            ("bit_and" | "bit_or" | "bit_xor", [])
+                if sql_type.is_integer() && gathering.window.is_some() =>
+            {
+                let bits = gathering.of(
+                    fold(&format!("frame_{name}")),
+                    vec![self.coerce(value, SqlType::Int8)?.expr],
+                );
                 self.cast(Typed::new(bits, SqlType::Int8), sql_type, Coercion::Explicit)?
             }
             ("bit_and" | "bit_or" | "bit_xor", []) if sql_type.is_integer() => {
@@ -341,7 +425,9 @@ impl Binder<'_> {
                     SqlType::Decimal { .. } => {
                         Typed::new(call("numerics_of_decimals", [gathered]), sql_type.array())
                     }
-                    SqlType::Array(_) => return Err(SqlError::unsupported("an array of several dimensions")),
+                    SqlType::Array(_) => {
+                        return Err(SqlError::unsupported("an array of several dimensions"));
+                    }
                     _ => Typed::new(gathered, sql_type.array()),
                 }
             }
@@ -361,16 +447,22 @@ impl Binder<'_> {
             {
                 self.variance(value, !name.ends_with("pop"), name.starts_with("stddev"), gathering)?
             }
-            (_, [other]) if name.starts_with("co") && name != "count" || name.starts_with("regr") => {
-                let (Ok(first), Ok(second)) =
-                    (self.coerce(value, SqlType::Float8), self.coerce(other.clone(), SqlType::Float8))
-                else {
+            (_, [other])
+                if name.starts_with("co") && name != "count" || name.starts_with("regr") =>
+            {
+                let (Ok(first), Ok(second)) = (
+                    self.coerce(value, SqlType::Float8),
+                    self.coerce(other.clone(), SqlType::Float8),
+                ) else {
                     return Ok(None);
                 };
                 refuse_distinct(name, gathering)?;
                 match name {
                     "regr_count" => gathering.without_nulls(&first.expr).count(&second)?,
-                    _ => statistic(name, gathering.of(fold("paired_moments"), vec![first.expr, second.expr])),
+                    _ => statistic(
+                        name,
+                        gathering.of(fold("paired_moments"), vec![first.expr, second.expr]),
+                    ),
                 }
             }
             _ => return Ok(None),
@@ -398,26 +490,40 @@ impl Binder<'_> {
             }
             (float @ (SqlType::Float4 | SqlType::Float8), _) => {
                 if !gathering.distinct {
-                    return Ok(Typed::new(gathering.of(fold("exact_sum"), vec![value.expr]), float));
+                    return Ok(Typed::new(
+                        gathering.of(fold("exact_sum"), vec![value.expr]),
+                        float,
+                    ));
                 }
                 let value = self.coerce(value, SqlType::Float8)?;
                 let size = self.call("abs", std::slice::from_ref(&value))?;
-                let parts =
-                    [Typed::new(plain(value), SqlType::Float8), self.extreme_of(true, size, gathering)?];
+                let parts = [
+                    Typed::new(plain(value), SqlType::Float8),
+                    self.extreme_of(true, size, gathering)?,
+                ];
                 let total = self.call("checked_total", &parts)?;
                 self.cast(total, float, Coercion::Explicit)?
             }
-            (_, Some((whole, scale))) if whole + scale + SPARE_DIGITS <= crate::types::MAX_PRECISION => {
-                // The optimiser may split the sum in two, which widens it again, so its type is pinned.
-                let (total, sql_type) =
-                    (plain(self.coerce(value, decimal(whole, scale))?), decimal(whole + SPARE_DIGITS, scale));
-                Typed::new(call("decimal_from_decimal", [total, nodes::witness(sql_type)]), sql_type)
+            (_, Some((whole, scale)))
+                if whole + scale + SPARE_DIGITS <= crate::types::MAX_PRECISION =>
+            {
+                // The optimiser may split the sum in two, which widens it again, so its type is
+                // pinned.
+                let (total, sql_type) = (
+                    plain(self.coerce(value, decimal(whole, scale))?),
+                    decimal(whole + SPARE_DIGITS, scale),
+                );
+                Typed::new(
+                    call("decimal_from_decimal", [total, nodes::witness(sql_type)]),
+                    sql_type,
+                )
             }
             (SqlType::Interval, _) if gathering.distinct => {
                 return Err(SqlError::unsupported("a sum of distinct intervals"));
             }
             _ if gathering.distinct => {
-                let distinct = gathering.without_nulls(&value.expr).of(GATHER.clone(), vec![key(&value)?]);
+                let distinct =
+                    gathering.without_nulls(&value.expr).of(GATHER.clone(), vec![key(&value)?]);
                 let total = Typed::new(call("array_total", [distinct]), SqlType::Numeric);
                 // Keys have lost their scale, which a sum takes from its widest term.
                 let scale = self.call("scale", &[value])?;
@@ -425,7 +531,8 @@ impl Binder<'_> {
                 self.call("round", &[total, widest])?
             }
             (sql_type, shape) => {
-                let result = shape.map_or(sql_type, |(_, scale)| decimal(crate::types::MAX_PRECISION, scale));
+                let result = shape
+                    .map_or(sql_type, |(_, scale)| decimal(crate::types::MAX_PRECISION, scale));
                 Typed::new(gathering.of(fold("exact_sum"), vec![value.expr]), result)
             }
         })
@@ -433,8 +540,10 @@ impl Binder<'_> {
 
     fn extreme_of(&mut self, greatest: bool, value: Typed, gathering: &Gathering) -> Result<Typed> {
         let gathering = Gathering { distinct: false, ..gathering.clone() };
-        let extreme =
-            |expr| gathering.of(if greatest { min_max::max_udaf() } else { min_max::min_udaf() }, vec![expr]);
+        let extreme = |expr| {
+            gathering
+                .of(if greatest { min_max::max_udaf() } else { min_max::min_udaf() }, vec![expr])
+        };
         Ok(match value.sql_type {
             float @ (SqlType::Float4 | SqlType::Float8) => {
                 let rank = extreme(self.call("float_rank", &[value])?.expr);
@@ -456,5 +565,9 @@ impl Binder<'_> {
 }
 
 pub fn refuse_distinct(what: &str, gathering: &Gathering) -> Result<()> {
-    if gathering.distinct { Err(SqlError::unsupported(format!("DISTINCT in {what}"))) } else { Ok(()) }
+    if gathering.distinct {
+        Err(SqlError::unsupported(format!("DISTINCT in {what}")))
+    } else {
+        Ok(())
+    }
 }

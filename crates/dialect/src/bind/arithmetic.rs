@@ -1,8 +1,9 @@
 //! The result types of arithmetic on numbers.
 //!
-//! Where PostgreSQL's result scale follows from the operands' types alone (sums, differences, products and
-//! remainders, and rounding to a constant place), the result is a fixed-scale decimal and runs on 128-bit
-//! integers. Everything else on numerics falls through to the overloads of unconstrained `numeric`.
+//! Where PostgreSQL's result scale follows from the operands' types alone (sums, differences,
+//! products and remainders, and rounding to a constant place), the result is a fixed-scale decimal
+//! and runs on 128-bit integers. Everything else on numerics falls through to the overloads of
+//! unconstrained `numeric`.
 
 use datafusion::common::ScalarValue;
 
@@ -13,8 +14,9 @@ use crate::functions::call;
 use crate::types::MAX_PRECISION;
 use crate::{Result, SqlType};
 
-/// A result whose type could need more digits than these is unconstrained instead. Between 38 and this, it is
-/// computed in 38 digits, which real values of the operands' types all but never exceed.
+/// A result whose type could need more digits than these is unconstrained instead. Between 38 and
+/// this, it is computed in 38 digits, which real values of the operands' types all but never
+/// exceed.
 const MAX_NOMINAL_DIGITS: u8 = 50;
 const MAX_CROWDED_SCALE: u8 = 12;
 const MAX_CROWDED_CONSTANT: u8 = 10;
@@ -27,13 +29,14 @@ impl Binder<'_> {
         }
         match (name, operands) {
             (
-                "add" | "subtract" | "multiply" | "divide" | "modulo" | "mod" | "bitwise_and" | "bitwise_or"
-                | "bitwise_xor",
+                "add" | "subtract" | "multiply" | "divide" | "modulo" | "mod" | "bitwise_and"
+                | "bitwise_or" | "bitwise_xor",
                 [left, right],
             ) => {
                 if left.sql_type.is_integer() && right.sql_type.is_integer() {
                     let common = self.common_type(&[left, right], name)?;
-                    let operands = [self.coerce(left.clone(), common)?, self.coerce(right.clone(), common)?];
+                    let operands =
+                        [self.coerce(left.clone(), common)?, self.coerce(right.clone(), common)?];
                     return self.overloaded(name, &operands);
                 }
                 if left.sql_type != right.sql_type
@@ -64,8 +67,11 @@ impl Binder<'_> {
                     _ => return Ok(None),
                 };
                 match (value.sql_type, digits(value.sql_type)) {
-                    (SqlType::Decimal { .. }, Some((whole, _))) if whole + places < MAX_PRECISION => {
-                        self.cast(value.clone(), decimal(whole + 1, places), Coercion::Explicit).map(Some)
+                    (SqlType::Decimal { .. }, Some((whole, _)))
+                        if whole + places < MAX_PRECISION =>
+                    {
+                        self.cast(value.clone(), decimal(whole + 1, places), Coercion::Explicit)
+                            .map(Some)
                     }
                     _ => Ok(None),
                 }
@@ -85,8 +91,9 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         // A constant has all the digits of its type, so one that is large makes an overflow likely.
-        let is_large =
-            |value: &Typed, whole| value.expr.as_literal().is_some() && whole > MAX_CROWDED_CONSTANT;
+        let is_large = |value: &Typed, whole| {
+            value.expr.as_literal().is_some() && whole > MAX_CROWDED_CONSTANT
+        };
         let is_crowded = whole + scale > MAX_NOMINAL_DIGITS
             || scale > MAX_CROWDED_SCALE
             || is_large(&left, ours.0)
@@ -94,8 +101,10 @@ impl Binder<'_> {
         if whole + scale > MAX_PRECISION && is_crowded {
             return Ok(None);
         }
-        let (left, right) =
-            (self.coerce(left, decimal(ours.0, ours.1))?, self.coerce(right, decimal(theirs.0, theirs.1))?);
+        let (left, right) = (
+            self.coerce(left, decimal(ours.0, ours.1))?,
+            self.coerce(right, decimal(theirs.0, theirs.1))?,
+        );
         let result = decimal(whole, scale);
         Ok(Some(Typed::new(
             call(&format!("decimal_{name}"), [left.expr, right.expr, witness(result)]),

@@ -21,8 +21,11 @@ impl Binder<'_> {
         Ok(Some(match (name, rest) {
             ("cardinality", []) => Typed::new(size(), SqlType::Int4),
             ("array_length" | "array_upper" | "array_lower", [dimension]) => {
-                let exists =
-                    self.coerce(dimension.clone(), SqlType::Int4)?.expr.eq(lit(1)).and(size().gt(lit(0)));
+                let exists = self
+                    .coerce(dimension.clone(), SqlType::Int4)?
+                    .expr
+                    .eq(lit(1))
+                    .and(size().gt(lit(0)));
                 let first = lit(i32::from(array.sql_type != SqlType::Int2Vector));
                 let bound = match name {
                     "array_lower" => first,
@@ -39,17 +42,24 @@ impl Binder<'_> {
                     return Ok(Some(Typed::new(call("array_without", arguments), element.array())));
                 }
                 let position = call("array_place_of", arguments);
-                Typed::new(position - lit(i32::from(array.sql_type == SqlType::Int2Vector)), SqlType::Int4)
+                Typed::new(
+                    position - lit(i32::from(array.sql_type == SqlType::Int2Vector)),
+                    SqlType::Int4,
+                )
             }
             ("array_cat", [other]) => self.concatenation(vec![array.clone(), other.clone()])?,
             ("array_append", [item]) => {
-                let item = self.coerce(item.clone(), array.sql_type.element().unwrap_or(SqlType::Text))?;
+                let item =
+                    self.coerce(item.clone(), array.sql_type.element().unwrap_or(SqlType::Text))?;
                 self.concatenation(vec![array.clone(), item])?
             }
             ("array_to_string", [delimiter]) => {
                 let texts = self.cast(array.clone(), SqlType::TEXT_ARRAY, Coercion::Explicit)?.expr;
                 Typed::new(
-                    call("array_joined", [texts, self.coerce(delimiter.clone(), SqlType::Text)?.expr]),
+                    call(
+                        "array_joined",
+                        [texts, self.coerce(delimiter.clone(), SqlType::Text)?.expr],
+                    ),
                     SqlType::Text,
                 )
             }
@@ -60,15 +70,21 @@ impl Binder<'_> {
                 let texts = Typed::new(nodes::coalesce(filled, texts.expr), SqlType::TEXT_ARRAY);
                 return self.array_function(name, &texts, std::slice::from_ref(delimiter));
             }
-            ("array_ndims", []) => {
-                Typed::new(case(vec![(size().gt(lit(0)), lit(1))], lit(SqlType::Int4.null())), SqlType::Int4)
-            }
+            ("array_ndims", []) => Typed::new(
+                case(vec![(size().gt(lit(0)), lit(1))], lit(SqlType::Int4.null())),
+                SqlType::Int4,
+            ),
             _ => return Ok(None),
         }))
     }
 
     /// `string_to_array`, to which a null delimiter means each character.
-    pub(super) fn split(&mut self, whole: &Typed, delimiter: &Typed, null: Option<&Typed>) -> Result<Typed> {
+    pub(super) fn split(
+        &mut self,
+        whole: &Typed,
+        delimiter: &Typed,
+        null: Option<&Typed>,
+    ) -> Result<Typed> {
         let mut parts = self.call("string_to_array", &[whole.clone(), delimiter.clone()])?;
         if delimiter.text().is_none() {
             let is_null = self.coerce(delimiter.clone(), SqlType::Text)?.expr.is_null();
@@ -76,8 +92,10 @@ impl Binder<'_> {
             parts.expr = case(vec![(is_null, characters.expr)], parts.expr);
         }
         if let Some(null) = null {
-            parts.expr =
-                nodes::coalesce(self.call("nulls_made", &[parts.clone(), null.clone()])?.expr, parts.expr);
+            parts.expr = nodes::coalesce(
+                self.call("nulls_made", &[parts.clone(), null.clone()])?.expr,
+                parts.expr,
+            );
         }
         Ok(parts)
     }
@@ -99,8 +117,13 @@ impl Binder<'_> {
     }
 
     /// `||`, where one of `types` is an array's.
-    pub(super) fn joined_arrays(&mut self, operands: Vec<Typed>, types: &[SqlType]) -> Result<Typed> {
-        let of_elements = Vec::from_iter(types.iter().map(|&it| Typed::null(it.element().unwrap_or(it))));
+    pub(super) fn joined_arrays(
+        &mut self,
+        operands: Vec<Typed>,
+        types: &[SqlType],
+    ) -> Result<Typed> {
+        let of_elements =
+            Vec::from_iter(types.iter().map(|&it| Typed::null(it.element().unwrap_or(it))));
         let element = self.common_type(&Vec::from_iter(&of_elements), "||")?.unconstrained();
         let as_array = |(operand, sql_type): (Typed, &SqlType)| match sql_type {
             SqlType::Unknown | SqlType::Array(_) => Ok(self.coerce(operand, element.array())?.expr),
@@ -110,8 +133,13 @@ impl Binder<'_> {
         Ok(Typed::new(call("array_followed_by", arrays), element.array()))
     }
 
-    /// `value[index]` and `value[first:last]`. The parser gives a qualified column's names as the first links of the chain.
-    pub(super) fn subscript(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Typed> {
+    /// `value[index]` and `value[first:last]`. The parser gives a qualified column's names as the
+    /// first links of the chain.
+    pub(super) fn subscript(
+        &mut self,
+        root: &ast::Expr,
+        chain: &[ast::AccessExpr],
+    ) -> Result<Typed> {
         use ast::AccessExpr::{Dot, Subscript};
         let (mut value, links) = match (root, chain) {
             (ast::Expr::Nested(record), [Dot(ast::Expr::Identifier(field))]) => {
@@ -142,8 +170,9 @@ impl Binder<'_> {
     }
 
     fn part_of_array(&mut self, array: Typed, subscript: &ast::Subscript) -> Result<Typed> {
-        let not_an_array =
-            || SqlState::DATATYPE_MISMATCH.error(format!("cannot subscript type {}", array.sql_type));
+        let not_an_array = || {
+            SqlState::DATATYPE_MISMATCH.error(format!("cannot subscript type {}", array.sql_type))
+        };
         let element = array.sql_type.element().ok_or_else(not_an_array)?;
         let mut place = |index: &ast::Expr| -> Result<Expr> {
             let index = self

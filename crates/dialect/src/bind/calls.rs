@@ -1,4 +1,5 @@
-//! Function calls: sorting out which kind of function a name means, and the calls that are spelled with keywords.
+//! Function calls: sorting out which kind of function a name means, and the calls that are spelled
+//! with keywords.
 
 use datafusion::logical_expr::lit;
 
@@ -62,7 +63,9 @@ impl Binder<'_> {
         let word = crate::identifier(name);
         match name.quote_style {
             None if BARE.contains(&word.as_str()) => self.scalar_call(&word, Vec::new()),
-            None if word == "default" => Err(SqlError::syntax("DEFAULT is not allowed in this context")),
+            None if word == "default" => {
+                Err(SqlError::syntax("DEFAULT is not allowed in this context"))
+            }
             _ => self.column(std::slice::from_ref(name)),
         }
     }
@@ -92,19 +95,23 @@ impl Binder<'_> {
             let (arguments, _) = self.json_arguments(plain_call(function)?)?;
             return self.scalar_call(&name, arguments);
         }
-        let keeps_scale = matches!(name.as_str(), "coalesce" | "nullif" | "greatest" | "least" | "abs");
+        let keeps_scale =
+            matches!(name.as_str(), "coalesce" | "nullif" | "greatest" | "least" | "abs");
         let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |binder| {
             binder.bind_all(plain_arguments(function)?)
         })?;
         // The binder's own functions, such as `add` and `key`, are not for statements to call.
-        if !functions::overloads(&name).is_empty() && !crate::postgres_names::has_function_named(&name) {
+        if !functions::overloads(&name).is_empty()
+            && !crate::postgres_names::has_function_named(&name)
+        {
             return Err(no_function(&name, &arguments));
         }
         self.scalar_call(&name, arguments)
     }
 
     pub(super) fn scalar_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
-        // A form that cannot convert an argument is, to the caller, a function that does not take it.
+        // A form that cannot convert an argument is, to the caller, a function that does not take
+        // it.
         let reworded = |error: SqlError| match error.state {
             SqlState::DATATYPE_MISMATCH if crate::postgres_names::has_function_named(name) => {
                 no_function(name, &arguments)
@@ -124,14 +131,16 @@ impl Binder<'_> {
             return self.cast(value.clone(), sql_type, super::Coercion::Explicit);
         }
         self.foreign_call(name, &arguments)?.ok_or_else(|| {
-            match SPELLED_LIKE_CALLS.contains(&name) || name.starts_with("information_schema._pg_") {
+            match SPELLED_LIKE_CALLS.contains(&name) || name.starts_with("information_schema._pg_")
+            {
                 true => SqlError::unsupported(format!("{} here", name.to_ascii_uppercase())),
                 false => no_function(name, &arguments),
             }
         })
     }
 
-    /// The catalog takes a sequence's name as text, which spares it listing every relation to make a `regclass`.
+    /// The catalog takes a sequence's name as text, which spares it listing every relation to make
+    /// a `regclass`.
     fn sequence_call(&mut self, name: &str, written: &[&ast::Expr]) -> Result<Typed> {
         let mut written = written.to_vec();
         if let Some(first) = written.first_mut()
@@ -159,7 +168,10 @@ impl Binder<'_> {
                     arg: FunctionArgExpr::Expr(expr),
                     ..
                 } => (
-                    NAMES.iter().position(|known| *known == crate::identifier(name)).unwrap_or(NAMES.len()),
+                    NAMES
+                        .iter()
+                        .position(|known| *known == crate::identifier(name))
+                        .unwrap_or(NAMES.len()),
                     expr,
                 ),
                 other => (position, unnamed(other)?),
@@ -180,9 +192,12 @@ impl Binder<'_> {
                 let source = self.bind(expr)?;
                 return self.scalar_call("extract", vec![field, source]);
             }
-            Form::CompoundFieldAccess { root, access_chain } => return self.subscript(root, access_chain),
+            Form::CompoundFieldAccess { root, access_chain } => {
+                return self.subscript(root, access_chain);
+            }
             Form::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
-                let arguments = [self.bind(expr)?, Typed::new(lit(1), SqlType::Int4), self.bind(count)?];
+                let arguments =
+                    [self.bind(expr)?, Typed::new(lit(1), SqlType::Int4), self.bind(count)?];
                 return self.call("substring", &arguments);
             }
             Form::Substring { expr, substring_from, substring_for, shorthand, .. } => (
@@ -203,13 +218,16 @@ impl Binder<'_> {
                         .collect(),
                 )
             }
-            Form::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
-                ("overlay", vec![Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_deref()])
-            }
+            Form::Overlay { expr, overlay_what, overlay_from, overlay_for } => (
+                "overlay",
+                vec![Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_deref()],
+            ),
             Form::Position { expr, r#in } => ("position", vec![Some(r#in), Some(expr)]),
             Form::Ceil { expr, field: DateTimeField(NoDateTime) } => ("ceil", vec![Some(expr)]),
             Form::Floor { expr, field: DateTimeField(NoDateTime) } => ("floor", vec![Some(expr)]),
-            Form::AtTimeZone { timestamp, time_zone } => ("timezone", vec![Some(time_zone), Some(timestamp)]),
+            Form::AtTimeZone { timestamp, time_zone } => {
+                ("timezone", vec![Some(time_zone), Some(timestamp)])
+            }
             Form::Tuple(_) => return Err(SqlError::unsupported("a row as a value")),
             other => return Err(SqlError::unsupported(format!("the expression {other}"))),
         };

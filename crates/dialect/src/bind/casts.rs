@@ -20,8 +20,14 @@ pub enum Coercion {
 }
 
 /// Numbers convert implicitly to those later in this list, as do dates and timestamps in the next.
-const NUMBERS: [SqlType; 6] =
-    [SqlType::Int2, SqlType::Int4, SqlType::Int8, SqlType::Numeric, SqlType::Float4, SqlType::Float8];
+const NUMBERS: [SqlType; 6] = [
+    SqlType::Int2,
+    SqlType::Int4,
+    SqlType::Int8,
+    SqlType::Numeric,
+    SqlType::Float4,
+    SqlType::Float8,
+];
 const MOMENTS: [SqlType; 3] = [SqlType::Date, SqlType::Timestamp, SqlType::TimestampTz];
 
 pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
@@ -68,10 +74,13 @@ pub fn decimal(whole: u8, scale: u8) -> SqlType {
     SqlType::Decimal { precision: (whole + scale).clamp(1, MAX_PRECISION), scale: scale as i8 }
 }
 
-/// An exact constant as the narrowest decimal that holds it with its scale. Anything else is left alone.
+/// An exact constant as the narrowest decimal that holds it with its scale. Anything else is left
+/// alone.
 pub fn narrowed(value: Typed) -> Typed {
     let exact = match (value.sql_type, value.expr.as_literal()) {
-        (SqlType::Numeric, Some(ScalarValue::BinaryView(Some(bytes)))) => Numeric::from_bytes(bytes),
+        (SqlType::Numeric, Some(ScalarValue::BinaryView(Some(bytes)))) => {
+            Numeric::from_bytes(bytes)
+        }
         (SqlType::Numeric, Some(_)) => return Typed::null(decimal(1, 0)),
         (SqlType::Int4, Some(&ScalarValue::Int32(Some(whole)))) => Numeric::new(whole, 0),
         _ => return value,
@@ -80,17 +89,21 @@ pub fn narrowed(value: Typed) -> Typed {
 }
 
 pub fn exact_constant(value: &Numeric) -> Option<Typed> {
-    let unscaled = value.to_unscaled(value.scale(), crate::values::numeric::Rounding::TowardZero)?;
+    let unscaled =
+        value.to_unscaled(value.scale(), crate::values::numeric::Rounding::TowardZero)?;
     let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(value.scale());
-    let (precision, scale) =
-        (u8::try_from(precision).ok().filter(|&digits| digits <= MAX_PRECISION)?, value.scale() as i8);
+    let (precision, scale) = (
+        u8::try_from(precision).ok().filter(|&digits| digits <= MAX_PRECISION)?,
+        value.scale() as i8,
+    );
     Some(Typed::constant(
         ScalarValue::Decimal128(Some(unscaled), precision, scale),
         SqlType::Decimal { precision, scale },
     ))
 }
 
-/// One array is converted to another through its text. This is where that would give other elements.
+/// One array is converted to another through its text. This is where that would give other
+/// elements.
 fn differs_through_text(from: SqlType, to: SqlType) -> bool {
     match from.element().zip(to.element()) {
         Some((from, to)) if from == to || to.is_text() => false,
@@ -117,12 +130,17 @@ impl Binder<'_> {
     /// What is still of unknown type when nothing else will give it one is text.
     pub(super) fn known(&mut self, value: Typed) -> Result<Typed> {
         let value = self.refreshed(value);
-        if value.sql_type == SqlType::Unknown { self.coerce(value, SqlType::Text) } else { Ok(value) }
+        if value.sql_type == SqlType::Unknown {
+            self.coerce(value, SqlType::Text)
+        } else {
+            Ok(value)
+        }
     }
 
     /// A parameter may have been given a type since this use of it was bound.
     pub(super) fn refreshed(&self, value: Typed) -> Typed {
-        match parameter_index(&value).and_then(|index| Some((index, self.parameter_types[index]?))) {
+        match parameter_index(&value).and_then(|index| Some((index, self.parameter_types[index]?)))
+        {
             Some((index, sql_type)) => placeholder(index, sql_type),
             None => value,
         }
@@ -147,8 +165,10 @@ impl Binder<'_> {
                 to.unconstrained()
             )));
         }
-        let is_letter_code =
-            matches!((from, to), (SqlType::Letter, SqlType::Int4) | (SqlType::Int4, SqlType::Letter));
+        let is_letter_code = matches!(
+            (from, to),
+            (SqlType::Letter, SqlType::Int4) | (SqlType::Int4, SqlType::Letter)
+        );
         if is_letter_code || (!value.is_null() && differs_through_text(from, to)) {
             return Err(crate::SqlError::unsupported(format!("converting {from} to {to}")));
         }
@@ -175,9 +195,11 @@ impl Binder<'_> {
             return Ok(Typed::new(unknown.expr.clone(), to));
         }
         let lower = literal.to_ascii_lowercase();
-        let is_relative = ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
+        let is_relative =
+            ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
         self.momentary |= is_relative;
-        self.has_session_literals |= is_relative || to.element().unwrap_or(to) == SqlType::TimestampTz;
+        self.has_session_literals |=
+            is_relative || to.element().unwrap_or(to) == SqlType::TimestampTz;
         Ok(Typed::constant(
             crate::decode(Some(literal.as_bytes()), to, Format::Text, self.literal_context)?,
             to,
@@ -186,8 +208,9 @@ impl Binder<'_> {
 
     fn convert(&self, expr: Expr, from: SqlType, to: SqlType, explicit: bool) -> Result<Expr> {
         use SqlType::{Bool, Char, Decimal, Float4, Float8, Int8, Numeric, Oid, Text, Varchar};
-        let via =
-            |step: SqlType, expr| self.convert(self.convert(expr, from, step, explicit)?, step, to, explicit);
+        let via = |step: SqlType, expr| {
+            self.convert(self.convert(expr, from, step, explicit)?, step, to, explicit)
+        };
         let always_fits =
             digits(from).zip(digits(to)).is_some_and(|(from, to)| from.0 <= to.0 && from.1 <= to.1);
         let textual = |name, expr, sql_type: SqlType| {
@@ -208,8 +231,12 @@ impl Binder<'_> {
             (SqlType::Json, SqlType::Jsonb) => call("json_normalized_text", [expr]),
             (SqlType::Jsonb, _) if !to.is_text() => {
                 let (kind, held) = if to == Bool { ("boolean", Bool) } else { ("number", Numeric) };
-                let scalar =
-                    self.convert(call("jsonb_scalar_jsonb_text", [expr, text(kind)]), Text, held, true)?;
+                let scalar = self.convert(
+                    call("jsonb_scalar_jsonb_text", [expr, text(kind)]),
+                    Text,
+                    held,
+                    true,
+                )?;
                 self.convert(scalar, held, to, true)?
             }
             (Bool, Text) => call("cast_bool_text", [expr]),
@@ -218,9 +245,10 @@ impl Binder<'_> {
             (SqlType::Array(_) | SqlType::Int2Vector, _) if from.arrow() == to.arrow() => expr,
             (SqlType::Int2Vector, _) => via(SqlType::Int2.array(), expr)?,
             (SqlType::Array(_), _) => via(Text, expr)?,
-            _ if from.is_text() => {
-                call("value_of_text", [textual(self.zone_for(to), expr, to), vec![witness(to)]].concat())
-            }
+            _ if from.is_text() => call(
+                "value_of_text",
+                [textual(self.zone_for(to), expr, to), vec![witness(to)]].concat(),
+            ),
             (_, Decimal { .. }) if always_fits => widen(expr, to)?,
             (Decimal { .. }, Decimal { .. }) => call("decimal_from_decimal", [expr, witness(to)]),
             (_, Decimal { .. }) if from.is_integer() => {
@@ -237,14 +265,18 @@ impl Binder<'_> {
                 let fits = |cast: &&functions::Overload| {
                     cast.parameters == [from.unconstrained()] && cast.returns == to
                 };
-                let cast =
-                    functions::overloads("cast").iter().find(fits).expect("every allowed cast is listed");
-                cast.function.apply([expr].into_iter().chain(cast.takes_zone.then(|| self.zone())).collect())
+                let cast = functions::overloads("cast")
+                    .iter()
+                    .find(fits)
+                    .expect("every allowed cast is listed");
+                cast.function
+                    .apply([expr].into_iter().chain(cast.takes_zone.then(|| self.zone())).collect())
             }
         })
     }
 
-    /// The type of a `CASE`, `UNION` or the like, named by `construct`, that has these values as its choices.
+    /// The type of a `CASE`, `UNION` or the like, named by `construct`, that has these values as
+    /// its choices.
     pub(super) fn common_type(&self, values: &[&Typed], construct: &str) -> Result<SqlType> {
         let types: Vec<SqlType> = values
             .iter()
@@ -255,12 +287,13 @@ impl Binder<'_> {
             .collect();
         let mut known = types.iter().copied().filter(|&sql_type| sql_type != SqlType::Unknown);
         let first = known.next().unwrap_or(SqlType::Text);
-        let common = known.try_fold(first.unconstrained(), |common, next| match next.unconstrained() {
-            next if can_cast(next, common, Coercion::Implicit) => Ok(common),
-            next if can_cast(common, next, Coercion::Implicit) => Ok(next),
-            next => Err(SqlState::DATATYPE_MISMATCH
-                .error(format!("{construct} types {common} and {next} cannot be matched"))),
-        })?;
+        let common =
+            known.try_fold(first.unconstrained(), |common, next| match next.unconstrained() {
+                next if can_cast(next, common, Coercion::Implicit) => Ok(common),
+                next if can_cast(common, next, Coercion::Implicit) => Ok(next),
+                next => Err(SqlState::DATATYPE_MISMATCH
+                    .error(format!("{construct} types {common} and {next} cannot be matched"))),
+            })?;
         let present = || values.iter().zip(&types).filter(|(value, _)| !value.is_null());
         if first.unconstrained() == common && present().all(|(_, &sql_type)| sql_type == first) {
             return Ok(first);
@@ -268,24 +301,37 @@ impl Binder<'_> {
         if common != SqlType::Numeric {
             return Ok(common);
         }
-        let shapes: Option<Vec<(u8, u8)>> = present().map(|(_, &sql_type)| digits(sql_type)).collect();
+        let shapes: Option<Vec<(u8, u8)>> =
+            present().map(|(_, &sql_type)| digits(sql_type)).collect();
         let shapes = shapes.unwrap_or_default();
-        Ok(match (shapes.iter().map(|shape| shape.0).max(), shapes.iter().map(|shape| shape.1).max()) {
-            (Some(whole), Some(scale))
-                if whole + scale <= MAX_PRECISION
-                    && (self.may_pad_scale || shapes.iter().all(|shape| shape.1 == scale)) =>
-            {
-                decimal(whole, scale)
-            }
-            _ => SqlType::Numeric,
-        })
+        Ok(
+            match (
+                shapes.iter().map(|shape| shape.0).max(),
+                shapes.iter().map(|shape| shape.1).max(),
+            ) {
+                (Some(whole), Some(scale))
+                    if whole + scale <= MAX_PRECISION
+                        && (self.may_pad_scale || shapes.iter().all(|shape| shape.1 == scale)) =>
+                {
+                    decimal(whole, scale)
+                }
+                _ => SqlType::Numeric,
+            },
+        )
     }
 
     /// The values, each converted to their common type.
-    pub(super) fn unify(&mut self, values: Vec<Typed>, construct: &str) -> Result<(Vec<Expr>, SqlType)> {
+    pub(super) fn unify(
+        &mut self,
+        values: Vec<Typed>,
+        construct: &str,
+    ) -> Result<(Vec<Expr>, SqlType)> {
         let common = self.common_type(&values.iter().collect::<Vec<_>>(), construct)?;
         Ok((
-            values.into_iter().map(|value| Ok(self.coerce(value, common)?.expr)).collect::<Result<_>>()?,
+            values
+                .into_iter()
+                .map(|value| Ok(self.coerce(value, common)?.expr))
+                .collect::<Result<_>>()?,
             common,
         ))
     }

@@ -1,4 +1,5 @@
-//! What the binder asks of its caller: the meaning of the names of tables, views and the session's functions.
+//! What the binder asks of its caller: the meaning of the names of tables, views and the session's
+//! functions.
 
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ pub trait Catalog {
     /// The table or view with this possibly qualified name. `None` becomes `42P01`.
     fn relation(&self, name: &[String]) -> Result<Option<Relation>>;
 
-    /// A function in `FROM` that the dialect does not know, given its constant arguments (a string literal
-    /// has the type `Unknown`).
+    /// A function in `FROM` that the dialect does not know, given its constant arguments (a string
+    /// literal has the type `Unknown`).
     fn table_function(
         &self,
         _name: &[String],
@@ -22,8 +23,8 @@ pub trait Catalog {
         Ok(None)
     }
 
-    /// A function of the session, such as `current_user`, `version()` or `current_setting('x')`, given its
-    /// constant arguments. Asked only of names that the dialect does not know.
+    /// A function of the session, such as `current_user`, `version()` or `current_setting('x')`,
+    /// given its constant arguments. Asked only of names that the dialect does not know.
     fn session_function(
         &self,
         _name: &str,
@@ -38,7 +39,8 @@ pub trait Catalog {
     }
 }
 
-/// A function that the catalog supplies. The binder brings its arguments to the types of its parameters.
+/// A function that the catalog supplies. The binder brings its arguments to the types of its
+/// parameters.
 pub struct ForeignFunction {
     pub parameters: Vec<SqlType>,
     /// How many of the last parameters may be left out.
@@ -48,8 +50,8 @@ pub struct ForeignFunction {
 }
 
 pub enum Relation {
-    /// `columns` describes the fields of the source's schema, in order. `primary_key` holds positions, and
-    /// may be empty; grouping by it lets a query select the table's other columns.
+    /// `columns` describes the fields of the source's schema, in order. `primary_key` holds
+    /// positions, and may be empty; grouping by it lets a query select the table's other columns.
     Table { source: Arc<dyn TableSource>, columns: Vec<RelationColumn>, primary_key: Vec<usize> },
     /// `column_names` renames the query's first columns.
     View { query: Box<ast::Query>, column_names: Vec<String> },

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource,
+};
 
 use super::Binder;
 use super::nodes::{self, named};
@@ -37,7 +39,8 @@ enum Definition {
 
 /// Where a recursive query that starts with the rows of `first` keeps those of its last round.
 pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
-    let fields = first.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    let fields =
+        first.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
     let schema = arrow::datatypes::Schema::new(fields.collect::<Vec<_>>());
     provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(schema))))
 }
@@ -45,8 +48,10 @@ pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
 impl Binder<'_> {
     pub(super) fn declare_common_tables(&mut self, query: &ast::Query) -> Result<()> {
         let (first, mut mentioned) = (self.common_tables.len(), std::collections::BTreeSet::new());
-        for (table, recursive) in
-            query.with.iter().flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
+        for (table, recursive) in query
+            .with
+            .iter()
+            .flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
         {
             let name = identifier(&table.alias.name);
             if self.common_tables[first..].iter().any(|earlier| earlier.name == name) {
@@ -63,14 +68,18 @@ impl Binder<'_> {
                     std::ops::ControlFlow::<()>::Continue(())
                 });
             }
-            let definition =
-                Definition::Query { table: Rc::new(table.clone()), recursive, scopes: self.scopes.len() };
+            let definition = Definition::Query {
+                table: Rc::new(table.clone()),
+                recursive,
+                scopes: self.scopes.len(),
+            };
             self.common_tables.push(CommonTable { name, definition, uses: 0 });
         }
         Ok(())
     }
 
-    /// A table that nothing names may still hold mistakes, parameters, or a write that must not be skipped.
+    /// A table that nothing names may still hold mistakes, parameters, or a write that must not be
+    /// skipped.
     pub(super) fn bind_unused_common_tables(&mut self, first: usize) -> Result<()> {
         for position in (first..self.common_tables.len()).rev() {
             if self.common_tables[position].uses == 0 {
@@ -101,9 +110,12 @@ impl Binder<'_> {
                 )));
             }
             Definition::LastRound { source, name, mut columns } => {
-                let plan =
-                    LogicalPlanBuilder::scan(datafusion::common::TableReference::bare(name), source, None)?
-                        .build()?;
+                let plan = LogicalPlanBuilder::scan(
+                    datafusion::common::TableReference::bare(name),
+                    source,
+                    None,
+                )?
+                .build()?;
                 columns
                     .iter_mut()
                     .zip(nodes::columns_of(&plan))
@@ -121,24 +133,27 @@ impl Binder<'_> {
         self.common_tables.truncate(position);
         self.common_tables.extend(later_tables);
         self.scopes.extend(inner_scopes);
-        let mut rows = self.projected(
-            rows?.renamed(&name, table.alias.columns.iter().map(|column| identifier(&column.name)))?,
-        )?;
+        let mut rows =
+            self.projected(rows?.renamed(
+                &name,
+                table.alias.columns.iter().map(|column| identifier(&column.name)),
+            )?)?;
         if is_repeatable(&rows.plan) {
             return Ok(rows);
         }
         if nodes::plan_contains(&rows.plan, has_effect) {
             // No condition of a reader is pushed beneath a limit, where it would spare calls.
-            let all =
-                LogicalPlanBuilder::new(with_effects_kept(rows.plan)?).limit(0, Some(i64::MAX as usize))?;
+            let all = LogicalPlanBuilder::new(with_effects_kept(rows.plan)?)
+                .limit(0, Some(i64::MAX as usize))?;
             rows.plan = all.build()?;
         }
         // Decorrelating copies of one plan separately would give two columns one name.
-        let plan =
-            match nodes::plan_contains(&rows.plan, |part| matches!(part, Expr::OuterReferenceColumn(..))) {
-                true => Shared::over(rows.plan),
-                false => share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?,
-            };
+        let plan = match nodes::plan_contains(&rows.plan, |part| {
+            matches!(part, Expr::OuterReferenceColumn(..))
+        }) {
+            true => Shared::over(rows.plan),
+            false => share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?,
+        };
         let rows = Rows { plan, ..rows };
         self.common_tables[position].definition = Definition::Shared(rows.clone());
         self.projected(rows)
@@ -151,8 +166,10 @@ impl Binder<'_> {
                 true => std::ops::ControlFlow::Break(()),
                 false => std::ops::ControlFlow::Continue(()),
             });
-        let (ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }, true) =
-            (&*query.body, names_itself.is_break())
+        let (
+            ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right },
+            true,
+        ) = (&*query.body, names_itself.is_break())
         else {
             return self.rows_of_query(query, &[]);
         };
@@ -166,10 +183,12 @@ impl Binder<'_> {
             .renamed(name, table.alias.columns.iter().map(|column| identifier(&column.name)))?;
         for output in &mut first.columns {
             let value = self.known(output.value.clone())?;
-            let sql_type = if output.declared { value.sql_type } else { value.sql_type.unconstrained() };
+            let sql_type =
+                if output.declared { value.sql_type } else { value.sql_type.unconstrained() };
             output.value = self.coerce(value, sql_type)?;
         }
-        let (first, is_distinct) = (self.projected(first)?, *set_quantifier != ast::SetQuantifier::All);
+        let (first, is_distinct) =
+            (self.projected(first)?, *set_quantifier != ast::SetQuantifier::All);
         refuse(&[(
             is_distinct && first.columns.iter().any(|output| !output.value.sql_type.can_be_key()),
             "a recursive UNION of such types without ALL",

@@ -1,8 +1,8 @@
 //! Comparisons of values, rows and lists.
 //!
-//! A column compared with a constant is left bare wherever that is exact, with the constant brought to the
-//! column's type, so that the test can choose slices and skip segments. `amount < 1.005` becomes
-//! `amount < 1.01`, and a date compared with noon is compared with the day before or after.
+//! A column compared with a constant is left bare wherever that is exact, with the constant brought
+//! to the column's type, so that the test can choose slices and skip segments. `amount < 1.005`
+//! becomes `amount < 1.01`, and a date compared with noon is compared with the day before or after.
 
 use arrow::array::Array;
 use datafusion::common::ScalarValue;
@@ -38,9 +38,8 @@ pub fn operator(symbol: &str) -> Option<Operator> {
 pub fn key(value: &Typed) -> Result<Expr> {
     Ok(match value.sql_type {
         SqlType::Json => {
-            return Err(
-                SqlState::UNDEFINED_FUNCTION.error("could not identify an equality operator for type json")
-            );
+            return Err(SqlState::UNDEFINED_FUNCTION
+                .error("could not identify an equality operator for type json"));
         }
         SqlType::Numeric | SqlType::Interval | SqlType::Jsonb => {
             call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
@@ -139,14 +138,18 @@ impl Binder<'_> {
         let (ends, sql_type) = self.unify(ends, "OVERLAPS")?;
         let period = |ends: &[Expr]| {
             let is_whole = ends[0].clone().is_not_null().and(ends[1].clone().is_not_null());
-            let end = nodes::case(vec![(is_whole, greatest().call(ends.to_vec()))], lit(sql_type.null()));
+            let end =
+                nodes::case(vec![(is_whole, greatest().call(ends.to_vec()))], lit(sql_type.null()));
             (least().call(ends.to_vec()), end)
         };
         let ((start, end), (other_start, other_end)) = (period(&ends[..2]), period(&ends[2..]));
         let ends_first = end.clone().lt(other_end.clone());
         let ends_last = other_end.clone().lt(end.clone());
         let branches = vec![
-            (start.clone().gt(other_start.clone()), start.clone().lt(other_end.clone()).or(ends_first)),
+            (
+                start.clone().gt(other_start.clone()),
+                start.clone().lt(other_end.clone()).or(ends_first),
+            ),
             (start.clone().lt(other_start.clone()), other_start.lt(end.clone()).or(ends_last)),
             (end.is_not_null().and(other_end.is_not_null()), lit(true)),
         ];
@@ -170,8 +173,9 @@ impl Binder<'_> {
             Operator::Lt | Operator::LtEq => Operator::Lt,
             Operator::Gt | Operator::GtEq => Operator::Gt,
             _ => {
-                let tests =
-                    pairs.map(|(left, right)| self.compare(left, operator, right)).collect::<Result<_>>()?;
+                let tests = pairs
+                    .map(|(left, right)| self.compare(left, operator, right))
+                    .collect::<Result<_>>()?;
                 let needs_all = matches!(operator, Operator::Eq | Operator::IsNotDistinctFrom);
                 return Ok(if needs_all { nodes::all(tests) } else { nodes::any(tests) });
             }
@@ -184,7 +188,12 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn compare(&mut self, left: Typed, operator: Operator, right: Typed) -> Result<Expr> {
+    pub(super) fn compare(
+        &mut self,
+        left: Typed,
+        operator: Operator,
+        right: Typed,
+    ) -> Result<Expr> {
         crate::checkpoint()?;
         let (left, right) = (self.refreshed(left), self.refreshed(right));
         let (left, right) = match (left.sql_type, right.sql_type) {
@@ -194,7 +203,9 @@ impl Binder<'_> {
             _ => (left, right),
         };
         let (ours, theirs) = (left.sql_type, right.sql_type);
-        if !can_cast(ours, theirs, Coercion::Implicit) && !can_cast(theirs, ours, Coercion::Implicit) {
+        if !can_cast(ours, theirs, Coercion::Implicit)
+            && !can_cast(theirs, ours, Coercion::Implicit)
+        {
             let symbol = if let Operator::IsDistinctFrom | Operator::IsNotDistinctFrom = operator {
                 Operator::Eq
             } else {
@@ -220,7 +231,12 @@ impl Binder<'_> {
         })
     }
 
-    fn comparable(&mut self, left: Typed, operator: Operator, right: Typed) -> Result<(Expr, Expr)> {
+    fn comparable(
+        &mut self,
+        left: Typed,
+        operator: Operator,
+        right: Typed,
+    ) -> Result<(Expr, Expr)> {
         use SqlType::{Char, Date, Numeric, Timestamp, TimestampTz, Varchar};
         let (ours, theirs, constant) = (left.sql_type, right.sql_type, is_constant(&right));
         if ours.is_integer()
@@ -231,8 +247,12 @@ impl Binder<'_> {
         }
         let common = match (ours, theirs) {
             _ if ours == theirs => ours,
-            (Char(_), Varchar(_)) => return Ok((key(&left)?, key(&Typed::new(right.expr, Char(None)))?)),
-            (Varchar(_), Char(_)) => return Ok((key(&Typed::new(left.expr, Char(None)))?, key(&right)?)),
+            (Char(_), Varchar(_)) => {
+                return Ok((key(&left)?, key(&Typed::new(right.expr, Char(None)))?));
+            }
+            (Varchar(_), Char(_)) => {
+                return Ok((key(&Typed::new(left.expr, Char(None)))?, key(&right)?));
+            }
             _ if ours.is_alias() => ours,
             _ if theirs.is_alias() => theirs,
             _ if ours.is_text() => SqlType::Text,
@@ -251,7 +271,9 @@ impl Binder<'_> {
                 ));
             }
             _ => match (digits(ours), digits(theirs)) {
-                (Some((whole, scale)), known) if theirs == Numeric || (constant && known.is_some()) => {
+                (Some((whole, scale)), known)
+                    if theirs == Numeric || (constant && known.is_some()) =>
+                {
                     let left = self.coerce(left, decimal(whole, scale))?;
                     let stand_in = call(
                         &format!("decimal_{}", neighbour(operator)),
@@ -264,20 +286,33 @@ impl Binder<'_> {
                 {
                     decimal(ours.0.max(theirs.0), ours.1.max(theirs.1))
                 }
-                _ if can_cast(theirs, ours, Coercion::Implicit) && !ours.is_integer() => ours.unconstrained(),
+                _ if can_cast(theirs, ours, Coercion::Implicit) && !ours.is_integer() => {
+                    ours.unconstrained()
+                }
                 _ => theirs.unconstrained(),
             },
         };
-        let key = if common.element().is_some() && neighbour(operator) != "equal" { sort_key } else { key };
+        let key = if common.element().is_some() && neighbour(operator) != "equal" {
+            sort_key
+        } else {
+            key
+        };
         Ok((key(&self.coerce(left, common)?)?, key(&self.coerce(right, common)?)?))
     }
 
     /// An exact literal as an integer of that type, if it is one.
     fn exactly_as(&mut self, value: &Typed, integer: SqlType) -> Option<Expr> {
-        value.expr.as_literal().filter(|_| value.sql_type.is_number() && !value.sql_type.is_float())?;
+        value
+            .expr
+            .as_literal()
+            .filter(|_| value.sql_type.is_number() && !value.sql_type.is_float())?;
         let whole = self.cast(value.clone(), integer, Coercion::Explicit).ok()?.expr;
         let exact = |number: &Expr| {
-            functions::evaluate(&call("key_numeric", [call("cast_numeric_numeric", [number.clone()])]))?.ok()
+            functions::evaluate(&call(
+                "key_numeric",
+                [call("cast_numeric_numeric", [number.clone()])],
+            ))?
+            .ok()
         };
         (value.sql_type.is_integer() || exact(&whole)? == exact(&value.expr)?)
             .then_some(whole)
@@ -290,27 +325,32 @@ impl Binder<'_> {
         if value.len() > 1 || items.iter().flatten().all(|item| item.expr.any_column_refs()) {
             for_each_copy(&mut value);
         }
-        // Several constants first take the type that they have in common with the value, which one alone would
-        // not. Here a constant is whatever uses no column of this very query.
+        // Several constants first take the type that they have in common with the value, which one
+        // alone would not. Here a constant is whatever uses no column of this very query.
         let is_affected =
             |sql_type| matches!(sql_type, SqlType::Char(_) | SqlType::Float4 | SqlType::Unknown);
         if let [value] = &mut value[..]
-            && (is_affected(value.sql_type) || items.iter().flatten().any(|item| is_affected(item.sql_type)))
+            && (is_affected(value.sql_type)
+                || items.iter().flatten().any(|item| is_affected(item.sql_type)))
         {
             let own = &self.scopes.last().expect("expressions are bound within a scope").columns;
             let varies = |expr: &Expr| {
                 expr.any_column_refs()
                     || (super::subquery::has_subquery(expr)
-                        && own
-                            .iter()
-                            .any(|known| self.subqueries_use(std::slice::from_ref(expr), &known.column)))
+                        && own.iter().any(|known| {
+                            self.subqueries_use(std::slice::from_ref(expr), &known.column)
+                        }))
             };
-            let constants: Vec<_> = items.iter_mut().flatten().filter(|item| !varies(&item.expr)).collect();
-            let all =
-                Vec::from_iter([&*value].into_iter().chain(constants.iter().map(|constant| &**constant)));
-            let common = self.common_type(&all, "IN").ok().filter(|_| constants.len() > 1).map(compared_as);
-            for side in
-                constants.into_iter().chain(Some(value).filter(|value| value.sql_type == SqlType::Unknown))
+            let constants: Vec<_> =
+                items.iter_mut().flatten().filter(|item| !varies(&item.expr)).collect();
+            let all = Vec::from_iter(
+                [&*value].into_iter().chain(constants.iter().map(|constant| &**constant)),
+            );
+            let common =
+                self.common_type(&all, "IN").ok().filter(|_| constants.len() > 1).map(compared_as);
+            for side in constants
+                .into_iter()
+                .chain(Some(value).filter(|value| value.sql_type == SqlType::Unknown))
             {
                 match (common, side.sql_type) {
                     (Some(SqlType::Char(_)), SqlType::Text) => side.sql_type = SqlType::Char(None),
@@ -321,7 +361,8 @@ impl Binder<'_> {
                 }
             }
         }
-        let tests = items.into_iter().map(|item| self.compare_rows(value.clone(), Operator::Eq, item));
+        let tests =
+            items.into_iter().map(|item| self.compare_rows(value.clone(), Operator::Eq, item));
         Ok(one_of(tests.collect::<Result<_>>()?))
     }
 
@@ -336,7 +377,9 @@ impl Binder<'_> {
         let symbol = written.to_string();
         let Some(operator) = operator(&symbol) else {
             if matches!(right, ast::Expr::Subquery(_)) {
-                return Err(SqlError::unsupported(format!("{symbol} with ANY or ALL of a subquery")));
+                return Err(SqlError::unsupported(format!(
+                    "{symbol} with ANY or ALL of a subquery"
+                )));
             }
             let (value, patterns) = (self.bind(left)?, self.bind(right)?);
             let patterns = literal_elements(&self.coerce(patterns, SqlType::TEXT_ARRAY)?)?;
@@ -356,7 +399,8 @@ impl Binder<'_> {
             let tests = patterns.into_iter().map(test).collect::<Result<_>>()?;
             return Ok(Typed::boolean(if all { nodes::all(tests) } else { nodes::any(tests) }));
         };
-        let operator = if all { operator.negate().expect("comparisons have opposites") } else { operator };
+        let operator =
+            if all { operator.negate().expect("comparisons have opposites") } else { operator };
         let any = match unparenthesized(right) {
             ast::Expr::Subquery(query) => self.any_row(left, operator, query)?,
             ast::Expr::Function(ast::Function {
@@ -394,10 +438,13 @@ impl Binder<'_> {
         let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
         let common = match common {
             _ if common.is_text() => SqlType::Text,
-            SqlType::Float4 if ![element, SqlType::Unknown].contains(&value.sql_type) => SqlType::Float8,
+            SqlType::Float4 if ![element, SqlType::Unknown].contains(&value.sql_type) => {
+                SqlType::Float8
+            }
             _ => common,
         };
-        let signs = if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
+        let signs =
+            if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
         let arguments = [
             self.coerce(array, common.array())?.expr,
             self.coerce(value, common)?.expr,
@@ -414,7 +461,8 @@ fn compared_as(other: SqlType) -> SqlType {
 }
 
 pub fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
-    let (Some(ScalarValue::List(list)), Some(element)) = (array.expr.as_literal(), array.sql_type.element())
+    let (Some(ScalarValue::List(list)), Some(element)) =
+        (array.expr.as_literal(), array.sql_type.element())
     else {
         return Ok(None);
     };
@@ -423,13 +471,15 @@ pub fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
     }
     let values = list.value(0);
     crate::reserve(values.len() * size_of::<Typed>() + crate::held_bytes(&values))?;
-    let constant = |index| Ok(Typed::constant(ScalarValue::try_from_array(&values, index)?, element));
+    let constant =
+        |index| Ok(Typed::constant(ScalarValue::try_from_array(&values, index)?, element));
     (0..values.len()).map(constant).collect::<Result<_>>().map(Some)
 }
 
 /// Any of the tests, as one `IN` if each sets the same value equal to a constant.
 ///
-/// A null in the list is kept outside it, because the optimiser's algebra on lists assumes that there is none.
+/// A null in the list is kept outside it, because the optimiser's algebra on lists assumes that
+/// there is none.
 pub fn one_of(tests: Vec<Expr>) -> Expr {
     let sides = |test: &Expr| match test {
         Expr::BinaryExpr(equality)
@@ -442,7 +492,10 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         _ => None,
     };
     let pairs: Vec<(Expr, Expr)> = tests.iter().map_while(sides).collect();
-    if tests.len() < 2 || pairs.len() < tests.len() || pairs.iter().any(|(value, _)| *value != pairs[0].0) {
+    if tests.len() < 2
+        || pairs.len() < tests.len()
+        || pairs.iter().any(|(value, _)| *value != pairs[0].0)
+    {
         return nodes::any(tests);
     }
     let value = pairs[0].0.clone();
@@ -456,7 +509,8 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         ScalarValue::Float32(Some(zero @ 0.0)) => Some(lit(-zero)),
         _ => None,
     };
-    let items: Vec<Expr> = items.iter().filter_map(other_zero).chain(items.iter().cloned()).collect();
+    let items: Vec<Expr> =
+        items.iter().filter_map(other_zero).chain(items.iter().cloned()).collect();
     let listed = if items.is_empty() { lit(false) } else { value.in_list(items, false) };
     if nulls.is_empty() { listed } else { listed.or(lit(SqlType::Bool.null())) }
 }

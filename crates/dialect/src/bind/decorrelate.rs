@@ -1,15 +1,19 @@
-//! Turning a plan that refers to an outer query's columns into one that does not, and conditions to join it by.
+//! Turning a plan that refers to an outer query's columns into one that does not, and conditions to
+//! join it by.
 //!
-//! There are two ways. *Lifting* moves the correlated tests up out of the plan, which is all that most
-//! subqueries need and costs nothing. Where it cannot be done, a [dependent join](super::dependent_join) brings the distinct outer values
-//! (the domain) in at the bottom and carries them up through every node, so that the plan runs once for all of
-//! them: the method of Neumann and Kemper's "Unnesting Arbitrary Queries". It reads the outer rows
-//! twice, so they are [shared](crate::materialization).
+//! There are two ways. *Lifting* moves the correlated tests up out of the plan, which is all that
+//! most subqueries need and costs nothing. Where it cannot be done, a [dependent
+//! join](super::dependent_join) brings the distinct outer values (the domain) in at the bottom and
+//! carries them up through every node, so that the plan runs once for all of them: the method of
+//! Neumann and Kemper's "Unnesting Arbitrary Queries". It reads the outer rows twice, so they are
+//! [shared](crate::materialization).
 //!
 //! Either way, outer rows with equal values get one answer between them. A subquery that calls a
-//! volatile function must be computed for each, so the outer rows are first made to differ by a tag.
+//! volatile function must be computed for each, so the outer rows are first made to differ by a
+//! tag.
 //!
-//! References to queries further out are left alone; their turn comes when the enclosing subquery is joined.
+//! References to queries further out are left alone; their turn comes when the enclosing subquery
+//! is joined.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
@@ -57,11 +61,15 @@ pub fn correlated(expr: Expr, outer: &DFSchema) -> Result<Expr> {
     })
 }
 
-/// What an aggregation's counts must be replaced by where a join found no group: over no rows a count is
-/// zero, and every other aggregate is null.
+/// What an aggregation's counts must be replaced by where a join found no group: over no rows a
+/// count is zero, and every other aggregate is null.
 pub fn counts_as_zero(aggregate: &Aggregate) -> Vec<(Expr, Expr)> {
-    let is_count = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(call) if call.func.name() == "count");
-    let columns = aggregate.schema.columns().into_iter().skip(aggregate.group_expr.len()).map(Expr::Column);
+    let is_count = |call: &Expr| {
+        matches!(call.clone().unalias(), Expr::AggregateFunction(call)
+        if call.func.name() == "count")
+    };
+    let columns =
+        aggregate.schema.columns().into_iter().skip(aggregate.group_expr.len()).map(Expr::Column);
     columns
         .zip(&aggregate.aggr_expr)
         .filter(|(_, call)| is_count(call))
@@ -86,7 +94,11 @@ type Keyed = (LogicalPlan, Vec<Expr>, Vec<Expr>);
 
 impl Binder<'_> {
     /// The result must be joined to `outer` as this leaves it, which may have a further column.
-    pub(super) fn decorrelate(&mut self, plan: LogicalPlan, outer: &mut LogicalPlan) -> Result<Freed> {
+    pub(super) fn decorrelate(
+        &mut self,
+        plan: LogicalPlan,
+        outer: &mut LogicalPlan,
+    ) -> Result<Freed> {
         let plan = self.decorrelate_shared(plan, outer)?;
         let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
         if row_tag.is_none()
@@ -109,7 +121,9 @@ impl Binder<'_> {
         only_tests: bool,
     ) -> Result<Freed> {
         let plan = self.decorrelate_shared(LogicalPlan::Aggregate(aggregate.clone()), outer)?;
-        let LogicalPlan::Aggregate(aggregate) = &plan else { unreachable!("only its input has changed") };
+        let LogicalPlan::Aggregate(aggregate) = &plan else {
+            unreachable!("only its input has changed")
+        };
         let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
         if row_tag.is_none()
             && let Some((plan, mut conditions)) = self.lift_aggregate(aggregate, outer.schema())?
@@ -147,15 +161,23 @@ impl Binder<'_> {
 
     /// Moves the references to `outer` out of shared subplans. Each is decorrelated once, for all
     /// outer rows, and each of its copies picks from that result the rows for its own outer row.
-    fn decorrelate_shared(&mut self, plan: LogicalPlan, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
+    fn decorrelate_shared(
+        &mut self,
+        plan: LogicalPlan,
+        outer: &mut LogicalPlan,
+    ) -> Result<LogicalPlan> {
         let replace = |node: LogicalPlan| {
-            let Some(Shared { id, input }) = Shared::of(&node) else { return Ok(Transformed::no(node)) };
+            let Some(Shared { id, input }) = Shared::of(&node) else {
+                return Ok(Transformed::no(node));
+            };
             if !is_correlated(input, outer.schema()) {
                 return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
             }
             if !self.decorrelated.contains_key(id) {
                 let (rows, mut conditions) = self.decorrelate(input.clone(), outer)?;
-                nodes::rewrite_each(&mut conditions, |condition| correlated(condition, outer.schema()))?;
+                nodes::rewrite_each(&mut conditions, |condition| {
+                    correlated(condition, outer.schema())
+                })?;
                 self.decorrelated.insert(*id, (Shared::over(rows), conditions));
             }
             let (rows, mut conditions) = self.decorrelated[id].clone();
@@ -178,7 +200,11 @@ impl Binder<'_> {
 
     /// If `plan` calls a volatile function on rows that depend on `outer`, gives `outer` a column
     /// in which no two rows are equal, and returns it.
-    fn tag_rows_if_volatile(&mut self, plan: &LogicalPlan, outer: &mut LogicalPlan) -> Result<Option<Expr>> {
+    fn tag_rows_if_volatile(
+        &mut self,
+        plan: &LogicalPlan,
+        outer: &mut LogicalPlan,
+    ) -> Result<Option<Expr>> {
         let varies = |node: &LogicalPlan| {
             Ok(nodes::node_contains(node, is_volatile_call) && is_correlated(node, outer.schema()))
         };
@@ -213,7 +239,9 @@ impl Binder<'_> {
                 (nodes::filter(input, kept)?, [below, lifted].concat())
             }
             LogicalPlan::Projection(projection) if is_plain => {
-                let Some((input, lifted)) = self.lift(&projection.input, outer)? else { return Ok(None) };
+                let Some((input, lifted)) = self.lift(&projection.input, outer)? else {
+                    return Ok(None);
+                };
                 let needed = nodes::find_all(&lifted, |part| {
                     part.try_as_col().is_some_and(|column| !plan.schema().has_column(column))
                 });
@@ -239,7 +267,9 @@ impl Binder<'_> {
                 (nodes::join(left, right, *join_type, kept)?, [ours, theirs, lifted].concat())
             }
             LogicalPlan::Limit(limit) if is_plain => {
-                let Some((input, lifted)) = self.lift(&limit.input, outer)? else { return Ok(None) };
+                let Some((input, lifted)) = self.lift(&limit.input, outer)? else {
+                    return Ok(None);
+                };
                 let Some((input, keys, lifted)) = self.keys_of(input, lifted, outer)? else {
                     return Ok(None);
                 };
@@ -250,12 +280,15 @@ impl Binder<'_> {
     }
 
     fn lift_aggregate(&mut self, aggregate: &Aggregate, outer: &DFSchema) -> Result<Option<Freed>> {
-        let is_obstacle = |expr: &Expr| refers_to(expr, outer) || matches!(expr, Expr::GroupingSet(_));
+        let is_obstacle =
+            |expr: &Expr| refers_to(expr, outer) || matches!(expr, Expr::GroupingSet(_));
         if aggregate.group_expr.iter().chain(&aggregate.aggr_expr).any(is_obstacle) {
             return Ok(None);
         }
         let Some((input, lifted)) = self.lift(&aggregate.input, outer)? else { return Ok(None) };
-        let Some((input, keys, lifted)) = self.keys_of(input, lifted, outer)? else { return Ok(None) };
+        let Some((input, keys, lifted)) = self.keys_of(input, lifted, outer)? else {
+            return Ok(None);
+        };
         Ok(Some((
             nodes::aggregate(
                 input,
@@ -266,8 +299,9 @@ impl Binder<'_> {
         )))
     }
 
-    /// If every test sets something of `input` equal to something of the outer query, the rows for one outer
-    /// row are one group. Gives the input with its keys computed, the keys, and the tests in terms of them.
+    /// If every test sets something of `input` equal to something of the outer query, the rows for
+    /// one outer row are one group. Gives the input with its keys computed, the keys, and the tests
+    /// in terms of them.
     fn keys_of(
         &mut self,
         input: LogicalPlan,
@@ -303,21 +337,26 @@ impl Binder<'_> {
         let count = |count: &Option<Box<Expr>>| match count.as_deref() {
             None => Ok(None),
             Some(Expr::Literal(ScalarValue::Int64(Some(count)), _)) => Ok(Some(*count as u64)),
-            Some(_) => {
-                Err(SqlError::unsupported("a correlated subquery's LIMIT or OFFSET that is not a constant"))
-            }
+            Some(_) => Err(SqlError::unsupported(
+                "a correlated subquery's LIMIT or OFFSET that is not a constant",
+            )),
         };
         let (skip, fetch) = (count(&limit.skip)?.unwrap_or(0), count(&limit.fetch)?);
         let (numbered, position) = self.numbered(input, keys, order_of(&limit.input))?;
         let last = fetch.map(|fetch| Expr::Column(position.clone()).lt_eq(lit(skip + fetch)));
-        nodes::filter(numbered, [Expr::Column(position).gt(lit(skip))].into_iter().chain(last).collect())
+        nodes::filter(
+            numbered,
+            [Expr::Column(position).gt(lit(skip))].into_iter().chain(last).collect(),
+        )
     }
 }
 
 /// A plan that reads no table, such as a function in `FROM`, computed directly over the outer rows.
 fn graft(plan: &LogicalPlan, outer: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let input = match (plan, plan.inputs().as_slice()) {
-        (LogicalPlan::EmptyRelation(empty), _) if empty.produce_one_row => return Ok(Some(outer.clone())),
+        (LogicalPlan::EmptyRelation(empty), _) if empty.produce_one_row => {
+            return Ok(Some(outer.clone()));
+        }
         (LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_), [input]) => {
             graft(input, outer)?
         }

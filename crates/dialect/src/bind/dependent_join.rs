@@ -19,10 +19,14 @@ use crate::{Result, SqlError};
 /// A plan, and its columns that hold the domain's values.
 type WithOuterValues = (LogicalPlan, Vec<Expr>);
 
-/// The values for which `plan` must be computed: those of the columns of `outer` to which it refers,
-/// and of `row_tag` if each row needs a computation of its own. They are read from a copy of
-/// `outer`, which is therefore [shared](share) first.
-pub fn domain(plan: &LogicalPlan, outer: &mut LogicalPlan, row_tag: Option<Expr>) -> Result<Domain> {
+/// The values for which `plan` must be computed: those of the columns of `outer` to which it
+/// refers, and of `row_tag` if each row needs a computation of its own. They are read from a copy
+/// of `outer`, which is therefore [shared](share) first.
+pub fn domain(
+    plan: &LogicalPlan,
+    outer: &mut LogicalPlan,
+    row_tag: Option<Expr>,
+) -> Result<Domain> {
     let mut exprs = Vec::new();
     plan.apply(|node| {
         exprs.extend(node.expressions());
@@ -65,14 +69,20 @@ impl Domain {
     /// Binding changes an aggregate's derived name, by which the nodes above know it.
     pub fn bind_aggregates(&self, aggregate: &Aggregate, columns: &[Expr]) -> Result<Vec<Expr>> {
         let bind = |call: &Expr| {
-            self.bind(call, columns)?.alias_if_changed(call.schema_name().to_string()).map_err(SqlError::from)
+            self.bind(call, columns)?
+                .alias_if_changed(call.schema_name().to_string())
+                .map_err(SqlError::from)
         };
         aggregate.aggr_expr.iter().map(bind).collect()
     }
 }
 
 pub fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
-    lefts.iter().zip(rights).map(|(left, right)| not_distinct(left.clone(), right.clone())).collect()
+    lefts
+        .iter()
+        .zip(rights)
+        .map(|(left, right)| not_distinct(left.clone(), right.clone()))
+        .collect()
 }
 
 impl Binder<'_> {
@@ -89,7 +99,10 @@ impl Binder<'_> {
         conditions: &[Expr],
     ) -> Result<WithOuterValues> {
         let (values, columns) = self.copy_of(domain)?;
-        Ok((nodes::join(values, rows, JoinType::LeftSemi, domain.bind_all(conditions, &columns)?)?, columns))
+        Ok((
+            nodes::join(values, rows, JoinType::LeftSemi, domain.bind_all(conditions, &columns)?)?,
+            columns,
+        ))
     }
 
     /// Projects `kept`, and the domain's `values` under fresh names.
@@ -114,11 +127,16 @@ impl Binder<'_> {
             let (values, columns) = self.copy_of(domain)?;
             return Ok((nodes::join(values, plan.clone(), JoinType::Inner, Vec::new())?, columns));
         }
-        let unsupported =
-            || SqlError::unsupported("a reference to an outer query beneath grouping sets or recursion");
+        let unsupported = || {
+            SqlError::unsupported(
+                "a reference to an outer query beneath grouping sets or recursion",
+            )
+        };
         let (input, columns) = match (plan, plan.inputs().as_slice()) {
             (LogicalPlan::Join(join), _) => return self.push_domain_into_join(join, domain),
-            (LogicalPlan::Union(_), inputs) => return self.push_domain_into_union(plan, inputs, domain),
+            (LogicalPlan::Union(_), inputs) => {
+                return self.push_domain_into_union(plan, inputs, domain);
+            }
             (LogicalPlan::RecursiveQuery(recursion), _) => {
                 return self.push_domain_into_recursion(recursion, domain);
             }
@@ -140,7 +158,9 @@ impl Binder<'_> {
                 let mut calls = domain.bind_all(&window.window_expr, &columns)?;
                 for call in &mut calls {
                     let Expr::Alias(alias) = call else { return Err(unsupported()) };
-                    let Expr::WindowFunction(call) = &mut *alias.expr else { return Err(unsupported()) };
+                    let Expr::WindowFunction(call) = &mut *alias.expr else {
+                        return Err(unsupported());
+                    };
                     call.params.partition_by.extend(columns.iter().cloned());
                 }
                 super::windows::window_node(input, calls)?
@@ -149,7 +169,8 @@ impl Binder<'_> {
                 if !matches!(aggregate.group_expr.as_slice(), [Expr::GroupingSet(_)]) =>
             {
                 let keys = [aggregate.group_expr.clone(), columns.clone()].concat();
-                let grouped = nodes::aggregate(input, keys, domain.bind_aggregates(aggregate, &columns)?)?;
+                let grouped =
+                    nodes::aggregate(input, keys, domain.bind_aggregates(aggregate, &columns)?)?;
                 if aggregate.group_expr.is_empty() {
                     return self.with_empty_groups(grouped, &columns, aggregate, domain);
                 }
@@ -170,11 +191,15 @@ impl Binder<'_> {
     ) -> Result<WithOuterValues> {
         let ((values, columns), zeros) = (self.copy_of(domain)?, counts_as_zero(aggregate));
         let results = aggregate.schema.columns().into_iter().map(|column| {
-            Ok(nodes::substitute(Expr::Column(column.clone()), &zeros)?.alias_if_changed(column.name)?)
+            Ok(nodes::substitute(Expr::Column(column.clone()), &zeros)?
+                .alias_if_changed(column.name)?)
         });
         let exprs = [results.collect::<Result<_>>()?, columns.clone()].concat();
         Ok((
-            nodes::project(nodes::join(values, grouped, JoinType::Left, matching(&columns, keys))?, exprs)?,
+            nodes::project(
+                nodes::join(values, grouped, JoinType::Left, matching(&columns, keys))?,
+                exprs,
+            )?,
             columns,
         ))
     }
@@ -185,7 +210,10 @@ impl Binder<'_> {
         if !matches!(join.join_type, JoinType::Right | JoinType::Full)
             && !is_correlated(&join.right, &domain.outer)
         {
-            return Ok((nodes::join(left, join.right.as_ref().clone(), join.join_type, conditions)?, ours));
+            return Ok((
+                nodes::join(left, join.right.as_ref().clone(), join.join_type, conditions)?,
+                ours,
+            ));
         }
         let (right, theirs) = self.push_domain_down(&join.right, domain)?;
         conditions.extend(matching(&ours, &theirs));
@@ -214,13 +242,18 @@ impl Binder<'_> {
         domain: &Domain,
     ) -> Result<WithOuterValues> {
         let (first, columns) = self.push_domain_down(&recursion.static_term, domain)?;
-        let first =
-            nodes::project(first, [nodes::columns_of(&recursion.static_term), columns.clone()].concat())?;
+        let first = nodes::project(
+            first,
+            [nodes::columns_of(&recursion.static_term), columns.clone()].concat(),
+        )?;
         let name = self.fresh(&recursion.name).name;
         let widen = |node: LogicalPlan| -> Result<LogicalPlan> {
-            let last_round =
-                LogicalPlanBuilder::scan(TableReference::bare(&*name), work_table(&name, &first), None)?
-                    .build()?;
+            let last_round = LogicalPlanBuilder::scan(
+                TableReference::bare(&*name),
+                work_table(&name, &first),
+                None,
+            )?
+            .build()?;
             let (mut own, old) = (nodes::columns_of(&last_round), node.schema().columns());
             let belongs = |(carried, reference): (Expr, &Expr)| {
                 let column = reference.try_as_col().expect("a domain is made of columns").clone();
@@ -230,9 +263,14 @@ impl Binder<'_> {
                 ))
             };
             let tests = own.split_off(old.len()).into_iter().zip(&domain.references).map(belongs);
-            let as_before =
-                own.into_iter().zip(old).map(|(new, old)| new.alias_qualified(old.relation, old.name));
-            nodes::project(nodes::filter(last_round, tests.collect::<Result<_>>()?)?, as_before.collect())
+            let as_before = own
+                .into_iter()
+                .zip(old)
+                .map(|(new, old)| new.alias_qualified(old.relation, old.name));
+            nodes::project(
+                nodes::filter(last_round, tests.collect::<Result<_>>()?)?,
+                as_before.collect(),
+            )
         };
         let next = recursion.recursive_term.as_ref().clone().transform_up(|node| match &node {
             LogicalPlan::TableScan(scan) if scan.table_name.table() == recursion.name => {
@@ -241,8 +279,10 @@ impl Binder<'_> {
             _ => Ok(Transformed::no(node)),
         })?;
         let (next, carried) = self.push_domain_down(&next.data, domain)?;
-        let next = nodes::project(next, [nodes::columns_of(&recursion.recursive_term), carried].concat())?;
-        let recursion = RecursiveQuery::try_new(name, first.into(), next.into(), recursion.is_distinct)?;
+        let next =
+            nodes::project(next, [nodes::columns_of(&recursion.recursive_term), carried].concat())?;
+        let recursion =
+            RecursiveQuery::try_new(name, first.into(), next.into(), recursion.is_distinct)?;
         Ok((LogicalPlan::RecursiveQuery(recursion), columns))
     }
 
@@ -257,7 +297,10 @@ impl Binder<'_> {
         for input in inputs {
             let (side, columns) = self.push_domain_down(input, domain)?;
             let values = columns.into_iter().zip(&names).map(|(value, name)| named(value, name));
-            sides.push(nodes::project(side, nodes::columns_of(union).into_iter().chain(values).collect())?);
+            sides.push(nodes::project(
+                side,
+                nodes::columns_of(union).into_iter().chain(values).collect(),
+            )?);
         }
         Ok((nodes::union_all(sides)?, names.into_iter().map(Expr::Column).collect()))
     }

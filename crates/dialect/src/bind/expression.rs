@@ -123,15 +123,25 @@ impl Binder<'_> {
 
             Form::UnaryOp { op, expr } => self.unary(op, expr),
             Form::BinaryOp { left, op, right } => self.binary(left, op, right),
-            Form::IsDistinctFrom(left, right) => self.comparison(left, Operator::IsDistinctFrom, right),
-            Form::IsNotDistinctFrom(left, right) => self.comparison(left, Operator::IsNotDistinctFrom, right),
+            Form::IsDistinctFrom(left, right) => {
+                self.comparison(left, Operator::IsDistinctFrom, right)
+            }
+            Form::IsNotDistinctFrom(left, right) => {
+                self.comparison(left, Operator::IsNotDistinctFrom, right)
+            }
             Form::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
-            Form::InList { expr, list, negated } => Ok(negated_if(*negated, self.in_list(expr, list)?)),
+            Form::InList { expr, list, negated } => {
+                Ok(negated_if(*negated, self.in_list(expr, list)?))
+            }
             Form::InSubquery { expr, subquery, negated } => {
                 Ok(negated_if(*negated, self.any_row(expr, Operator::Eq, subquery)?))
             }
-            Form::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false),
-            Form::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
+            Form::AnyOp { left, compare_op, right, .. } => {
+                self.quantified(left, compare_op, right, false)
+            }
+            Form::AllOp { left, compare_op, right } => {
+                self.quantified(left, compare_op, right, true)
+            }
             Form::Exists { subquery, negated } => Ok(negated_if(*negated, self.exists(subquery)?)),
             Form::Subquery(query) => self.scalar_subquery(query),
             // The parser takes the `ALL` for a function.
@@ -156,17 +166,24 @@ impl Binder<'_> {
                     Form::ILike { .. } => Matching::LikeInAnyCase,
                     _ => Matching::Similar,
                 };
-                let escape = escape_char.as_ref().map(|escape| self.literal(&escape.value)).transpose()?;
+                let escape =
+                    escape_char.as_ref().map(|escape| self.literal(&escape.value)).transpose()?;
                 Ok(negated_if(*negated, self.matches(operand, matching, pattern, escape)?))
             }
             Form::Like { negated, any: true, expr, pattern, escape_char: None } => {
-                let operator =
-                    if *negated { BinaryOperator::PGNotLikeMatch } else { BinaryOperator::PGLikeMatch };
+                let operator = if *negated {
+                    BinaryOperator::PGNotLikeMatch
+                } else {
+                    BinaryOperator::PGLikeMatch
+                };
                 self.quantified(expr, &operator, pattern, false)
             }
             Form::ILike { negated, any: true, expr, pattern, escape_char: None } => {
-                let operator =
-                    if *negated { BinaryOperator::PGNotILikeMatch } else { BinaryOperator::PGILikeMatch };
+                let operator = if *negated {
+                    BinaryOperator::PGNotILikeMatch
+                } else {
+                    BinaryOperator::PGILikeMatch
+                };
                 self.quantified(expr, &operator, pattern, false)
             }
             Form::Case { operand, conditions, else_result, .. } => {
@@ -189,7 +206,8 @@ impl Binder<'_> {
 
     fn unary(&mut self, operator: &UnaryOperator, operand: &ast::Expr) -> Result<Typed> {
         // The sign is part of a constant, or the least integer could not be written as one.
-        if let (UnaryOperator::Minus, ast::Expr::Value(value)) = (operator, unparenthesized(operand))
+        if let (UnaryOperator::Minus, ast::Expr::Value(value)) =
+            (operator, unparenthesized(operand))
             && let ast::Value::Number(digits, _) = &value.value
         {
             return literals::number(&format!("-{digits}"));
@@ -211,19 +229,29 @@ impl Binder<'_> {
         self.operator(name, &operator.to_string(), vec![operand])
     }
 
-    fn binary(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> Result<Typed> {
+    fn binary(
+        &mut self,
+        left: &ast::Expr,
+        operator: &BinaryOperator,
+        right: &ast::Expr,
+    ) -> Result<Typed> {
         let symbol = match operator {
             BinaryOperator::And => return self.logical(left, Operator::And, right),
             BinaryOperator::Or => return self.logical(left, Operator::Or, right),
             BinaryOperator::Overlaps => return self.overlaps(left, right),
-            BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
+            BinaryOperator::PGCustomBinaryOperator(parts) => {
+                parts.last().cloned().unwrap_or_default()
+            }
             other => other.to_string(),
         };
         if let Some(comparison) = super::comparison::operator(&symbol) {
             return self.comparison(left, comparison, right);
         }
         if let Some(matching) = Matching::of_symbol(symbol.trim_start_matches('!')) {
-            return Ok(negated_if(symbol.starts_with('!'), self.matches(left, matching, right, None)?));
+            return Ok(negated_if(
+                symbol.starts_with('!'),
+                self.matches(left, matching, right, None)?,
+            ));
         }
         if symbol == "||" {
             let operands = self.padding_scale(false, |binder| binder.bind_all([left, right]))?;
@@ -257,15 +285,24 @@ impl Binder<'_> {
         let operands = self.bind_all([left, right])?;
         let is_array = |operand: &Typed| operand.sql_type.element().is_some();
         let name = match symbol.as_str() {
-            "@>" | "<@" | "&&" if operands.iter().any(is_array) => return self.array_test(&symbol, operands),
-            "-" if operands[0].sql_type == SqlType::Jsonb && is_array(&operands[1]) => "jsonb_delete_all",
+            "@>" | "<@" | "&&" if operands.iter().any(is_array) => {
+                return self.array_test(&symbol, operands);
+            }
+            "-" if operands[0].sql_type == SqlType::Jsonb && is_array(&operands[1]) => {
+                "jsonb_delete_all"
+            }
             "-" if operands[0].sql_type == SqlType::Jsonb => "jsonb_delete",
             _ => name,
         };
         self.operator(name, &symbol, operands)
     }
 
-    fn logical(&mut self, left: &ast::Expr, operator: Operator, right: &ast::Expr) -> Result<Typed> {
+    fn logical(
+        &mut self,
+        left: &ast::Expr,
+        operator: Operator,
+        right: &ast::Expr,
+    ) -> Result<Typed> {
         let name = operator.to_string();
         Ok(Typed::boolean(super::logic::connect(
             self.condition(left, &name)?,
@@ -296,27 +333,40 @@ impl Binder<'_> {
             .iter()
             .any(|side| !side.sql_type.is_text() && side.sql_type != SqlType::Unknown)
         {
-            let symbol =
-                if matches!(matching, Matching::Like | Matching::LikeInAnyCase) { "~~" } else { "~" };
+            let symbol = if matches!(matching, Matching::Like | Matching::LikeInAnyCase) {
+                "~~"
+            } else {
+                "~"
+            };
             return Err(super::overloads::no_operator(symbol, &[operand, pattern]));
         }
         // A pattern sees the padding of `character(n)`, but a plain prefix cannot tell.
         let is_prefix = matching == Matching::Like
-            && pattern.text().is_some_and(|text| text.ends_with('%') && !text.contains([' ', '_', '\\']));
-        let operand =
-            if is_prefix { self.coerce(operand, SqlType::Text)?.expr } else { self.padded(operand)? };
-        let has_no_escapes = escape.is_none() && pattern.text().is_some_and(|text| !text.contains('\\'));
+            && pattern
+                .text()
+                .is_some_and(|text| text.ends_with('%') && !text.contains([' ', '_', '\\']));
+        let operand = if is_prefix {
+            self.coerce(operand, SqlType::Text)?.expr
+        } else {
+            self.padded(operand)?
+        };
+        let has_no_escapes =
+            escape.is_none() && pattern.text().is_some_and(|text| !text.contains('\\'));
         // Arrow is as quick with one piece, and the optimiser knows its `LIKE`.
         let has_pieces = |text: &str| !text.contains('_') && text.trim_matches('%').contains('%');
         let is_pieces = has_no_escapes && pattern.text().is_some_and(has_pieces);
         let pattern = self.coerce(pattern, SqlType::Text)?.expr;
-        let escape =
-            escape.map_or(Ok(text("\\")), |escape| self.coerce(escape, SqlType::Text).map(|it| it.expr))?;
+        let escape = escape.map_or(Ok(text("\\")), |escape| {
+            self.coerce(escape, SqlType::Text).map(|it| it.expr)
+        })?;
         Ok(match matching {
             Matching::Like if is_pieces => call(crate::LIKE_PIECES, [operand, pattern]),
             Matching::Like | Matching::LikeInAnyCase => {
-                let pattern =
-                    if has_no_escapes { pattern } else { call("like_escape_text_text", [pattern, escape]) };
+                let pattern = if has_no_escapes {
+                    pattern
+                } else {
+                    call("like_escape_text_text", [pattern, escape])
+                };
                 Expr::Like(Like::new(
                     false,
                     Box::new(operand),
@@ -330,16 +380,21 @@ impl Binder<'_> {
                 [operand, call("similar_to_escape_text_text", [pattern, escape])],
             ),
             Matching::Regex => call("regexp_like_text_text", [operand, pattern]),
-            Matching::RegexInAnyCase => call("regexp_like_text_text_text", [operand, pattern, text("i")]),
+            Matching::RegexInAnyCase => {
+                call("regexp_like_text_text_text", [operand, pattern, text("i")])
+            }
         })
     }
 
-    /// Any value as its type prints it, which for `character(n)` includes the padding that a cast drops.
+    /// Any value as its type prints it, which for `character(n)` includes the padding that a cast
+    /// drops.
     pub(super) fn padded(&mut self, value: Typed) -> Result<Expr> {
         Ok(match value.sql_type {
             SqlType::Char(Some(width)) => call("rpad_text_int4", [value.expr, lit(width as i32)]),
             SqlType::Char(None) => value.expr,
-            SqlType::Bool => call("text_of", [value.expr, text("bool"), self.zone_for(SqlType::Bool)]),
+            SqlType::Bool => {
+                call("text_of", [value.expr, text("bool"), self.zone_for(SqlType::Bool)])
+            }
             _ => self.cast(value, SqlType::Text, super::Coercion::Explicit)?.expr,
         })
     }

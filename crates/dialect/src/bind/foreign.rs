@@ -1,8 +1,8 @@
 //! What only the catalog can answer: its functions, and the aliases of `oid` such as `regclass`.
 //!
-//! An alias is held as its number. It is turned from and into a name by the catalog's functions, `regclassin`
-//! and `regclassout` for example, and so it reaches the client as text. Only `regtype` keeps its type:
-//! there are no types but ours, so its names need no catalog.
+//! An alias is held as its number. It is turned from and into a name by the catalog's functions,
+//! `regclassin` and `regclassout` for example, and so it reaches the client as text. Only `regtype`
+//! keeps its type: there are no types but ours, so its names need no catalog.
 
 use datafusion::common::ScalarValue;
 
@@ -13,11 +13,17 @@ use crate::{Result, SqlError, SqlType};
 
 impl Binder<'_> {
     /// `None` if the catalog has no function of this name.
-    pub(super) fn foreign_call(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+    pub(super) fn foreign_call(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+    ) -> Result<Option<Typed>> {
         let constants: Option<Vec<ScalarValue>> =
             arguments.iter().map(|argument| argument.expr.as_literal().cloned()).collect();
-        if let Some((value, sql_type)) =
-            constants.map(|constants| self.catalog.session_function(name, &constants)).transpose()?.flatten()
+        if let Some((value, sql_type)) = constants
+            .map(|constants| self.catalog.session_function(name, &constants))
+            .transpose()?
+            .flatten()
         {
             self.momentary = true;
             return Ok(Some(Typed::constant(value.cast_to(&sql_type.arrow())?, sql_type)));
@@ -36,7 +42,8 @@ impl Binder<'_> {
         self.momentary = true;
         let exprs = pairs().map(|(given, &wanted)| Ok(self.coerce(given.clone(), wanted)?.expr));
         let call = body.call(exprs.collect::<Result<_>>()?);
-        // DataFusion takes any call with constant arguments for a constant, and would not sort by it.
+        // DataFusion takes any call with constant arguments for a constant, and would not sort by
+        // it.
         Ok(Some(Typed::new(
             if call.is_volatile_node() { super::padding::varying(call) } else { call },
             returns,
@@ -44,7 +51,12 @@ impl Binder<'_> {
     }
 
     /// A cast that is allowed, from or to an alias of `oid` or an array of them.
-    pub(super) fn cast_alias(&mut self, value: Typed, to: SqlType, coercion: Coercion) -> Result<Typed> {
+    pub(super) fn cast_alias(
+        &mut self,
+        value: Typed,
+        to: SqlType,
+        coercion: Coercion,
+    ) -> Result<Typed> {
         let from = value.sql_type;
         let is_name = |sql_type: SqlType| sql_type.is_text() || sql_type == SqlType::Unknown;
         let step = match (from.element(), to.element()) {
@@ -55,7 +67,9 @@ impl Binder<'_> {
             }
             (None, None) if is_name(to) => self.convert_name(from.name(), "out", value)?,
             (None, None) if from.is_alias() => Typed::new(value.expr, SqlType::Oid),
-            (None, None) => return Ok(Typed::new(self.cast(value, SqlType::Oid, coercion)?.expr, to)),
+            (None, None) => {
+                return Ok(Typed::new(self.cast(value, SqlType::Oid, coercion)?.expr, to));
+            }
             _ if from.arrow() == to.arrow() => return Ok(Typed::new(value.expr, to)),
             _ => return Err(SqlError::unsupported(format!("converting {from} to {to}"))),
         };
@@ -66,7 +80,12 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn convert_name(&mut self, type_name: &str, direction: &str, value: Typed) -> Result<Typed> {
+    pub(super) fn convert_name(
+        &mut self,
+        type_name: &str,
+        direction: &str,
+        value: Typed,
+    ) -> Result<Typed> {
         self.foreign_call(&format!("{type_name}{direction}"), &[value])?
             .ok_or_else(|| SqlError::unsupported(format!("type {type_name} here")))
     }

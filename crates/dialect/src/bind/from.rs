@@ -1,4 +1,5 @@
-//! The `FROM` clause: tables, views, derived tables and joins, and the names that they bring into scope.
+//! The `FROM` clause: tables, views, derived tables and joins, and the names that they bring into
+//! scope.
 
 use datafusion::common::TableReference;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, cast};
@@ -40,7 +41,9 @@ impl Binder<'_> {
                 JoinOperator::CrossJoin(JoinConstraint::None) => (JoinType::Inner, None),
                 JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinType::Inner, Some(on)),
                 JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, Some(on)),
-                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, Some(on)),
+                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => {
+                    (JoinType::Right, Some(on))
+                }
                 JoinOperator::FullOuter(on) => (JoinType::Full, Some(on)),
                 _ => return Err(SqlError::unsupported(join.to_string().trim())),
             };
@@ -61,8 +64,9 @@ impl Binder<'_> {
                             arguments: Vec<&ast::Expr>,
                             with_ordinality,
                             alias: &Option<ast::TableAlias>| {
-            let bind =
-                |binder: &mut Self| binder.table_function(&name, &arguments, with_ordinality, alias.as_ref());
+            let bind = |binder: &mut Self| {
+                binder.table_function(&name, &arguments, with_ordinality, alias.as_ref())
+            };
             Ok::<_, SqlError>(self.within(earlier.clone(), Clause::Results, bind)?.0)
         };
         let (source, alias) = match factor {
@@ -77,8 +81,15 @@ impl Binder<'_> {
                 let arguments = args.iter().map(super::calls::unnamed).collect::<Result<_>>()?;
                 (function(crate::name_parts(name), arguments, *with_ordinality, alias)?, alias)
             }
-            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
-                function(vec!["unnest".to_owned()], array_exprs.iter().collect(), *with_ordinality, alias)?,
+            TableFactor::UNNEST {
+                alias, array_exprs, with_offset: false, with_ordinality, ..
+            } => (
+                function(
+                    vec!["unnest".to_owned()],
+                    array_exprs.iter().collect(),
+                    *with_ordinality,
+                    alias,
+                )?,
                 alias,
             ),
             TableFactor::Table {
@@ -94,12 +105,19 @@ impl Binder<'_> {
             } => {
                 refuse(&[(!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table")])?;
                 let (plan, scope) = self.named_table(&crate::name_parts(name))?;
-                ((sample.iter().try_fold(plan, |plan, sample| self.sample(plan, sample))?, scope), alias)
+                (
+                    (
+                        sample.iter().try_fold(plan, |plan, sample| self.sample(plan, sample))?,
+                        scope,
+                    ),
+                    alias,
+                )
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let visible = if *lateral { earlier.clone() } else { Scope::default() };
-                let (rows, _) =
-                    self.within(visible, Clause::Results, |binder| binder.rows_of_query(subquery, &[]))?;
+                let (rows, _) = self.within(visible, Clause::Results, |binder| {
+                    binder.rows_of_query(subquery, &[])
+                })?;
                 (self.derived(rows, None)?, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
@@ -107,7 +125,11 @@ impl Binder<'_> {
             }
             other => return Err(SqlError::unsupported(format!("{other} in FROM"))),
         };
-        let makes_records = matches!(factor, TableFactor::Table { name, .. } | TableFactor::Function { name, .. }
+        let makes_records = matches!(factor, TableFactor::Table {
+            name, ..
+        } | TableFactor::Function {
+            name, ..
+        }
             if super::json::makes_records(&super::calls::function_name(name)));
         let has_types =
             alias.iter().flat_map(|alias| &alias.columns).any(|column| column.data_type.is_some());
@@ -161,7 +183,8 @@ impl Binder<'_> {
         if !self.qualifiers.insert(qualifier.clone()) {
             qualifier = self.fresh(name).name;
         }
-        let plan = LogicalPlanBuilder::scan(TableReference::bare(qualifier), source, None)?.build()?;
+        let plan =
+            LogicalPlanBuilder::scan(TableReference::bare(qualifier), source, None)?.build()?;
         let (mut scope, mut converted) = (Scope::default(), Vec::new());
         for ((stored, mut column), field) in
             columns.iter().zip(plan.schema().columns()).zip(plan.schema().fields())
@@ -178,7 +201,9 @@ impl Binder<'_> {
         }
         if !primary_key.is_empty() {
             let all: Vec<_> = scope.columns.iter().map(|known| known.column.clone()).collect();
-            scope.keys.push((primary_key.iter().map(|&position| all[position].clone()).collect(), all));
+            scope
+                .keys
+                .push((primary_key.iter().map(|&position| all[position].clone()).collect(), all));
         }
         Ok((nodes::extend(plan, converted)?, scope))
     }
@@ -209,8 +234,10 @@ impl Binder<'_> {
         };
         let (mut conditions, mut merged, mut computed) = (Vec::new(), Vec::new(), Vec::new());
         for name in &shared {
-            let (first, second) = (using_column(&ours, name, "left")?, using_column(&theirs, name, "right")?);
-            let (values, sql_type) = self.unify(vec![first.value(), second.value()], "JOIN/USING")?;
+            let (first, second) =
+                (using_column(&ours, name, "left")?, using_column(&theirs, name, "right")?);
+            let (values, sql_type) =
+                self.unify(vec![first.value(), second.value()], "JOIN/USING")?;
             conditions.push(self.compare(first.value(), Operator::Eq, second.value())?);
             let [ours, theirs] = <[Expr; 2]>::try_from(values).expect("two were given");
             let value = match kind {
@@ -237,8 +264,9 @@ impl Binder<'_> {
         scope.columns.splice(0..0, merged);
         if let JoinConstraint::On(condition) = constraint {
             let bound;
-            (bound, scope) =
-                self.within(scope, Clause::Results, |binder| binder.row_condition(condition, "JOIN/ON"))?;
+            (bound, scope) = self.within(scope, Clause::Results, |binder| {
+                binder.row_condition(condition, "JOIN/ON")
+            })?;
             conditions.push(bound);
         }
         Ok((nodes::extend(self.join_plans(left, right, kind, conditions)?, computed)?, scope))
@@ -283,8 +311,9 @@ impl Binder<'_> {
 
 fn using_column<'s>(scope: &'s Scope, name: &str, side: &str) -> Result<&'s ScopeColumn> {
     let missing = || {
-        SqlState::UNDEFINED_COLUMN
-            .error(format!("column \"{name}\" specified in USING clause does not exist in {side} table"))
+        SqlState::UNDEFINED_COLUMN.error(format!(
+            "column \"{name}\" specified in USING clause does not exist in {side} table"
+        ))
     };
     scope.find(None, name)?.ok_or_else(missing)
 }
@@ -298,8 +327,12 @@ fn aliased(mut scope: Scope, alias: &ast::TableAlias) -> Result<Scope> {
     let table = identifier(&alias.name);
     scope.columns.retain(|known| !known.merged);
     scope.columns.iter_mut().for_each(|known| known.table = Some(table.clone()));
-    let visible: Vec<&mut ScopeColumn> = scope.columns.iter_mut().filter(|known| !known.hidden).collect();
+    let visible: Vec<&mut ScopeColumn> =
+        scope.columns.iter_mut().filter(|known| !known.hidden).collect();
     check_column_count(&table, visible.len(), alias.columns.len())?;
-    visible.into_iter().zip(&alias.columns).for_each(|(known, column)| known.name = identifier(&column.name));
+    visible
+        .into_iter()
+        .zip(&alias.columns)
+        .for_each(|(known, column)| known.name = identifier(&column.name));
     Ok(scope)
 }

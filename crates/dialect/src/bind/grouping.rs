@@ -1,4 +1,5 @@
-//! `GROUP BY`, with grouping sets, and the aggregation node that `DISTINCT` and the set operations share.
+//! `GROUP BY`, with grouping sets, and the aggregation node that `DISTINCT` and the set operations
+//! share.
 
 use datafusion::common::Column;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
@@ -41,12 +42,17 @@ impl Grouping {
 
 /// Any one of a group's values, where all are equal.
 pub fn representative(value: &Typed) -> Expr {
-    let is_ordered_plainly =
-        !value.sql_type.is_float() && !matches!(value.sql_type, SqlType::Array(_) | SqlType::Interval);
-    nodes::gather(if is_ordered_plainly { min_udaf() } else { first_value_udaf() }, value.expr.clone(), None)
+    let is_ordered_plainly = !value.sql_type.is_float()
+        && !matches!(value.sql_type, SqlType::Array(_) | SqlType::Interval);
+    nodes::gather(
+        if is_ordered_plainly { min_udaf() } else { first_value_udaf() },
+        value.expr.clone(),
+        None,
+    )
 }
 
-/// Whether equal values can be shown differently, so that a group's key is not the value to show for it.
+/// Whether equal values can be shown differently, so that a group's key is not the value to show
+/// for it.
 fn has_many_forms(sql_type: SqlType) -> bool {
     !sql_type.can_be_key() && sql_type.element().is_none()
 }
@@ -57,20 +63,28 @@ fn rollup(lists: &[Vec<usize>]) -> Vec<Vec<usize>> {
 
 fn cube(lists: &[Vec<usize>]) -> Vec<Vec<usize>> {
     lists.iter().fold(vec![Vec::new()], |subsets, list| {
-        subsets.into_iter().flat_map(|subset| [[subset.clone(), list.clone()].concat(), subset]).collect()
+        subsets
+            .into_iter()
+            .flat_map(|subset| [[subset.clone(), list.clone()].concat(), subset])
+            .collect()
     })
 }
 
-/// Within `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions. Whether it is a cube, and its lists.
+/// Within `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions. Whether it is a
+/// cube, and its lists.
 fn nested_sets(set: &[ast::Expr]) -> Result<Option<(bool, Vec<Vec<ast::Expr>>)>> {
     let [ast::Expr::Function(function)] = set else { return Ok(None) };
     let name = super::calls::function_name(&function.name);
     if name != "rollup" && name != "cube" {
         return Ok(None);
     }
-    let list =
-        |item: &ast::Expr| if let ast::Expr::Tuple(list) = item { list.clone() } else { vec![item.clone()] };
-    Ok(Some((name == "cube", super::calls::plain_arguments(function)?.into_iter().map(list).collect())))
+    let list = |item: &ast::Expr| {
+        if let ast::Expr::Tuple(list) = item { list.clone() } else { vec![item.clone()] }
+    };
+    Ok(Some((
+        name == "cube",
+        super::calls::plain_arguments(function)?.into_iter().map(list).collect(),
+    )))
 }
 
 fn is_aggregate(expr: &Expr) -> bool {
@@ -113,7 +127,9 @@ impl Binder<'_> {
                     choices
                 }
                 ast::Expr::Rollup(lists) => rollup(&positions(lists)?),
-                ast::Expr::Cube(lists) if lists.len() > MAX_SETS.ilog2() as usize => return Err(too_many()),
+                ast::Expr::Cube(lists) if lists.len() > MAX_SETS.ilog2() as usize => {
+                    return Err(too_many());
+                }
                 ast::Expr::Cube(lists) => cube(&positions(lists)?),
                 ast::Expr::Tuple(list) => positions(std::slice::from_ref(list))?,
                 single => positions(&[vec![single.clone()]])?,
@@ -130,11 +146,12 @@ impl Binder<'_> {
             set.sort_unstable();
             set.dedup();
         }
-        Ok((!items.is_empty()).then(|| Grouping { sets: (sets.len() > 1).then_some(sets), ..grouping }))
+        Ok((!items.is_empty())
+            .then(|| Grouping { sets: (sets.len() > 1).then_some(sets), ..grouping }))
     }
 
-    /// Two results with the same value are two keys if grouping sets name both, and one may then be null
-    /// where the other is not. So each but the first is given an expression of its own.
+    /// Two results with the same value are two keys if grouping sets name both, and one may then be
+    /// null where the other is not. So each but the first is given an expression of its own.
     pub(super) fn separate_twin_keys(
         &mut self,
         clause: &ast::GroupByExpr,
@@ -142,8 +159,9 @@ impl Binder<'_> {
     ) -> Result<()> {
         use ast::Expr::{Cube, GroupingSets, Rollup, Tuple};
         let ast::GroupByExpr::Expressions(items, _) = clause else { return Ok(()) };
-        let first_with =
-            |results: &[Output], value: &Typed| results.iter().position(|output| output.value == *value);
+        let first_with = |results: &[Output], value: &Typed| {
+            results.iter().position(|output| output.value == *value)
+        };
         if !items.iter().any(|item| matches!(item, Cube(_) | GroupingSets(_) | Rollup(_)))
             || (0..results.len()).all(|at| first_with(results, &results[at].value) == Some(at))
         {
@@ -173,7 +191,8 @@ impl Binder<'_> {
         for &at in named.iter().rev() {
             if named.range(..at).any(|&earlier| results[earlier].value == results[at].value) {
                 let Typed { expr, sql_type } = self.known(results[at].value.clone())?;
-                let marked = crate::functions::named("unchanged").unfolded(vec![expr, lit(at as u64)]);
+                let marked =
+                    crate::functions::named("unchanged").unfolded(vec![expr, lit(at as u64)]);
                 results[at].value = Typed::new(marked, sql_type);
             }
         }
@@ -183,17 +202,20 @@ impl Binder<'_> {
     /// Here, unlike in `ORDER BY`, an input column's name outranks a result's.
     fn group_key(&mut self, expr: &ast::Expr, results: &[Output]) -> Result<Typed> {
         let is_input = match unparenthesized(expr) {
-            ast::Expr::Identifier(name) => self.scope().find(None, &crate::identifier(name))?.is_some(),
+            ast::Expr::Identifier(name) => {
+                self.scope().find(None, &crate::identifier(name))?.is_some()
+            }
             _ => false,
         };
         let results = if is_input { &[] } else { results };
         let key = self.in_clause(Clause::Plain("GROUP BY"), |binder| {
             binder.result_or_input(expr, results, "GROUP BY")
         })?;
-        if nodes::contains(&key.expr, |part| is_aggregate(part) || matches!(part, Expr::WindowFunction(_))) {
-            return Err(
-                SqlState::GROUPING_ERROR.error("aggregate and window functions are not allowed in GROUP BY")
-            );
+        if nodes::contains(&key.expr, |part| {
+            is_aggregate(part) || matches!(part, Expr::WindowFunction(_))
+        }) {
+            return Err(SqlState::GROUPING_ERROR
+                .error("aggregate and window functions are not allowed in GROUP BY"));
         }
         Ok(key)
     }
@@ -223,8 +245,10 @@ impl Binder<'_> {
         let ungrouped = input.schema().clone();
         self.add_dependent_columns(&mut grouping, exprs);
         // Such a key is computed both for grouping and for showing.
-        for key in
-            grouping.keys.iter_mut().filter(|key| has_many_forms(key.sql_type) && is_volatile(&key.expr))
+        for key in grouping
+            .keys
+            .iter_mut()
+            .filter(|key| has_many_forms(key.sql_type) && is_volatile(&key.expr))
         {
             let pair = [(key.expr.clone(), once_per_row("group", key.expr.clone()))];
             nodes::rewrite_each(exprs.iter_mut().chain([&mut key.expr]), |expr| {
@@ -233,10 +257,12 @@ impl Binder<'_> {
         }
         let stand_ins = grouping.keys.iter().filter(|key| has_many_forms(key.sql_type));
         let written =
-            [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(representative).collect()].concat();
+            [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(representative).collect()]
+                .concat();
         let written = nodes::find_all(&written, is_aggregate);
 
-        let mut inputs = [grouping.keys.iter().map(key).collect::<Result<_>>()?, written.clone()].concat();
+        let mut inputs =
+            [grouping.keys.iter().map(key).collect::<Result<_>>()?, written.clone()].concat();
         let input = self.join_subqueries(input, &mut inputs)?;
         let input = self.expand_sets(input, &mut inputs)?;
         let mut aggregates = inputs.split_off(grouping.keys.len());
@@ -259,8 +285,9 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported("several grouping sets that are all empty"));
             }
             Some(sets) => {
-                let sets =
-                    sets.iter().map(|set| set.iter().map(|&position| keys[position].clone()).collect());
+                let sets = sets
+                    .iter()
+                    .map(|set| set.iter().map(|&position| keys[position].clone()).collect());
                 vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()))]
             }
             None => keys.clone(),
@@ -273,9 +300,12 @@ impl Binder<'_> {
             let value = match written.sql_type {
                 sql_type if has_many_forms(sql_type) => {
                     let shown = nodes::substitute(representative(written), &pairs)?;
-                    let shown =
-                        nodes::case(vec![(column.is_not_null(), shown)], lit(written.sql_type.null()));
-                    let Some(Column { relation, name, .. }) = written.expr.try_as_col().cloned() else {
+                    let shown = nodes::case(
+                        vec![(column.is_not_null(), shown)],
+                        lit(written.sql_type.null()),
+                    );
+                    let Some(Column { relation, name, .. }) = written.expr.try_as_col().cloned()
+                    else {
                         pairs.push((written.expr.clone(), shown));
                         continue;
                     };
@@ -290,15 +320,17 @@ impl Binder<'_> {
         }
         let grouped = |part: &Expr| match (pairs.iter().find(|(old, _)| old == part), part) {
             (Some((_, new)), _) => Ok(Some(new.clone())),
-            (None, Expr::Column(column)) if ungrouped.has_column(column) => Err(not_grouped(column)),
+            (None, Expr::Column(column)) if ungrouped.has_column(column) => {
+                Err(not_grouped(column))
+            }
             (None, _) => Ok(None),
         };
         nodes::rewrite_each(exprs, |expr| nodes::replace(expr, grouped))?;
         Ok(plan)
     }
 
-    /// An aggregation whose results have fresh names. They are renamed above the node and not within it,
-    /// where an alias would hide them from the optimiser's rewrite of `DISTINCT`.
+    /// An aggregation whose results have fresh names. They are renamed above the node and not
+    /// within it, where an alias would hide them from the optimiser's rewrite of `DISTINCT`.
     pub(super) fn aggregate_node(
         &mut self,
         input: LogicalPlan,
@@ -311,12 +343,14 @@ impl Binder<'_> {
             let name = aggregate.schema_name().to_string();
             if names.insert(name) { aggregate } else { named(aggregate, &self.fresh("aggregate")) }
         };
-        let plan = nodes::aggregate(input, keys, aggregates.into_iter().map(distinctly_named).collect())?;
+        let plan =
+            nodes::aggregate(input, keys, aggregates.into_iter().map(distinctly_named).collect())?;
         let mut kept = nodes::columns_of(&plan);
         let results = kept.split_off(kept.len() - count);
         kept.retain(|key| {
-            key.try_as_col()
-                .is_some_and(|key| key.name != datafusion::logical_expr::Aggregate::INTERNAL_GROUPING_ID)
+            key.try_as_col().is_some_and(|key| {
+                key.name != datafusion::logical_expr::Aggregate::INTERNAL_GROUPING_ID
+            })
         });
         let fresh: Vec<Column> = results.iter().map(|_| self.fresh("aggregate")).collect();
         kept.extend(results.into_iter().zip(&fresh).map(|(result, column)| named(result, column)));
@@ -365,10 +399,15 @@ pub fn not_grouped(column: &Column) -> SqlError {
     ))
 }
 
-fn match_grouping_arguments(aggregate: &mut Expr, grouping: &Grouping, columns: &[Expr]) -> Result<()> {
+fn match_grouping_arguments(
+    aggregate: &mut Expr,
+    grouping: &Grouping,
+    columns: &[Expr],
+) -> Result<()> {
     let Expr::AggregateFunction(call) = aggregate else { return Ok(()) };
     for argument in call.params.args.iter_mut().filter(|_| call.func.name() == "grouping") {
-        let message = "arguments to GROUPING must be grouping expressions of the associated query level";
+        let message =
+            "arguments to GROUPING must be grouping expressions of the associated query level";
         let position = grouping
             .keys
             .iter()

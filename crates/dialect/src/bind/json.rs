@@ -48,7 +48,9 @@ impl Binder<'_> {
             }
             ("json_build_array", _) => call("json_array_of", all_as_json(arguments)?),
             ("json_build_object", _) if arguments.len() % 2 == 1 => {
-                return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
+                return Err(SqlError::invalid_parameter(
+                    "argument list must have even number of elements",
+                ));
             }
             ("json_build_object", _) => {
                 let members = arguments.chunks(2).map(|pair| self.json_member(&pair[0], &pair[1]));
@@ -56,7 +58,8 @@ impl Binder<'_> {
             }
             (form @ ("json_extract_path" | "json_extract_path_text"), [json, steps @ ..]) => {
                 let json = self.coerce(json.clone(), type_in(name))?;
-                let steps = steps.iter().map(|step| Ok(self.coerce(step.clone(), SqlType::Text)?.expr));
+                let steps =
+                    steps.iter().map(|step| Ok(self.coerce(step.clone(), SqlType::Text)?.expr));
                 let path = array_of(steps.collect::<Result<_>>()?, SqlType::Text);
                 return self.call(&form.replace("_extract", ""), &[json, path]).map(Some);
             }
@@ -85,7 +88,9 @@ impl Binder<'_> {
 
     /// The texts of a name and its value.
     pub(super) fn json_member(&mut self, name: &Typed, value: &Typed) -> Result<[Expr; 2]> {
-        if name.sql_type.element().is_some() || matches!(name.sql_type, SqlType::Json | SqlType::Jsonb) {
+        if name.sql_type.element().is_some()
+            || matches!(name.sql_type, SqlType::Json | SqlType::Jsonb)
+        {
             return Err(SqlError::invalid_parameter(
                 "key value must be scalar, not array, composite, or json",
             ));
@@ -98,14 +103,18 @@ impl Binder<'_> {
     }
 
     /// Each row among the arguments becomes an object. Also says whether the first was one.
-    pub(super) fn json_arguments(&mut self, written: &[ast::FunctionArg]) -> Result<(Vec<Typed>, bool)> {
+    pub(super) fn json_arguments(
+        &mut self,
+        written: &[ast::FunctionArg],
+    ) -> Result<(Vec<Typed>, bool)> {
         let (mut arguments, mut starts_with_record) = (Vec::new(), false);
         for argument in written {
             let record = self.padding_scale(false, |binder| binder.record_argument(argument))?;
             starts_with_record |= record.is_some() && arguments.is_empty();
             arguments.push(match record {
                 Some(record) => self.record_as_json(&record)?,
-                None => self.padding_scale(false, |binder| binder.bind(super::calls::unnamed(argument)?))?,
+                None => self
+                    .padding_scale(false, |binder| binder.bind(super::calls::unnamed(argument)?))?,
             });
         }
         Ok((arguments, starts_with_record))
@@ -117,19 +126,27 @@ impl Binder<'_> {
         object: &Typed,
         columns: &[ast::TableAliasColumnDef],
     ) -> Result<Vec<Typed>> {
-        let unlisted =
-            || SqlError::syntax("a column definition list is required for functions returning \"record\"");
+        let unlisted = || {
+            SqlError::syntax(
+                "a column definition list is required for functions returning \"record\"",
+            )
+        };
         if columns.is_empty() {
             return Err(unlisted());
         }
         let object = self.call("json_as_object ", std::slice::from_ref(object))?;
         let field = |column: &ast::TableAliasColumnDef| {
             let sql_type = SqlType::from_ast(column.data_type.as_ref().ok_or_else(unlisted)?)?;
-            super::query::refuse(&[(sql_type.element().is_some(), "an array in a column definition list")])?;
-            let operands = [object.clone(), Typed::new(text(crate::identifier(&column.name)), SqlType::Text)];
+            super::query::refuse(&[(
+                sql_type.element().is_some(),
+                "an array in a column definition list",
+            )])?;
+            let operands =
+                [object.clone(), Typed::new(text(crate::identifier(&column.name)), SqlType::Text)];
             let mut member = self.call("json_part_text", &operands)?;
             if matches!(sql_type, SqlType::Json | SqlType::Jsonb) {
-                let (is_present, part) = (member.expr.is_not_null(), self.call("json_part", &operands)?.expr);
+                let (is_present, part) =
+                    (member.expr.is_not_null(), self.call("json_part", &operands)?.expr);
                 member.expr = nodes::case(vec![(is_present, part)], lit(SqlType::Text.null()));
             }
             // Text that is too long is an error here, and is not cut short.

@@ -18,18 +18,24 @@ impl Binder<'_> {
     pub(super) fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
         let (limit, offset) = match &query.limit_clause {
             None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by })
+                if limit_by.is_empty() =>
+            {
                 (limit.as_ref(), offset.as_ref())
             }
             Some(other) => return Err(SqlError::unsupported(other.to_string().trim())),
         };
         let fetch = match (&query.fetch, limit) {
-            (Some(_), Some(_)) => return Err(SqlError::syntax("multiple LIMIT clauses not allowed")),
+            (Some(_), Some(_)) => {
+                return Err(SqlError::syntax("multiple LIMIT clauses not allowed"));
+            }
             (Some(fetch), _) if fetch.percent => {
                 return Err(SqlError::syntax("syntax error at or near \"PERCENT\""));
             }
             (Some(ast::Fetch { quantity: None, .. }), _) => Some(lit(1i64)),
-            (Some(ast::Fetch { quantity: count, .. }), _) => self.row_count(count.as_ref(), "LIMIT")?,
+            (Some(ast::Fetch { quantity: count, .. }), _) => {
+                self.row_count(count.as_ref(), "LIMIT")?
+            }
             (None, count) => self.row_count(count, "LIMIT")?,
         };
         let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
@@ -59,7 +65,10 @@ impl Binder<'_> {
         let order = order_of(&input);
         let count = |given: Option<Expr>, clause, otherwise: i64| {
             let checked = |given| {
-                nodes::coalesce(call("row_count_int8_text", [given, nodes::text(clause)]), lit(otherwise))
+                nodes::coalesce(
+                    call("row_count_int8_text", [given, nodes::text(clause)]),
+                    lit(otherwise),
+                )
             };
             given.map_or(lit(otherwise), checked)
         };
@@ -69,7 +78,8 @@ impl Binder<'_> {
         if with_ties {
             (plan, place) = self.ranked(plan, order.clone())?;
         }
-        let past_skipped = |column| cast(Expr::Column(column), SqlType::Int8.arrow()) - skip.clone();
+        let past_skipped =
+            |column| cast(Expr::Column(column), SqlType::Int8.arrow()) - skip.clone();
         let tests = [
             past_skipped(position).gt(lit(0i64)),
             past_skipped(place).lt_eq(fetch.clone()),
@@ -81,9 +91,14 @@ impl Binder<'_> {
         sorted(kept, order)
     }
 
-    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &'static str) -> Result<Option<Expr>> {
+    fn row_count(
+        &mut self,
+        count: Option<&ast::Expr>,
+        clause: &'static str,
+    ) -> Result<Option<Expr>> {
         let Some(count) = count else { return Ok(None) };
-        let (count, _) = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.bind(count))?;
+        let (count, _) =
+            self.within(Scope::default(), Clause::Plain(clause), |binder| binder.bind(count))?;
         let mut count = self.cast(count, SqlType::Int8, Coercion::Assignment)?;
         if count.expr.is_volatile() {
             count = self.in_subquery(count)?;
@@ -97,7 +112,11 @@ impl Binder<'_> {
     }
 
     /// `SYSTEM` may choose whole pages, and so may as well choose single rows.
-    pub(super) fn sample(&mut self, plan: LogicalPlan, sample: &ast::TableSampleKind) -> Result<LogicalPlan> {
+    pub(super) fn sample(
+        &mut self,
+        plan: LogicalPlan,
+        sample: &ast::TableSampleKind,
+    ) -> Result<LogicalPlan> {
         use ast::TableSampleMethod::{Bernoulli, System};
         let ast::TableSampleKind::AfterTableAlias(sample) = sample else {
             return Err(SqlError::syntax("syntax error at or near \"TABLESAMPLE\""));
@@ -108,7 +127,8 @@ impl Binder<'_> {
         else {
             return Err(SqlError::unsupported(sample));
         };
-        let (percent, _) = self.within(Scope::default(), Clause::SingleRow, |binder| binder.bind(value))?;
+        let (percent, _) =
+            self.within(Scope::default(), Clause::SingleRow, |binder| binder.bind(value))?;
         let percent = self.coerce(percent, SqlType::Float8)?.expr;
         if let Some(Ok(ScalarValue::Float64(known))) = evaluate(&percent)
             && !known.is_some_and(|percent| (0.0..=100.0).contains(&percent))

@@ -36,20 +36,26 @@ impl Binder<'_> {
             | Value::EscapedStringLiteral(string)
             | Value::UnicodeStringLiteral(string)
             | Value::DollarQuotedString(ast::DollarQuotedString { value: string, .. }) => {
-                Ok(Typed::new(text(crate::values::primitive::utf8(string.as_bytes())?), SqlType::Unknown))
+                Ok(Typed::new(
+                    text(crate::values::primitive::utf8(string.as_bytes())?),
+                    SqlType::Unknown,
+                ))
             }
-            Value::NationalStringLiteral(string) => {
-                Ok(Typed::new(text(crate::values::primitive::utf8(string.as_bytes())?), SqlType::Char(None)))
-            }
+            Value::NationalStringLiteral(string) => Ok(Typed::new(
+                text(crate::values::primitive::utf8(string.as_bytes())?),
+                SqlType::Char(None),
+            )),
             Value::Placeholder(name) => self.parameter(name),
             other => Err(SqlError::unsupported(format!("the constant {other}"))),
         }
     }
 
     fn parameter(&mut self, name: &str) -> Result<Typed> {
-        let missing = || SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter {name}"));
+        let missing =
+            || SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter {name}"));
         let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
-        let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
+        let index =
+            number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
         if self.parameter_types.len() <= index {
             self.parameter_types.resize(index + 1, None);
         }
@@ -64,14 +70,22 @@ impl Binder<'_> {
 
     /// `INTERVAL '..' [field [TO field]]`.
     pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
-        let fields =
-            [&interval.leading_field, &interval.last_field].into_iter().flatten().map(ToString::to_string);
+        let fields = [&interval.leading_field, &interval.last_field]
+            .into_iter()
+            .flatten()
+            .map(ToString::to_string);
         let precision = interval.leading_precision.or(interval.fractional_seconds_precision);
         self.as_interval(&interval.value, &Vec::from_iter(fields).join(" TO "), precision)
     }
 
-    /// The last of the `fields` is the unit of a bare number in a constant, and the smallest that is kept.
-    fn as_interval(&mut self, operand: &ast::Expr, fields: &str, precision: Option<u64>) -> Result<Typed> {
+    /// The last of the `fields` is the unit of a bare number in a constant, and the smallest that
+    /// is kept.
+    fn as_interval(
+        &mut self,
+        operand: &ast::Expr,
+        fields: &str,
+        precision: Option<u64>,
+    ) -> Result<Typed> {
         let (value, fields) = (self.bind(operand)?, fields.to_ascii_lowercase());
         if fields.is_empty() && precision.is_none() {
             return self.cast(value, SqlType::Interval, Coercion::Explicit);
@@ -79,25 +93,34 @@ impl Binder<'_> {
         let (first, last) = fields.split_once(" to ").unwrap_or((&fields, &fields));
         let fields = match (Unit::parse(first), Unit::parse(last)) {
             (None, None) => Fields::ALL,
-            (Some(first), Some(last)) if first >= last && (first >= Unit::Month) == (last >= Unit::Month) => {
+            (Some(first), Some(last))
+                if first >= last && (first >= Unit::Month) == (last >= Unit::Month) =>
+            {
                 Fields { first, last }
             }
             _ => return Err(SqlError::syntax(format!("syntax error at or near \"{last}\""))),
         };
         let span = match value.text().filter(|_| value.sql_type == SqlType::Unknown) {
             Some(text) => {
-                let span = ScalarValue::IntervalMonthDayNano(Some(Interval::parse(text, fields)?.into()));
+                let span =
+                    ScalarValue::IntervalMonthDayNano(Some(Interval::parse(text, fields)?.into()));
                 Typed::constant(span, SqlType::Interval)
             }
             None => self.cast(value, SqlType::Interval, Coercion::Explicit)?,
         };
-        let precision = Typed::new(lit(precision.map_or(6, |digits| digits.min(6) as i32)), SqlType::Int4);
+        let precision =
+            Typed::new(lit(precision.map_or(6, |digits| digits.min(6) as i32)), SqlType::Int4);
         self.call("fit_interval ", &[span, Typed::new(text(last), SqlType::Text), precision])
     }
 
-    pub(super) fn written_cast(&mut self, operand: &ast::Expr, data_type: &ast::DataType) -> Result<Typed> {
+    pub(super) fn written_cast(
+        &mut self,
+        operand: &ast::Expr,
+        data_type: &ast::DataType,
+    ) -> Result<Typed> {
         // The catalogs hold a function's name where PostgreSQL has its oid.
-        if matches!(data_type, ast::DataType::Custom(name, _) if super::calls::function_name(name) == "regproc")
+        if matches!(data_type, ast::DataType::Custom(name, _)
+            if super::calls::function_name(name) == "regproc")
         {
             let operand = self.bind(operand)?;
             return self.convert_name("regproc", "in", operand);
@@ -110,7 +133,8 @@ impl Binder<'_> {
             );
         }
         if let ast::DataType::Custom(name, _) = data_type
-            && SqlType::from_ast(data_type).is_err_and(|error| error.state == SqlState::UNDEFINED_OBJECT)
+            && SqlType::from_ast(data_type)
+                .is_err_and(|error| error.state == SqlState::UNDEFINED_OBJECT)
             && let name = crate::name_parts(name)
             && (self.catalog.relation(&name).is_ok_and(|found| found.is_some())
                 || crate::postgres_names::has_relation(&name.join(".")))
@@ -144,7 +168,10 @@ impl Binder<'_> {
         let value = self.cast(operand, target, Coercion::Explicit)?;
         if let SqlType::Name | SqlType::Letter = target {
             let bytes = if target == SqlType::Name { 63 } else { 1 };
-            return Ok(Typed::new(call("leading_bytes_text_int4", [value.expr, lit(bytes)]), target));
+            return Ok(Typed::new(
+                call("leading_bytes_text_int4", [value.expr, lit(bytes)]),
+                target,
+            ));
         }
         if let Some(element) = constrained {
             let texts = self.cast(value, SqlType::TEXT_ARRAY, Coercion::Explicit)?.expr;
@@ -154,8 +181,13 @@ impl Binder<'_> {
         Ok(Typed::new(precision.into_iter().fold(value.expr, crate::rounded), target))
     }
 
-    /// Too wide to be held with a fixed scale, so it is held as a plain `numeric` that has been rounded and checked.
-    fn as_wide_decimal(&mut self, operand: &ast::Expr, (precision, scale): (i32, i32)) -> Result<Typed> {
+    /// Too wide to be held with a fixed scale, so it is held as a plain `numeric` that has been
+    /// rounded and checked.
+    fn as_wide_decimal(
+        &mut self,
+        operand: &ast::Expr,
+        (precision, scale): (i32, i32),
+    ) -> Result<Typed> {
         let value = self.padding_scale(false, |binder| binder.bind(operand))?;
         let value = self.cast(value, SqlType::Numeric, Coercion::Explicit)?.expr;
         Ok(Typed::new(
@@ -164,7 +196,8 @@ impl Binder<'_> {
         ))
     }
 
-    /// `('x' || md5(..))::bit(64)::bigint`, by which tools make a number of a hash. There is no other use of `bit`.
+    /// `('x' || md5(..))::bit(64)::bigint`, by which tools make a number of a hash. There is no
+    /// other use of `bit`.
     fn through_bits(&mut self, operand: &ast::Expr, target: SqlType) -> Result<Option<Typed>> {
         let ast::Expr::Cast { expr, data_type: ast::DataType::Bit(Some(count)), .. } =
             super::expression::unparenthesized(operand)
@@ -177,13 +210,20 @@ impl Binder<'_> {
         {
             return Ok(None);
         }
-        let bits = self.call("leading_bits", &[digits, Typed::new(lit(*count as i32), SqlType::Int4)])?;
-        if target == SqlType::Int4 { self.call("low_bits", &[bits]).map(Some) } else { Ok(Some(bits)) }
+        let bits =
+            self.call("leading_bits", &[digits, Typed::new(lit(*count as i32), SqlType::Int4)])?;
+        if target == SqlType::Int4 {
+            self.call("low_bits", &[bits]).map(Some)
+        } else {
+            Ok(Some(bits))
+        }
     }
 
     pub(super) fn array(&mut self, items: &[ast::Expr]) -> Result<Typed> {
         if items.is_empty() {
-            return Err(SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array"));
+            return Err(
+                SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array")
+            );
         }
         let items = self.bind_all(items)?;
         let element = self.common_type(&items.iter().collect::<Vec<_>>(), "ARRAY")?;
@@ -207,7 +247,9 @@ impl Binder<'_> {
 
 /// The precision and scale of a `numeric` of more digits than a column can have.
 pub fn wide_decimal(data_type: &ast::DataType) -> Option<(i32, i32)> {
-    let (ast::DataType::Numeric(shape) | ast::DataType::Decimal(shape)) = data_type else { return None };
+    let (ast::DataType::Numeric(shape) | ast::DataType::Decimal(shape)) = data_type else {
+        return None;
+    };
     match *shape {
         ast::ExactNumberInfo::Precision(precision @ 39..=1000) => Some((precision as i32, 0)),
         ast::ExactNumberInfo::PrecisionAndScale(precision @ 39..=1000, scale @ 0..=1000) => {
@@ -219,7 +261,11 @@ pub fn wide_decimal(data_type: &ast::DataType) -> Option<(i32, i32)> {
 
 pub fn array_of(elements: Vec<Expr>, element: SqlType) -> Typed {
     Typed::new(
-        if elements.is_empty() { witness(element.array()) } else { call("array_of_values", elements) },
+        if elements.is_empty() {
+            witness(element.array())
+        } else {
+            call("array_of_values", elements)
+        },
         element.array(),
     )
 }

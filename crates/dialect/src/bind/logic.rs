@@ -1,7 +1,8 @@
 //! `AND`, `OR` and `CASE`, shaped so that the optimiser's rewrites of them keep their meaning.
 //!
-//! Two of its rewrites do not. It turns a boolean `CASE` into `AND`s and `OR`s, which computes every branch for
-//! every row; and it intersects two `IN` lists of one value into plain `false` even where that value is null.
+//! Two of its rewrites do not. It turns a boolean `CASE` into `AND`s and `OR`s, which computes
+//! every branch for every row; and it intersects two `IN` lists of one value into plain `false`
+//! even where that value is null.
 
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::split_binary;
@@ -14,8 +15,8 @@ use crate::functions::call;
 /// A `CASE` whose branches are computed only for the rows that reach them.
 pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
     let calls = |expr: &Expr| nodes::contains(expr, |part| matches!(part, Expr::ScalarFunction(_)));
-    let needs_care =
-        calls(&otherwise) || branches.iter().any(|(condition, result)| calls(condition) || calls(result));
+    let needs_care = calls(&otherwise)
+        || branches.iter().any(|(condition, result)| calls(condition) || calls(result));
     match nodes::case(branches, otherwise) {
         Expr::Case(case @ Case { expr: None, .. }) if needs_care => {
             Expr::Case(Case { expr: Some(Box::new(lit(true))), ..case })
@@ -27,11 +28,14 @@ pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
 /// `left AND right`, or `OR`.
 pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
     let earlier = || split_binary(&left, operator).into_iter();
-    if listed_value(&right).is_some_and(|value| earlier().any(|test| listed_value(test) == Some(value))) {
+    if listed_value(&right)
+        .is_some_and(|value| earlier().any(|test| listed_value(test) == Some(value)))
+    {
         right = call("cast_int4_bool", [call("cast_bool_int4", [right])]);
     }
-    // Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect the division.
-    // A right side that can fail is therefore put under the earlier tests of its own columns.
+    // Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect
+    // the division. A right side that can fail is therefore put under the earlier tests of its own
+    // columns.
     if nodes::contains(&right, can_fail) {
         let columns = right.column_refs();
         let protects = |test: &&Expr| {
@@ -55,7 +59,8 @@ pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
     binary_expr(left, operator, right)
 }
 
-/// The value that a test compares with several constants, if the optimiser would read the test as a list.
+/// The value that a test compares with several constants, if the optimiser would read the test as a
+/// list.
 fn listed_value(test: &Expr) -> Option<&Expr> {
     match test {
         Expr::Not(inner) => listed_value(inner),
@@ -77,6 +82,7 @@ fn listed_value(test: &Expr) -> Option<&Expr> {
 fn can_fail(expr: &Expr) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
     let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
-    let divides = starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
+    let divides =
+        starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
     divides || starts(&["value_of_text", "to_date_", "ln_", "log_", "sqrt_"])
 }

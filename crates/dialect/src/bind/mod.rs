@@ -1,13 +1,14 @@
 //! Binding: from a query's syntax to a logical plan, by PostgreSQL's rules of names and types.
 //!
-//! DataFusion's own SQL binder is not used. Its types are Arrow's, which cannot say `unknown`, `char(3)` or
-//! unconstrained `numeric`, and it passes over some clauses in silence. Here every expression is [`Typed`]
-//! from the leaves up, and whatever is not understood is refused by name.
+//! DataFusion's own SQL binder is not used. Its types are Arrow's, which cannot say `unknown`,
+//! `char(3)` or unconstrained `numeric`, and it passes over some clauses in silence. Here every
+//! expression is [`Typed`] from the leaves up, and whatever is not understood is refused by name.
 //!
 //! Invariants:
-//! - An expression's Arrow type is exactly its `sql_type.arrow()`, so DataFusion has nothing to coerce.
-//! - Within a statement every column of every plan node has a name of its own, so none is ever ambiguous.
-//!   The names that the user wrote live in [`scope::Scope`]s.
+//! - An expression's Arrow type is exactly its `sql_type.arrow()`, so DataFusion has nothing to
+//!   coerce.
+//! - Within a statement every column of every plan node has a name of its own, so none is ever
+//!   ambiguous. The names that the user wrote live in [`scope::Scope`]s.
 //! - No subquery is left in a finished plan: each has become a join.
 
 mod aggregates;
@@ -76,7 +77,8 @@ pub struct ResultColumn {
 
 #[derive(Clone, Debug)]
 pub struct BoundQuery {
-    /// Fully typed and not yet optimised. Its fields are the `columns`, in order, each of `sql_type.arrow()`.
+    /// Fully typed and not yet optimised. Its fields are the `columns`, in order, each of
+    /// `sql_type.arrow()`.
     pub plan: LogicalPlan,
     pub columns: Vec<ResultColumn>,
 }
@@ -140,15 +142,16 @@ pub struct Binder<'a> {
     queries_bound: usize,
     query_depth: usize,
 
-    /// Set where only a number's value can matter, not its scale, so that `0` may be held as `0.00`.
+    /// Set where only a number's value can matter, not its scale, so that `0` may be held as
+    /// `0.00`.
     may_pad_scale: bool,
     /// What the outermost select list stands for.
     outermost_list: Clause,
 }
 
 impl<'a> Binder<'a> {
-    /// `parameter_types` are those that the client declared; the rest are inferred. `$n` becomes a typed
-    /// placeholder, for `LogicalPlan::with_param_values`.
+    /// `parameter_types` are those that the client declared; the rest are inferred. `$n` becomes a
+    /// typed placeholder, for `LogicalPlan::with_param_values`.
     pub fn new(
         catalog: &'a dyn Catalog,
         context: Context,
@@ -189,8 +192,8 @@ impl<'a> Binder<'a> {
         self.query_into(query, &[])
     }
 
-    /// As [`Binder::query_into`], for a select list that stands for the values that `command` gives to each row,
-    /// and so may hold no aggregate, window or set.
+    /// As [`Binder::query_into`], for a select list that stands for the values that `command` gives
+    /// to each row, and so may hold no aggregate, window or set.
     pub fn assignments(
         &mut self,
         command: &'static str,
@@ -203,25 +206,34 @@ impl<'a> Binder<'a> {
         planned
     }
 
-    /// A query whose results are assigned to columns, as for `INSERT` and `UPDATE`: each column that has a
-    /// target is cast to it as by [`assignment_cast`], and literals and parameters there (in every row of
-    /// `VALUES`) take its type. Columns beyond `targets` are left alone.
-    pub fn query_into(&mut self, query: &ast::Query, targets: &[Option<ResultColumn>]) -> Result<BoundQuery> {
+    /// A query whose results are assigned to columns, as for `INSERT` and `UPDATE`: each column
+    /// that has a target is cast to it as by [`assignment_cast`], and literals and parameters there
+    /// (in every row of `VALUES`) take its type. Columns beyond `targets` are left alone.
+    pub fn query_into(
+        &mut self,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<BoundQuery> {
         let rows = catch_stop(|| self.rows_of_query(query, targets))??;
         let (mut exprs, mut columns, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (position, output) in rows.columns.into_iter().enumerate() {
             crate::checkpoint()?;
-            let value = match (targets.get(position).and_then(Option::as_ref), output.value.sql_type) {
-                (Some(target), _) => self.assign(output.value, target)?,
-                // The precision of a computed decimal is ours, and must not become a new table's limit.
-                (None, SqlType::Decimal { .. }) if !output.declared => {
-                    self.coerce(output.value, SqlType::Numeric)?
-                }
-                (None, named) if named != SqlType::RegType && named.element().unwrap_or(named).is_alias() => {
-                    self.cast(output.value, SqlType::Text, Coercion::Explicit)?
-                }
-                (None, _) => self.known(output.value)?,
-            };
+            let value =
+                match (targets.get(position).and_then(Option::as_ref), output.value.sql_type) {
+                    (Some(target), _) => self.assign(output.value, target)?,
+                    // The precision of a computed decimal is ours, and must not become a new
+                    // table's limit.
+                    (None, SqlType::Decimal { .. }) if !output.declared => {
+                        self.coerce(output.value, SqlType::Numeric)?
+                    }
+                    (None, named)
+                        if named != SqlType::RegType
+                            && named.element().unwrap_or(named).is_alias() =>
+                    {
+                        self.cast(output.value, SqlType::Text, Coercion::Explicit)?
+                    }
+                    (None, _) => self.known(output.value)?,
+                };
             let mut field = output.name.replace('#', "_");
             while !names.insert(field.clone()) {
                 field = format!("{field}:{position}");
@@ -232,9 +244,10 @@ impl<'a> Binder<'a> {
         Ok(BoundQuery { plan: nodes::project(rows.plan, exprs)?, columns })
     }
 
-    /// An expression without subqueries or aggregates over one row of each of `tables`, as for a default, a
-    /// `CHECK` or a keyed write. Its columns are `Column::new(Some(TableReference::bare(table)), column)`, and it
-    /// is ready for `create_physical_expr`. With a `target`, it is assigned to that column.
+    /// An expression without subqueries or aggregates over one row of each of `tables`, as for a
+    /// default, a `CHECK` or a keyed write. Its columns are
+    /// `Column::new(Some(TableReference::bare(table)), column)`, and it is ready for
+    /// `create_physical_expr`. With a `target`, it is assigned to that column.
     pub fn expression(
         &mut self,
         expr: &ast::Expr,
@@ -271,13 +284,15 @@ impl<'a> Binder<'a> {
             .collect()
     }
 
-    /// Whether what was bound holds `now()` or a function of the session as a literal, and so must be bound
-    /// again for another statement. Otherwise it is good for as long as the catalog and the time zone stand.
+    /// Whether what was bound holds `now()` or a function of the session as a literal, and so must
+    /// be bound again for another statement. Otherwise it is good for as long as the catalog and
+    /// the time zone stand.
     pub fn is_momentary(&self) -> bool {
         self.momentary
     }
 
-    /// The sum of the calls of `pg_sleep`, each counted once. The caller does the waiting, and so holds no thread.
+    /// The sum of the calls of `pg_sleep`, each counted once. The caller does the waiting, and so
+    /// holds no thread.
     pub fn pause(&self) -> Duration {
         self.pause
     }
@@ -298,7 +313,11 @@ impl<'a> Binder<'a> {
     /// A column name that nothing else in the statement has.
     fn fresh(&mut self, hint: &str) -> Column {
         self.names_made += 1;
-        Column::new_unqualified(format!("{}#{}", hint.split('#').next().unwrap_or(hint), self.names_made))
+        Column::new_unqualified(format!(
+            "{}#{}",
+            hint.split('#').next().unwrap_or(hint),
+            self.names_made
+        ))
     }
 
     /// The session's zone, as functions take it.
@@ -306,8 +325,8 @@ impl<'a> Binder<'a> {
         nodes::text(self.context.time_zone.to_string())
     }
 
-    /// The zone for a function that takes values of any type. Only an expression whose value depends
-    /// on the session's zone may hold it, since an index must refuse such an expression.
+    /// The zone for a function that takes values of any type. Only an expression whose value
+    /// depends on the session's zone may hold it, since an index must refuse such an expression.
     fn zone_for(&self, sql_type: SqlType) -> Expr {
         if sql_type.element().unwrap_or(sql_type) == SqlType::TimestampTz {
             self.zone()

@@ -7,16 +7,17 @@ use datafusion::common::{Column, NullEquality, ScalarValue, UnnestOptions};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{
-    Aggregate, AggregateUDF, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan,
-    LogicalPlanBuilder, Projection, Union, lit,
+    Aggregate, AggregateUDF, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType,
+    LogicalPlan, LogicalPlanBuilder, Projection, Union, lit,
 };
 
 use crate::{Result, SqlError, SqlType};
 
 const MAX_NODES: usize = 10_000;
 
-// DataFusion takes time in the square of a node's columns, and more than that of its sort keys, in calls that
-// cannot be stopped. PostgreSQL allows 1,664 columns, but an upsert here needs a table's columns three times over.
+// DataFusion takes time in the square of a node's columns, and more than that of its sort keys, in
+// calls that cannot be stopped. PostgreSQL allows 1,664 columns, but an upsert here needs a table's
+// columns three times over.
 const MAX_COLUMNS: usize = 5_000;
 pub const MAX_SORT_KEYS: usize = 400;
 
@@ -60,8 +61,8 @@ pub fn join(
     conditions: Vec<Expr>,
 ) -> Result<LogicalPlan> {
     check_size([&left, &right])?;
-    let condition =
-        crate::balanced(conditions, &Expr::and).or_else(|| (kind != JoinType::Inner).then(|| lit(true)));
+    let condition = crate::balanced(conditions, &Expr::and)
+        .or_else(|| (kind != JoinType::Inner).then(|| lit(true)));
     let (left, right, nulls) = (Arc::new(left), Arc::new(right), NullEquality::NullEqualsNothing);
     Ok(LogicalPlan::Join(Join::try_new(
         left,
@@ -75,8 +76,8 @@ pub fn join(
     )?))
 }
 
-/// Parts of a plan are shared until the optimiser copies them, so nested subqueries or `WITH` queries can double its
-/// size at each level and seem to cost nothing.
+/// Parts of a plan are shared until the optimiser copies them, so nested subqueries or `WITH`
+/// queries can double its size at each level and seem to cost nothing.
 fn check_size<'p>(plans: impl IntoIterator<Item = &'p LogicalPlan>) -> Result<()> {
     let mut unvisited = Vec::from_iter(plans);
     for _ in 0..=MAX_NODES {
@@ -89,12 +90,18 @@ fn check_size<'p>(plans: impl IntoIterator<Item = &'p LogicalPlan>) -> Result<()
 /// Fails with `54011` if one step of a plan would have more than `most` of `what`.
 pub fn check_width(count: usize, most: usize, what: &str) -> Result<()> {
     if count > most {
-        return Err(crate::SqlState::new("54011").error(format!("a query can have at most {most} {what}")));
+        return Err(
+            crate::SqlState::new("54011").error(format!("a query can have at most {most} {what}"))
+        );
     }
     crate::checkpoint()
 }
 
-pub fn aggregate(input: LogicalPlan, keys: Vec<Expr>, aggregates: Vec<Expr>) -> Result<LogicalPlan> {
+pub fn aggregate(
+    input: LogicalPlan,
+    keys: Vec<Expr>,
+    aggregates: Vec<Expr>,
+) -> Result<LogicalPlan> {
     check_width(keys.len() + aggregates.len(), MAX_COLUMNS, "grouping keys and aggregates")?;
     let input = super::padding::shield(input, &keys)?;
     Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
@@ -118,8 +125,8 @@ pub fn text(value: impl Into<String>) -> Expr {
     lit(ScalarValue::Utf8View(Some(value.into())))
 }
 
-/// A constant that only tells a function the type of its result. It is not null, which would make a strict
-/// function's result null.
+/// A constant that only tells a function the type of its result. It is not null, which would make a
+/// strict function's result null.
 pub fn witness(sql_type: SqlType) -> Expr {
     lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"))
 }
@@ -136,8 +143,8 @@ pub fn any(terms: Vec<Expr>) -> Expr {
     crate::balanced(terms, &Expr::or).unwrap_or(lit(false))
 }
 
-/// `IS NOT DISTINCT FROM`, as two plain equalities. The optimiser would make the operator itself into a join that
-/// matches nulls, and then forget that it does when it next rearranges the joins.
+/// `IS NOT DISTINCT FROM`, as two plain equalities. The optimiser would make the operator itself
+/// into a join that matches nulls, and then forget that it does when it next rearranges the joins.
 pub fn not_distinct(left: Expr, right: Expr) -> Expr {
     let filled = |value: &Expr| crate::functions::call("or_default", [value.clone()]);
     filled(&left).eq(filled(&right)).and(left.is_null().eq(right.is_null()))
@@ -148,8 +155,10 @@ pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
         return otherwise;
     }
     // The optimizer repeats the conditions of a boolean `CASE`, unless that has an operand.
-    let operand = branches.iter().any(|(condition, _)| condition.is_volatile()).then(|| Box::new(lit(true)));
-    let branches = branches.into_iter().map(|(condition, result)| (Box::new(condition), Box::new(result)));
+    let operand =
+        branches.iter().any(|(condition, _)| condition.is_volatile()).then(|| Box::new(lit(true)));
+    let branches =
+        branches.into_iter().map(|(condition, result)| (Box::new(condition), Box::new(result)));
     Expr::Case(Case::new(operand, branches.collect(), Some(Box::new(otherwise))))
 }
 
@@ -183,13 +192,20 @@ pub fn plan_contains(plan: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> bool {
 /// Looks at the node's own expressions, not its inputs'.
 pub fn node_contains(node: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> bool {
     let step = |expr: &Expr| {
-        Ok(if contains(expr, &test) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        Ok(if contains(expr, &test) {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
+        })
     };
     matches!(node.apply_expressions(step), Ok(TreeNodeRecursion::Stop))
 }
 
 /// Replaces the outermost parts for which `replacement` gives something.
-pub fn replace(expr: Expr, mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>) -> Result<Expr> {
+pub fn replace(
+    expr: Expr,
+    mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>,
+) -> Result<Expr> {
     let step = |part: Expr| {
         crate::checkpoint()?;
         Ok(match replacement(&part)? {
@@ -205,7 +221,10 @@ pub fn substitute(expr: Expr, pairs: &[(Expr, Expr)]) -> Result<Expr> {
 }
 
 /// Each distinct outermost part that passes the test, in order.
-pub fn find_all<'e>(exprs: impl IntoIterator<Item = &'e Expr>, test: impl Fn(&Expr) -> bool) -> Vec<Expr> {
+pub fn find_all<'e>(
+    exprs: impl IntoIterator<Item = &'e Expr>,
+    test: impl Fn(&Expr) -> bool,
+) -> Vec<Expr> {
     let mut found: Vec<Expr> = Vec::new();
     for expr in exprs {
         let step = |part: &Expr| {

@@ -1,6 +1,6 @@
-//! Choosing among the functions or operators of one name, by the steps that PostgreSQL documents: those that
-//! the arguments convert to implicitly, then the most exact matches, then the most preferred types, and last
-//! a guess for arguments of unknown type.
+//! Choosing among the functions or operators of one name, by the steps that PostgreSQL documents:
+//! those that the arguments convert to implicitly, then the most exact matches, then the most
+//! preferred types, and last a guess for arguments of unknown type.
 
 use super::casts::{Coercion, can_cast, digits};
 use super::{Binder, Typed};
@@ -22,11 +22,17 @@ fn converts(from: SqlType, to: SqlType) -> bool {
 /// `0A000` if PostgreSQL has such a function, and otherwise `42883`.
 pub fn no_function(name: &str, arguments: &[Typed]) -> SqlError {
     if super::postgres_signatures::has_function(name, &types_of(arguments), converts) {
-        return SqlError::unsupported(format!("the function {name}({})", listed(arguments).join(", ")));
+        return SqlError::unsupported(format!(
+            "the function {name}({})",
+            listed(arguments).join(", ")
+        ));
     }
     SqlState::UNDEFINED_FUNCTION
         .error(format!("function {name}({}) does not exist", listed(arguments).join(", ")))
-        .with_hint("No function matches the given name and argument types. You might need to add explicit type casts.")
+        .with_hint(
+            "No function matches the given name and argument types. You might need to add \
+                    explicit type casts.",
+        )
 }
 
 pub fn no_operator(symbol: &str, operands: &[Typed]) -> SqlError {
@@ -35,9 +41,16 @@ pub fn no_operator(symbol: &str, operands: &[Typed]) -> SqlError {
     if super::postgres_signatures::has_operator(symbol, &types_of(operands), converts) {
         return SqlError::unsupported(format!("the operator {}", words.join(" ")));
     }
-    SqlState::UNDEFINED_FUNCTION.error(format!("operator does not exist: {}", words.join(" "))).with_hint(
-        "No operator matches the given name and argument types. You might need to add explicit type casts.",
-    )
+    SqlState::UNDEFINED_FUNCTION
+        .error(format!(
+            "operator does not exist: \
+        {}",
+            words.join(" ")
+        ))
+        .with_hint(
+            "No operator matches the given name and argument types. You might need to add explicit \
+         type casts.",
+        )
 }
 
 fn is_preferred(sql_type: SqlType) -> bool {
@@ -53,7 +66,8 @@ fn best(name: &str, types: &[SqlType]) -> Vec<&'static Overload> {
                 .zip(&overload.parameters)
                 .all(|(&given, &wanted)| can_cast(given, wanted, Coercion::Implicit))
     };
-    let mut candidates: Vec<&Overload> = functions::overloads(name).iter().filter(accepts).collect();
+    let mut candidates: Vec<&Overload> =
+        functions::overloads(name).iter().filter(accepts).collect();
     let steps: [fn(SqlType, SqlType) -> bool; 4] = [
         |given, wanted| given == wanted,
         |given, wanted| given != SqlType::Unknown && given != wanted && is_preferred(wanted),
@@ -62,7 +76,11 @@ fn best(name: &str, types: &[SqlType]) -> Vec<&'static Overload> {
     ];
     for counts in steps {
         let score = |overload: &Overload| {
-            types.iter().zip(&overload.parameters).filter(|&(&given, &wanted)| counts(given, wanted)).count()
+            types
+                .iter()
+                .zip(&overload.parameters)
+                .filter(|&(&given, &wanted)| counts(given, wanted))
+                .count()
         };
         let top = candidates.iter().map(|overload| score(overload)).max();
         candidates.retain(|overload| Some(score(overload)) == top);
@@ -81,14 +99,20 @@ impl Binder<'_> {
             [] => return Ok(None),
             [overload] => *overload,
             _ => {
-                let message = format!("function {name}({}) is not unique", listed(&arguments).join(", "));
+                let message =
+                    format!("function {name}({}) is not unique", listed(&arguments).join(", "));
                 return Err(SqlState::AMBIGUOUS_FUNCTION.error(message));
             }
         };
         let mut exprs = Vec::new();
         for (argument, &wanted) in arguments.into_iter().zip(&overload.parameters) {
-            let is_read_directly = wanted == SqlType::Numeric && digits(argument.sql_type).is_some();
-            exprs.push(if is_read_directly { argument.expr } else { self.coerce(argument, wanted)?.expr });
+            let is_read_directly =
+                wanted == SqlType::Numeric && digits(argument.sql_type).is_some();
+            exprs.push(if is_read_directly {
+                argument.expr
+            } else {
+                self.coerce(argument, wanted)?.expr
+            });
         }
         exprs.extend(overload.takes_zone.then(|| self.zone()));
         Ok(Some(Typed::new(overload.function.apply(exprs), overload.returns)))
@@ -99,12 +123,20 @@ impl Binder<'_> {
     }
 
     /// An operand of unknown type is first tried as the other's type.
-    pub(super) fn operator(&mut self, name: &str, symbol: &str, operands: Vec<Typed>) -> Result<Typed> {
-        let mut operands: Vec<Typed> = operands.into_iter().map(|operand| self.refreshed(operand)).collect();
+    pub(super) fn operator(
+        &mut self,
+        name: &str,
+        symbol: &str,
+        operands: Vec<Typed>,
+    ) -> Result<Typed> {
+        let mut operands: Vec<Typed> =
+            operands.into_iter().map(|operand| self.refreshed(operand)).collect();
         if let [left, right] = operands.as_mut_slice()
             && let (SqlType::Unknown, other) | (other, SqlType::Unknown) =
                 (left.sql_type.unconstrained(), right.sql_type.unconstrained())
-            && functions::overloads(name).iter().any(|overload| overload.parameters == [other, other])
+            && functions::overloads(name)
+                .iter()
+                .any(|overload| overload.parameters == [other, other])
         {
             let unknown = if left.sql_type == SqlType::Unknown { left } else { right };
             *unknown = self.coerce(unknown.clone(), other)?;

@@ -32,8 +32,16 @@ fn any_accepts(signatures: &str, arguments: &[SqlType], converts: Converts) -> b
 }
 
 /// The polymorphic parameters of one call must agree on a `common` type.
-fn accepts(parameter: &str, given: SqlType, common: &mut Option<SqlType>, converts: Converts) -> bool {
-    if given == SqlType::Unknown || parameter == "any" || (given, parameter) == (SqlType::Time, "timetz") {
+fn accepts(
+    parameter: &str,
+    given: SqlType,
+    common: &mut Option<SqlType>,
+    converts: Converts,
+) -> bool {
+    if given == SqlType::Unknown
+        || parameter == "any"
+        || (given, parameter) == (SqlType::Time, "timetz")
+    {
         return true;
     }
     let element = match parameter {
@@ -51,6 +59,7 @@ fn accepts(parameter: &str, given: SqlType, common: &mut Option<SqlType>, conver
     element.is_some_and(|ours| {
         let theirs = *common.get_or_insert(ours);
         ours == theirs
-            || (parameter.starts_with("anycompatible") && (converts(ours, theirs) || converts(theirs, ours)))
+            || (parameter.starts_with("anycompatible")
+                && (converts(ours, theirs) || converts(theirs, ours)))
     })
 }

@@ -9,12 +9,13 @@ use super::scope::{Clause, Scope, ScopeColumn};
 use super::{Binder, ResultColumn, Typed};
 use crate::{Result, SqlError, SqlState, ast};
 
-/// A common table is bound afresh wherever it is named, so a chain of them can double the work at each link.
+/// A common table is bound afresh wherever it is named, so a chain of them can double the work at
+/// each link.
 const MAX_QUERIES: usize = 5_000;
 const MAX_QUERY_DEPTH: usize = 100;
 
-/// A plan and the expressions over it that are a query's result. They are projected only when their consumer
-/// has said which types it wants, because until then a literal's may be unknown.
+/// A plan and the expressions over it that are a query's result. They are projected only when their
+/// consumer has said which types it wants, because until then a literal's may be unknown.
 #[derive(Clone)]
 pub struct Rows {
     pub plan: LogicalPlan,
@@ -44,7 +45,11 @@ impl Rows {
         Scope { columns: self.columns.iter().map(column).collect(), ..Scope::default() }
     }
 
-    pub fn renamed(mut self, table: &str, names: impl ExactSizeIterator<Item = String>) -> Result<Rows> {
+    pub fn renamed(
+        mut self,
+        table: &str,
+        names: impl ExactSizeIterator<Item = String>,
+    ) -> Result<Rows> {
         check_column_count(table, self.columns.len(), names.len())?;
         self.columns.iter_mut().zip(names).for_each(|(column, name)| column.name = name);
         Ok(self)
@@ -52,13 +57,23 @@ impl Rows {
 }
 
 pub fn check_column_count(table: &str, available: usize, specified: usize) -> Result<()> {
-    let message =
-        || format!("table \"{table}\" has {available} columns available but {specified} columns specified");
-    if specified <= available { Ok(()) } else { Err(SqlState::INVALID_COLUMN_REFERENCE.error(message())) }
+    let message = || {
+        format!(
+            "table \"{table}\" has {available} columns available but {specified} columns specified"
+        )
+    };
+    if specified <= available {
+        Ok(())
+    } else {
+        Err(SqlState::INVALID_COLUMN_REFERENCE.error(message()))
+    }
 }
 
 pub fn refuse(clauses: &[(bool, &str)]) -> Result<()> {
-    clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(SqlError::unsupported(name)))
+    clauses
+        .iter()
+        .find(|(present, _)| *present)
+        .map_or(Ok(()), |(_, name)| Err(SqlError::unsupported(name)))
 }
 
 pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
@@ -81,7 +96,9 @@ impl Binder<'_> {
         refuse(&[
             (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE here"),
             (
-                query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some(),
+                query.for_clause.is_some()
+                    || query.settings.is_some()
+                    || query.format_clause.is_some(),
                 "a FOR, SETTINGS or FORMAT clause",
             ),
             (!query.pipe_operators.is_empty(), "a pipe operator"),
@@ -99,14 +116,19 @@ impl Binder<'_> {
         rows
     }
 
-    fn query_with_tables(&mut self, query: &ast::Query, targets: &[Option<ResultColumn>]) -> Result<Rows> {
+    fn query_with_tables(
+        &mut self,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<Rows> {
         let first = self.common_tables.len();
         self.declare_common_tables(query)?;
         let order = match &query.order_by {
             None => &[],
-            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => {
-                order.as_slice()
-            }
+            Some(ast::OrderBy {
+                kind: ast::OrderByKind::Expressions(order),
+                interpolate: None,
+            }) => order.as_slice(),
             Some(other) => return Err(SqlError::unsupported(other)),
         };
         let rows = match &*query.body {
@@ -136,7 +158,8 @@ impl Binder<'_> {
         }
     }
 
-    /// Projects the result, so that each of its values is a column with a fresh name and a known type.
+    /// Projects the result, so that each of its values is a column with a fresh name and a known
+    /// type.
     pub(super) fn projected(&mut self, mut rows: Rows) -> Result<Rows> {
         let mut exprs = Vec::new();
         for output in &mut rows.columns {
@@ -180,9 +203,10 @@ impl Binder<'_> {
             let target = targets.get(position).and_then(Option::as_ref);
             let sql_type = match target {
                 Some(target) => target.sql_type,
-                None => {
-                    self.common_type(&rows.iter().map(|row| &row[position]).collect::<Vec<_>>(), "VALUES")?
-                }
+                None => self.common_type(
+                    &rows.iter().map(|row| &row[position]).collect::<Vec<_>>(),
+                    "VALUES",
+                )?,
             };
             for row in &mut rows {
                 let value = std::mem::replace(&mut row[position], Typed::boolean(Expr::default()));
@@ -201,8 +225,10 @@ impl Binder<'_> {
         }
         let rows: Vec<Vec<Expr>> =
             rows.into_iter().map(|row| row.into_iter().map(|value| value.expr).collect()).collect();
-        let names = || columns.iter().map(|output| output.value.expr.try_as_col().expect("made above"));
-        let needs_input = |expr: &Expr| expr.contains_outer() || super::subquery::has_subquery(expr);
+        let names =
+            || columns.iter().map(|output| output.value.expr.try_as_col().expect("made above"));
+        let needs_input =
+            |expr: &Expr| expr.contains_outer() || super::subquery::has_subquery(expr);
         let plan = if rows.iter().flatten().any(needs_input) {
             let mut singles = Vec::new();
             for mut row in rows {
@@ -217,7 +243,8 @@ impl Binder<'_> {
             let field = |(name, output): (&datafusion::common::Column, &Output)| {
                 arrow::datatypes::Field::new(&name.name, output.value.sql_type.arrow(), true)
             };
-            let schema = arrow::datatypes::Schema::new(names().zip(&columns).map(field).collect::<Vec<_>>());
+            let schema =
+                arrow::datatypes::Schema::new(names().zip(&columns).map(field).collect::<Vec<_>>());
             LogicalPlan::Values(Values { schema: Arc::new(schema.try_into()?), values: rows })
         };
         Ok(Rows { plan, columns })

@@ -1,5 +1,5 @@
-//! Rows as values. There is no record type, so a row is taken apart wherever that will do: to count it, to test it
-//! for null, and to write it as text or JSON.
+//! Rows as values. There is no record type, so a row is taken apart wherever that will do: to count
+//! it, to test it for null, and to write it as text or JSON.
 
 use datafusion::logical_expr::{Expr, lit};
 
@@ -13,14 +13,16 @@ use crate::{Result, SqlError, SqlType};
 
 pub struct Record {
     pub fields: Vec<(String, Typed)>,
-    /// False where an outer join has found no row. `None` if that cannot be told from a row of nulls.
+    /// False where an outer join has found no row. `None` if that cannot be told from a row of
+    /// nulls.
     exists: Option<Expr>,
 }
 
 impl Record {
     /// `value` where there is a row, and otherwise null.
     pub fn guarding(&self, value: Expr, sql_type: SqlType) -> Result<Typed> {
-        let unknown = || SqlError::unsupported("a whole row of a subquery that an outer join may not find");
+        let unknown =
+            || SqlError::unsupported("a whole row of a subquery that an outer join may not find");
         let exists = self.exists.clone().ok_or_else(unknown)?;
         let guarded = if exists == lit(true) {
             value
@@ -45,8 +47,11 @@ impl Scope {
     /// A column that is null in none of a stored table's rows.
     fn witness<'s>(&'s self, table: &'s str) -> Option<&'s ScopeColumn> {
         let columns = || self.columns_of(table);
-        let key = self.keys.iter().find(|(_, all)| all.iter().eq(columns().map(|known| &known.column)));
-        columns().find(|known| key.map_or(known.hidden && known.declared, |(key, _)| key[0] == known.column))
+        let key =
+            self.keys.iter().find(|(_, all)| all.iter().eq(columns().map(|known| &known.column)));
+        columns().find(|known| {
+            key.map_or(known.hidden && known.declared, |(key, _)| key[0] == known.column)
+        })
     }
 }
 
@@ -56,10 +61,13 @@ impl Binder<'_> {
         let is_constructor = match unparenthesized(expr) {
             ast::Expr::Identifier(name) => {
                 let name = crate::identifier(name);
-                let is_column = self.scopes.iter().any(|scope| !matches!(scope.find(None, &name), Ok(None)));
+                let is_column =
+                    self.scopes.iter().any(|scope| !matches!(scope.find(None, &name), Ok(None)));
                 return Ok(self.row_of_table(&name).filter(|_| !is_column));
             }
-            ast::Expr::QualifiedWildcard(table, _) => return Ok(self.row_of_table(&last_part(table))),
+            ast::Expr::QualifiedWildcard(table, _) => {
+                return Ok(self.row_of_table(&last_part(table)));
+            }
             ast::Expr::Function(row) => crate::name_parts(&row.name) == ["row"],
             other => matches!(other, ast::Expr::Tuple(_)),
         };
@@ -90,9 +98,13 @@ impl Binder<'_> {
             return None;
         }
         Some(Record {
-            fields: visible().map(|column| (column.name.clone(), column.seen_from(distance))).collect(),
+            fields: visible()
+                .map(|column| (column.name.clone(), column.seen_from(distance)))
+                .collect(),
             exists: match scope.padded.iter().any(|padded| padded == table) {
-                true => scope.witness(table).map(|column| column.seen_from(distance).expr.is_not_null()),
+                true => {
+                    scope.witness(table).map(|column| column.seen_from(distance).expr.is_not_null())
+                }
                 false => Some(lit(true)),
             },
         })

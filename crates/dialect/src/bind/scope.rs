@@ -16,9 +16,11 @@ pub struct Scope {
     pub keys: Vec<(Vec<Column>, Vec<Column>)>,
     /// The tables that an outer join may fill with nulls.
     pub padded: Vec<String>,
-    /// In a query that groups, its scalar subqueries so far: one that is written twice is one value.
+    /// In a query that groups, its scalar subqueries so far: one that is written twice is one
+    /// value.
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
-    /// The aggregates in its subqueries that belong to this query, each under a name. `None` where there can be none.
+    /// The aggregates in its subqueries that belong to this query, each under a name. `None` where
+    /// there can be none.
     pub aggregates_for_subqueries: Option<Vec<Expr>>,
     /// The expressions so far of which all copies have one value, and their results.
     pub shared_values: Vec<(ast::Expr, Vec<Typed>)>,
@@ -101,16 +103,21 @@ impl Scope {
     }
 
     /// Looks either among the hidden columns of stored tables, or among all the others.
-    fn find_among(&self, table: Option<&str>, name: &str, hidden: bool) -> Result<Option<&ScopeColumn>> {
+    fn find_among(
+        &self,
+        table: Option<&str>,
+        name: &str,
+        hidden: bool,
+    ) -> Result<Option<&ScopeColumn>> {
         let reached = |column: &ScopeColumn| {
             (column.hidden && column.declared) == hidden
                 && if table.is_some() { column.table.as_deref() == table } else { !column.merged }
         };
-        let mut matches = self.columns.iter().filter(|column| column.name == name && reached(column));
+        let mut matches =
+            self.columns.iter().filter(|column| column.name == name && reached(column));
         match (matches.next(), matches.next()) {
-            (_, Some(_)) => {
-                Err(SqlState::AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous")))
-            }
+            (_, Some(_)) => Err(SqlState::AMBIGUOUS_COLUMN
+                .error(format!("column reference \"{name}\" is ambiguous"))),
             (found, None) => Ok(found),
         }
     }
@@ -121,9 +128,8 @@ impl Scope {
             other.columns.iter().filter_map(|column| column.table.as_deref()).collect();
         tables.dedup();
         if let Some(table) = tables.into_iter().find(|table| self.has_table(table)) {
-            return Err(
-                SqlState::DUPLICATE_ALIAS.error(format!("table name \"{table}\" specified more than once"))
-            );
+            return Err(SqlState::DUPLICATE_ALIAS
+                .error(format!("table name \"{table}\" specified more than once")));
         }
         self.columns.extend(other.columns);
         self.keys.extend(other.keys);
@@ -188,10 +194,12 @@ impl Binder<'_> {
                 (Some(found), _) => return Ok(found.seen_from(distance)),
                 (None, Some(table)) if scope.has_table(table) => {
                     let is_call = matches!(name.as_str(), "to_json" | "to_jsonb" | "row_to_json");
-                    super::query::refuse(&[(is_call, "a function written as a column of its argument")])?;
-                    return Err(
-                        SqlState::UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist"))
-                    );
+                    super::query::refuse(&[(
+                        is_call,
+                        "a function written as a column of its argument",
+                    )])?;
+                    return Err(SqlState::UNDEFINED_COLUMN
+                        .error(format!("column {table}.{name} does not exist")));
                 }
                 (None, _) => {}
             }
@@ -201,7 +209,11 @@ impl Binder<'_> {
             None if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
                 SqlError::unsupported("a whole row as a value")
             }
-            None if matches!(name.as_str(), "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
+            None if matches!(
+                name.as_str(),
+                "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"
+            ) =>
+            {
                 SqlError::unsupported(format!("the system column {name}"))
             }
             None => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),

@@ -1,5 +1,5 @@
-//! One `SELECT`, in the order of its meaning: `FROM`, `WHERE`, grouping, `HAVING`, windows, set-returning
-//! functions, `DISTINCT`, `ORDER BY`.
+//! One `SELECT`, in the order of its meaning: `FROM`, `WHERE`, grouping, `HAVING`, windows,
+//! set-returning functions, `DISTINCT`, `ORDER BY`.
 
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
 
@@ -56,7 +56,11 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
                 access_chain
                     .iter()
                     .rev()
-                    .find_map(|link| if let ast::AccessExpr::Dot(name) = link { Some(name) } else { None })
+                    .find_map(
+                        |link| {
+                            if let ast::AccessExpr::Dot(name) = link { Some(name) } else { None }
+                        },
+                    )
                     .unwrap_or(root),
             );
         }
@@ -66,7 +70,10 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
         Form::TypedString(typed) => return Some((type_name(&typed.data_type), false)),
         Form::Interval(_) => return Some(("interval".to_owned(), false)),
         Form::Case { else_result, .. } => {
-            return else_result.as_deref().and_then(firm).or_else(|| Some(("case".to_owned(), false)));
+            return else_result
+                .as_deref()
+                .and_then(firm)
+                .or_else(|| Some(("case".to_owned(), false)));
         }
         Form::Subquery(query) => {
             let mut body = &*query.body;
@@ -105,14 +112,21 @@ impl From<&ScopeColumn> for Output {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Rows> {
+    pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order: &[ast::OrderByExpr],
+    ) -> Result<Rows> {
         refuse(&[
             (select.into.is_some(), "SELECT INTO here"),
             (select.top.is_some(), "TOP"),
             (select.qualify.is_some(), "QUALIFY"),
             (select.prewhere.is_some(), "PREWHERE"),
             (select.exclude.is_some(), "EXCLUDE"),
-            (select.value_table_mode.is_some() || select.select_modifiers.is_some(), "a modifier of SELECT"),
+            (
+                select.value_table_mode.is_some() || select.select_modifiers.is_some(),
+                "a modifier of SELECT",
+            ),
             (!select.lateral_views.is_empty(), "LATERAL VIEW"),
             (!select.connect_by.is_empty(), "CONNECT BY"),
             (
@@ -125,7 +139,8 @@ impl Binder<'_> {
         let (plan, mut scope) = self.from(&select.from)?;
         scope.aggregates_for_subqueries = Some(Vec::new());
         scope.windows = select.named_window.clone();
-        let is_plain = matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        let is_plain =
+            matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
         scope.subqueries = (!is_plain).then(Vec::new);
         Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
     }
@@ -148,10 +163,9 @@ impl Binder<'_> {
             plan = self.restrict(plan, condition)?;
         }
         self.separate_twin_keys(&select.group_by, &mut columns)?;
-        let having = select
-            .having
-            .as_ref()
-            .map(|having| self.in_clause(Clause::Having, |binder| binder.condition(having, "HAVING")));
+        let having = select.having.as_ref().map(|having| {
+            self.in_clause(Clause::Having, |binder| binder.condition(having, "HAVING"))
+        });
         let having = having.transpose()?;
         let order_values = order
             .iter()
@@ -170,8 +184,10 @@ impl Binder<'_> {
                 .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
         }
 
-        // Every later step rewrites these, so they are kept in one list, with the `HAVING` condition last.
-        let values = || columns.iter().map(|output| &output.value).chain(&order_values).chain(&distinct_on);
+        // Every later step rewrites these, so they are kept in one list, with the `HAVING`
+        // condition last.
+        let values =
+            || columns.iter().map(|output| &output.value).chain(&order_values).chain(&distinct_on);
         let types: Vec<SqlType> = values().map(|value| value.sql_type).collect();
         let mut exprs: Vec<Expr> = values().map(|value| value.expr.clone()).collect();
         let has_having = having.is_some();
@@ -180,9 +196,9 @@ impl Binder<'_> {
         exprs.extend(self.scope().aggregates_for_subqueries.take().into_iter().flatten());
         if grouping.is_some()
             || has_having
-            || exprs
-                .iter()
-                .any(|expr| nodes::contains(expr, |part| matches!(part, Expr::AggregateFunction(_))))
+            || exprs.iter().any(|expr| {
+                nodes::contains(expr, |part| matches!(part, Expr::AggregateFunction(_)))
+            })
         {
             plan = self.group(plan, grouping.unwrap_or_default(), &mut exprs)?;
         }
@@ -192,7 +208,8 @@ impl Binder<'_> {
         }
         plan = self.join_subqueries(plan, &mut exprs)?;
         plan = self.compute_windows(plan, &mut exprs)?;
-        // As in PostgreSQL, `DISTINCT ON` comes first if there is an order, and no key needs the sets.
+        // As in PostgreSQL, `DISTINCT ON` comes first if there is an order, and no key needs the
+        // sets.
         let postpones_sets = !distinct_on.is_empty()
             && !order.is_empty()
             && exprs[..columns.len()].iter().any(has_set)
@@ -203,8 +220,9 @@ impl Binder<'_> {
         if select.distinct == Some(ast::Distinct::Distinct) {
             let (results, keys) = exprs.split_at(columns.len());
             if keys.iter().any(|key| !results.contains(key) && key.as_literal().is_none()) {
-                return Err(SqlState::INVALID_COLUMN_REFERENCE
-                    .error("for SELECT DISTINCT, ORDER BY expressions must appear in select list"));
+                return Err(SqlState::INVALID_COLUMN_REFERENCE.error(
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+                ));
             }
             let keys = results
                 .iter()
@@ -216,7 +234,8 @@ impl Binder<'_> {
             plan = self.compute_volatile_keys(plan, &mut exprs, columns.len())?;
         }
 
-        let mut values = exprs.into_iter().zip(types).map(|(expr, sql_type)| Typed::new(expr, sql_type));
+        let mut values =
+            exprs.into_iter().zip(types).map(|(expr, sql_type)| Typed::new(expr, sql_type));
         columns.iter_mut().zip(&mut values).for_each(|(output, value)| output.value = value);
         let mut keys = order
             .iter()
@@ -230,14 +249,16 @@ impl Binder<'_> {
             plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
         }
         if postpones_sets {
-            let mut results = Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
+            let mut results =
+                Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
             plan = self.expand_sets(plan, &mut results)?;
             columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
         }
         Ok(Rows { plan: self.sort_columns(plan, keys, &mut columns)?, columns })
     }
 
-    /// Sorts by columns, so that no key is computed again where sorted streams merge or as a result.
+    /// Sorts by columns, so that no key is computed again where sorted streams merge or as a
+    /// result.
     fn sort_columns(
         &mut self,
         plan: LogicalPlan,
@@ -248,7 +269,8 @@ impl Binder<'_> {
         for key in keys.iter_mut().filter(|key| key.expr.try_as_col().is_none()) {
             let column = self.fresh("order");
             added.push(nodes::named(key.expr.clone(), &column));
-            computed.push((std::mem::replace(&mut key.expr, Expr::Column(column)), key.expr.clone()));
+            computed
+                .push((std::mem::replace(&mut key.expr, Expr::Column(column)), key.expr.clone()));
         }
         nodes::rewrite_each(results.iter_mut().map(|output| &mut output.value.expr), |expr| {
             nodes::substitute(expr, &computed)
@@ -256,29 +278,36 @@ impl Binder<'_> {
         sorted(nodes::extend(plan, added)?, keys)
     }
 
-    /// A volatile result that is also a sort key must have one value for both. The other results, the
-    /// first `results` of `exprs`, are computed after the sort, so that `nextval` counts in its order.
+    /// A volatile result that is also a sort key must have one value for both. The other results,
+    /// the first `results` of `exprs`, are computed after the sort, so that `nextval` counts in its
+    /// order.
     fn compute_volatile_keys(
         &mut self,
         mut plan: LogicalPlan,
         exprs: &mut [Expr],
         results: usize,
     ) -> Result<LogicalPlan> {
-        for key in
-            nodes::find_all(exprs[results..].iter().filter(|key| key.is_volatile() && !has_set(key)), |_| {
-                true
-            })
-        {
+        for key in nodes::find_all(
+            exprs[results..].iter().filter(|key| key.is_volatile() && !has_set(key)),
+            |_| true,
+        ) {
             let column = self.add_column(&mut plan, key.clone())?;
             let (results, keys) = exprs.split_at_mut(results);
             let shown = results.iter_mut().find(|result| **result == key);
-            keys.iter_mut().filter(|same| **same == key).chain(shown).for_each(|expr| *expr = column.clone());
+            keys.iter_mut()
+                .filter(|same| **same == key)
+                .chain(shown)
+                .for_each(|expr| *expr = column.clone());
         }
         Ok(plan)
     }
 
     /// A condition on single rows, where no number's scale can show.
-    pub(super) fn row_condition(&mut self, condition: &ast::Expr, clause: &'static str) -> Result<Expr> {
+    pub(super) fn row_condition(
+        &mut self,
+        condition: &ast::Expr,
+        clause: &'static str,
+    ) -> Result<Expr> {
         self.in_clause(Clause::Plain(clause), |binder| {
             binder.padding_scale(true, |binder| binder.condition(condition, clause))
         })
@@ -335,7 +364,8 @@ impl Binder<'_> {
         Ok(vec![Output { name, value, declared }])
     }
 
-    /// An item of `ORDER BY` or the like: a result's position, a result's name, or else an expression.
+    /// An item of `ORDER BY` or the like: a result's position, a result's name, or else an
+    /// expression.
     pub(super) fn result_or_input(
         &mut self,
         expr: &ast::Expr,
@@ -359,7 +389,8 @@ impl Binder<'_> {
                 let mut matches = results.iter().filter(|output| output.name == name);
                 let first = matches.next();
                 if matches.any(|other| first.is_some_and(|first| first.value != other.value)) {
-                    return Err(SqlState::AMBIGUOUS_COLUMN.error(format!("{clause} \"{name}\" is ambiguous")));
+                    return Err(SqlState::AMBIGUOUS_COLUMN
+                        .error(format!("{clause} \"{name}\" is ambiguous")));
                 }
                 first
             }

@@ -1,6 +1,7 @@
 //! A long `generate_series` with constant arguments, which streams and so may be of any length.
 //!
-//! It is a stream of positions, from each of which its value is computed. Any other series is an array.
+//! It is a stream of positions, from each of which its value is computed. Any other series is an
+//! array.
 
 use std::sync::Arc;
 
@@ -24,8 +25,12 @@ fn as_series(array: &Expr) -> Option<(&str, &[Expr])> {
 }
 
 impl Binder<'_> {
-    /// If `arrays` are a series that can stream and perhaps its ordinals: its rows, and the element of each.
-    pub(super) fn streamed(&mut self, arrays: &[&Expr]) -> Result<Option<(LogicalPlan, Vec<Expr>)>> {
+    /// If `arrays` are a series that can stream and perhaps its ordinals: its rows, and the element
+    /// of each.
+    pub(super) fn streamed(
+        &mut self,
+        arrays: &[&Expr],
+    ) -> Result<Option<(LogicalPlan, Vec<Expr>)>> {
         let Some((series, (name, arguments))) =
             arrays.iter().find_map(|&array| Some((array, as_series(array)?)))
         else {
@@ -36,7 +41,9 @@ impl Binder<'_> {
             return Ok(None);
         }
         let length = evaluate(&call(&format!("{name}_length"), arguments)).transpose()?;
-        let Some(ScalarValue::Int64(Some(length @ STREAM_FROM..))) = length else { return Ok(None) };
+        let Some(ScalarValue::Int64(Some(length @ STREAM_FROM..))) = length else {
+            return Ok(None);
+        };
         let (start, step) = (arguments[0].clone(), arguments[2].clone());
         // Integers alone need no arithmetic, and bulk loads are made of them.
         if let (
@@ -48,7 +55,9 @@ impl Binder<'_> {
             ],
         ) = (arrays, arguments)
         {
-            return self.integers(*start, *end, *step).map(|(plan, value)| Some((plan, vec![value])));
+            return self
+                .integers(*start, *end, *step)
+                .map(|(plan, value)| Some((plan, vec![value])));
         }
         let (plan, position) = self.integers(0, length - 1, 1)?;
         let element = |&array: &&Expr| match array == series {
@@ -60,13 +69,23 @@ impl Binder<'_> {
 
     fn integers(&mut self, start: i64, end: i64, step: i64) -> Result<(LogicalPlan, Expr)> {
         let schema = Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, false)]));
-        let arguments =
-            GenSeriesArgs::Int64Args { start, end, step, include_end: true, name: "generate_series" };
+        let arguments = GenSeriesArgs::Int64Args {
+            start,
+            end,
+            step,
+            include_end: true,
+            name: "generate_series",
+        };
         let source = provider_as_source(Arc::new(GenerateSeriesTable::new(schema, arguments)));
-        let columns =
-            vec![RelationColumn { name: "value".to_owned(), sql_type: SqlType::Int8, hidden: false }];
-        let (plan, scope) =
-            self.relation(Relation::Table { source, columns, primary_key: Vec::new() }, "generate_series")?;
+        let columns = vec![RelationColumn {
+            name: "value".to_owned(),
+            sql_type: SqlType::Int8,
+            hidden: false,
+        }];
+        let (plan, scope) = self.relation(
+            Relation::Table { source, columns, primary_key: Vec::new() },
+            "generate_series",
+        )?;
         Ok((plan, scope.columns[0].value().expr))
     }
 }

@@ -55,7 +55,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn label_literal(&mut self, mut value: Typed, span: Span) -> Typed {
-        if let (Some(notes), Expr::Literal(constant, metadata)) = (&mut self.literal_notes, &mut value.expr)
+        if let (Some(notes), Expr::Literal(constant, metadata)) =
+            (&mut self.literal_notes, &mut value.expr)
             && value.sql_type == SqlType::Unknown
             && !constant.is_null()
         {
@@ -70,17 +71,23 @@ impl Binder<'_> {
     /// compare as equal again, which `GROUP BY` needs.
     pub(super) fn note_literal(&mut self, value: &mut Typed, sql_type: SqlType) {
         use SqlType::{Date, RegClass, Time, Timestamp, TimestampTz};
-        let (Some(notes), Expr::Literal(constant, metadata)) = (&mut self.literal_notes, &mut value.expr)
+        let (Some(notes), Expr::Literal(constant, metadata)) =
+            (&mut self.literal_notes, &mut value.expr)
         else {
             return;
         };
-        let label = metadata.take().and_then(|metadata| metadata.inner().get(LABEL)?.parse::<usize>().ok());
+        let label =
+            metadata.take().and_then(|metadata| metadata.inner().get(LABEL)?.parse::<usize>().ok());
         let is_temporal =
             matches!(sql_type.element().unwrap_or(sql_type), Date | Time | Timestamp | TimestampTz);
         if let (Some(label), Some(text)) = (label, constant.try_as_str().flatten())
             && (is_temporal || sql_type == RegClass)
         {
-            notes.found.push(SessionLiteral { span: notes.spans[label], text: text.to_owned(), sql_type });
+            notes.found.push(SessionLiteral {
+                span: notes.spans[label],
+                text: text.to_owned(),
+                sql_type,
+            });
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`.
 //!
-//! The last two count each distinct row on either side in one aggregation over both, and repeat it as often
-//! as the counts say. That treats nulls as equal and gives `ALL` its true multiplicities.
+//! The last two count each distinct row on either side in one aggregation over both, and repeat it
+//! as often as the counts say. That treats nulls as equal and gives `ALL` its true multiplicities.
 
 use datafusion::logical_expr::{Expr, lit};
 
@@ -20,24 +20,37 @@ impl Binder<'_> {
         };
         let all = match (op, set_quantifier) {
             (SetOperator::Minus, _)
-            | (_, SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName) => {
+            | (
+                _,
+                SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName,
+            ) => {
                 return Err(SqlError::unsupported(format!("{op} {set_quantifier}").trim_end()));
             }
             (_, quantifier) => *quantifier == SetQuantifier::All,
         };
         // A chain of like unions is one node, however long.
         let (mut first, mut later) = (&**left, vec![&**right]);
-        while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier: inner, right } = first
+        while let SetExpr::SetOperation {
+            left,
+            op: SetOperator::Union,
+            set_quantifier: inner,
+            right,
+        } = first
             && (*op, inner) == (SetOperator::Union, set_quantifier)
         {
             later.push(right);
             first = left;
         }
         later.push(first);
-        let mut sides =
-            later.into_iter().rev().map(|side| self.rows_of_body(side, &[])).collect::<Result<Vec<_>>>()?;
+        let mut sides = later
+            .into_iter()
+            .rev()
+            .map(|side| self.rows_of_body(side, &[]))
+            .collect::<Result<Vec<_>>>()?;
         if sides.iter().any(|side| side.columns.len() != sides[0].columns.len()) {
-            return Err(SqlError::syntax(format!("each {op} query must have the same number of columns")));
+            return Err(SqlError::syntax(format!(
+                "each {op} query must have the same number of columns"
+            )));
         }
         if *op == SetOperator::Union {
             let rows = self.union_all(sides, "UNION")?;
@@ -79,9 +92,12 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for (position, first) in sides[0].columns.iter().enumerate() {
             let outputs = || sides.iter().map(|side| &side.columns[position]);
-            let sql_type: SqlType =
-                self.common_type(&outputs().map(|output| &output.value).collect::<Vec<_>>(), construct)?;
-            let declared = outputs().all(|output| output.declared && output.value.sql_type == sql_type);
+            let sql_type: SqlType = self.common_type(
+                &outputs().map(|output| &output.value).collect::<Vec<_>>(),
+                construct,
+            )?;
+            let declared =
+                outputs().all(|output| output.declared && output.value.sql_type == sql_type);
             columns.push(Output {
                 name: first.name.clone(),
                 value: Typed::new(Expr::Column(self.fresh(&first.name)), sql_type),
@@ -100,9 +116,14 @@ impl Binder<'_> {
     }
 
     /// One of each row, and the aggregates of its copies.
-    fn distinct_rows(&mut self, mut rows: Rows, aggregates: Vec<Expr>) -> Result<(Rows, Vec<Expr>)> {
+    fn distinct_rows(
+        &mut self,
+        mut rows: Rows,
+        aggregates: Vec<Expr>,
+    ) -> Result<(Rows, Vec<Expr>)> {
         let keys: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
-        let mut exprs: Vec<Expr> = keys.iter().map(|key| key.expr.clone()).chain(aggregates).collect();
+        let mut exprs: Vec<Expr> =
+            keys.iter().map(|key| key.expr.clone()).chain(aggregates).collect();
         let plan = self.group(rows.plan, Grouping::by(keys), &mut exprs)?;
         let mut exprs = exprs.into_iter();
         rows.columns.iter_mut().zip(&mut exprs).for_each(|(output, expr)| output.value.expr = expr);

@@ -1,5 +1,5 @@
-//! The functions whose types no fixed signature describes: conditionals, the clock, and those that take any
-//! type or any array.
+//! The functions whose types no fixed signature describes: conditionals, the clock, and those that
+//! take any type or any array.
 
 use std::time::Duration;
 
@@ -43,8 +43,10 @@ impl Binder<'_> {
         branches: &[ast::CaseWhen],
         otherwise: Option<&ast::Expr>,
     ) -> Result<(Expr, Vec<Expr>, SqlType)> {
-        let mut results =
-            vec![otherwise.map_or(Ok(Typed::null(SqlType::Unknown)), |otherwise| self.bind(otherwise))?];
+        let mut results = vec![
+            otherwise
+                .map_or(Ok(Typed::null(SqlType::Unknown)), |otherwise| self.bind(otherwise))?,
+        ];
         results.extend(self.bind_all(branches.iter().map(|branch| &branch.result))?);
         let (mut results, sql_type) = self.unify(results, "CASE")?;
         Ok((results.remove(0), results, sql_type))
@@ -77,18 +79,26 @@ impl Binder<'_> {
         self.cast(Typed::constant(now, SqlType::TimestampTz), sql_type, Coercion::Explicit)
     }
 
-    pub(super) fn special_form(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+    pub(super) fn special_form(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+    ) -> Result<Option<Typed>> {
         let upper = || name.to_ascii_uppercase();
         Ok(Some(match (name, arguments) {
-            // With nothing to be lazy about in the second choice, the first need not be computed twice.
-            ("coalesce", [_, second]) if matches!(second.expr, Expr::Literal(..) | Expr::Column(_)) => {
+            // With nothing to be lazy about in the second choice, the first need not be computed
+            // twice.
+            ("coalesce", [_, second])
+                if matches!(second.expr, Expr::Literal(..) | Expr::Column(_)) =>
+            {
                 let (values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
                 Typed::new(call("first_present", values), sql_type)
             }
             // Nested, so that each choice is computed only for the rows that get as far as it.
             ("coalesce", [_, ..]) if arguments.iter().any(|choice| is_volatile(&choice.expr)) => {
                 let (values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
-                let first_of = values.into_iter().rev().reduce(|later, first| nodes::coalesce(first, later));
+                let first_of =
+                    values.into_iter().rev().reduce(|later, first| nodes::coalesce(first, later));
                 Typed::new(first_of.expect("there is at least one"), sql_type)
             }
             ("coalesce", [_, ..]) => {
@@ -96,7 +106,10 @@ impl Binder<'_> {
                 let last = values.pop().expect("there is at least one");
                 Typed::new(
                     case(
-                        values.into_iter().map(|value| (value.clone().is_not_null(), value)).collect(),
+                        values
+                            .into_iter()
+                            .map(|value| (value.clone().is_not_null(), value))
+                            .collect(),
                         last,
                     ),
                     sql_type,
@@ -105,10 +118,13 @@ impl Binder<'_> {
             ("nullif", [value, unwanted]) => self.null_if(value, unwanted)?,
             ("greatest" | "least", [_, ..]) => self.extreme(arguments.to_vec(), &upper())?,
 
-            ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(SqlType::TimestampTz)?,
+            ("now" | "current_timestamp" | "transaction_timestamp", []) => {
+                self.now(SqlType::TimestampTz)?
+            }
             ("localtimestamp", []) => self.now(SqlType::Timestamp)?,
             ("current_timestamp" | "localtimestamp" | "localtime", [precision])
-                if let Some(&ScalarValue::Int32(Some(precision @ 0..))) = precision.expr.as_literal() =>
+                if let Some(&ScalarValue::Int32(Some(precision @ 0..))) =
+                    precision.expr.as_literal() =>
             {
                 let now = self.scalar_call(name, Vec::new())?;
                 Typed::new(crate::rounded(now.expr, precision.min(6) as u8), now.sql_type)
@@ -117,7 +133,9 @@ impl Binder<'_> {
             ("timezone", [offset @ Typed { sql_type: SqlType::Interval, .. }, moment]) => {
                 self.at_offset(offset, moment)?
             }
-            ("quote_literal", [value]) if !value.sql_type.is_text() && value.sql_type != SqlType::Unknown => {
+            ("quote_literal", [value])
+                if !value.sql_type.is_text() && value.sql_type != SqlType::Unknown =>
+            {
                 let written = self.cast(value.clone(), SqlType::Text, Coercion::Explicit)?;
                 self.call(name, &[written])?
             }
@@ -195,8 +213,10 @@ impl Binder<'_> {
                 let mut counts = Vec::new();
                 for argument in arguments {
                     let is_null = self.known(argument.clone())?.expr.is_null();
-                    counts
-                        .push(call("cast_bool_int4", [if name == "num_nulls" { is_null } else { !is_null }]));
+                    counts.push(call(
+                        "cast_bool_int4",
+                        [if name == "num_nulls" { is_null } else { !is_null }],
+                    ));
                 }
                 Typed::new(
                     crate::balanced(counts, &|left, right| call("add_int4_int4", [left, right]))
@@ -213,7 +233,9 @@ impl Binder<'_> {
                 | "regexp_matches",
                 _,
             ) => self.set_in_select_list(name, arguments)?,
-            _ if super::json::columns_made(name).is_some() => self.set_in_select_list(name, arguments)?,
+            _ if super::json::columns_made(name).is_some() => {
+                self.set_in_select_list(name, arguments)?
+            }
             _ if name.contains("json") => return self.json_form(name, arguments),
             ("grouping", [_, ..]) => self.grouping(arguments)?,
             (_, [array, rest @ ..]) if array.sql_type.element().is_some() => {
@@ -225,7 +247,10 @@ impl Binder<'_> {
 
     fn sleep(&mut self, seconds: &Typed) -> Result<Typed> {
         // The statement waits once, before it runs. PostgreSQL would wait for each row.
-        super::query::refuse(&[(!self.scope().columns.is_empty(), "pg_sleep for each row of a table")])?;
+        super::query::refuse(&[(
+            !self.scope().columns.is_empty(),
+            "pg_sleep for each row of a table",
+        )])?;
         let seconds = self.coerce(seconds.clone(), SqlType::Float8)?.expr;
         match crate::functions::evaluate(&seconds).transpose()? {
             Some(ScalarValue::Float64(Some(seconds @ 0.0..))) => {
@@ -243,14 +268,19 @@ impl Binder<'_> {
     /// `AT TIME ZONE INTERVAL`, which counts east.
     fn at_offset(&mut self, offset: &Typed, moment: &Typed) -> Result<Typed> {
         let offset = self.call("zone_offset ", std::slice::from_ref(offset))?;
-        let in_utc = self.call("timezone", &[Typed::new(text("UTC"), SqlType::Text), moment.clone()])?;
-        self.call(if in_utc.sql_type == SqlType::Timestamp { "add" } else { "subtract" }, &[in_utc, offset])
+        let in_utc =
+            self.call("timezone", &[Typed::new(text("UTC"), SqlType::Text), moment.clone()])?;
+        self.call(
+            if in_utc.sql_type == SqlType::Timestamp { "add" } else { "subtract" },
+            &[in_utc, offset],
+        )
     }
 
     /// The result has the first argument's type, after any promotion that the comparison needed.
     fn null_if(&mut self, value: &Typed, unwanted: &Typed) -> Result<Typed> {
         let equal = self.compare(value.clone(), Operator::Eq, unwanted.clone())?;
-        let (ours, theirs) = (self.refreshed(value.clone()).sql_type, unwanted.sql_type.unconstrained());
+        let (ours, theirs) =
+            (self.refreshed(value.clone()).sql_type, unwanted.sql_type.unconstrained());
         let sql_type = match ours {
             SqlType::Unknown if theirs != SqlType::Unknown => theirs,
             SqlType::Varchar(_) if theirs == SqlType::Char(None) => theirs,
@@ -302,9 +332,9 @@ impl Binder<'_> {
         if !matches!(source.sql_type, Date | Time | Timestamp | TimestampTz | Interval) {
             return Err(no_function("extract", &[field.clone(), source]));
         }
-        let name = field
-            .text()
-            .ok_or_else(|| SqlError::unsupported("a field of a date that is not named by a constant"))?;
+        let name = field.text().ok_or_else(|| {
+            SqlError::unsupported("a field of a date that is not named by a constant")
+        })?;
         let sql_type = Field::parse(name, source.sql_type)?.result_type(source.sql_type);
         Ok(Typed::new(
             call(

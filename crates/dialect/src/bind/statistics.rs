@@ -26,23 +26,32 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         refuse_distinct("a variance", gathering)?;
         if value.sql_type.is_float() {
-            let name =
-                format!("{}_{}", if root { "stddev" } else { "var" }, if sample { "samp" } else { "pop" });
+            let name = format!(
+                "{}_{}",
+                if root { "stddev" } else { "var" },
+                if sample { "samp" } else { "pop" }
+            );
             return Ok(statistic(
                 &name,
                 gathering.of(fold("moments"), vec![self.coerce(value, SqlType::Float8)?.expr]),
             ));
         }
-        let exact = digits(value.sql_type).map_or(SqlType::Numeric, |(whole, scale)| decimal(whole, scale));
+        let exact =
+            digits(value.sql_type).map_or(SqlType::Numeric, |(whole, scale)| decimal(whole, scale));
         let value = self.coerce(value, exact)?;
         let fits = digits(exact).is_some_and(|(whole, scale)| whole + scale < 18);
         let operands = vec![value.clone(), value.clone()];
-        let square =
-            if fits { self.operator("multiply", "*", operands)? } else { self.call("multiply", &operands)? };
-        let totals = [gathering.count(&value)?, self.sum(value, gathering)?, self.sum(square, gathering)?];
+        let square = if fits {
+            self.operator("multiply", "*", operands)?
+        } else {
+            self.call("multiply", &operands)?
+        };
+        let totals =
+            [gathering.count(&value)?, self.sum(value, gathering)?, self.sum(square, gathering)?];
         self.call(
             "variance_of",
-            &[totals.as_slice(), &[Typed::boolean(lit(sample)), Typed::boolean(lit(root))]].concat(),
+            &[totals.as_slice(), &[Typed::boolean(lit(sample)), Typed::boolean(lit(root))]]
+                .concat(),
         )
     }
 
@@ -68,15 +77,20 @@ impl Binder<'_> {
         let finished = match (name, arguments) {
             ("mode", []) if value.sql_type.can_be_key() => call("commonest", [sorted]),
             ("mode", []) => {
-                return Err(SqlError::unsupported(format!("the mode of values of type {}", value.sql_type)));
+                return Err(SqlError::unsupported(format!(
+                    "the mode of values of type {}",
+                    value.sql_type
+                )));
             }
             (
                 "percentile_cont" | "percentile_disc",
                 [fractions @ Typed { sql_type: SqlType::Array(_), .. }],
             ) => {
-                let fractions = literal_elements(&self.coerce(fractions.clone(), SqlType::Float8.array())?)?;
-                let fractions = fractions
-                    .ok_or_else(|| SqlError::unsupported("an array of percentiles that is not a constant"))?;
+                let fractions =
+                    literal_elements(&self.coerce(fractions.clone(), SqlType::Float8.array())?)?;
+                let fractions = fractions.ok_or_else(|| {
+                    SqlError::unsupported("an array of percentiles that is not a constant")
+                })?;
                 let mut values = Vec::new();
                 for fraction in fractions {
                     let percentile =
@@ -84,7 +98,8 @@ impl Binder<'_> {
                     values.push(self.element(percentile)?.expr);
                 }
                 let Typed { expr, sql_type } = array_of(values, value.sql_type);
-                let has_rows = present.count(&Typed::new(lit(1i64), SqlType::Int8))?.expr.gt(lit(0i64));
+                let has_rows =
+                    present.count(&Typed::new(lit(1i64), SqlType::Int8))?.expr.gt(lit(0i64));
                 return Ok(Some(Typed::new(
                     super::nodes::case(vec![(has_rows, expr)], lit(sql_type.null())),
                     sql_type,

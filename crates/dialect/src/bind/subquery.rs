@@ -1,14 +1,16 @@
 //! Subqueries in expressions, each of which becomes a join.
 //!
-//! A subquery is bound where it is met, and stands in its expression as a marker until the rows that the
-//! expression is computed over are planned. There are two markers. *Exists* asks whether any row passes a
-//! test; *value* gives an expression over the only row. `IN`, `ANY` and `ALL` are made of these:
+//! A subquery is bound where it is met, and stands in its expression as a marker until the rows
+//! that the expression is computed over are planned. There are two markers. *Exists* asks whether
+//! any row passes a test; *value* gives an expression over the only row. `IN`, `ANY` and `ALL` are
+//! made of these:
 //!
 //! ```text
 //! x IN (S)  =  exists(S where x = y)  OR  (NULL AND exists(S where (x = y) IS NULL))
 //! ```
 //!
-//! As a whole condition of `WHERE`, *exists* is a semi-join or anti-join. Anywhere else it is a count.
+//! As a whole condition of `WHERE`, *exists* is a semi-join or anti-join. Anywhere else it is a
+//! count.
 
 use std::sync::Arc;
 
@@ -16,7 +18,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit,
+};
 
 use super::decorrelate::{correlated, is_correlated, localized};
 use super::grouping::{not_grouped, representative};
@@ -41,9 +45,10 @@ fn marker(name: &str, number: usize, argument: Expr) -> Expr {
 fn as_marker(expr: &Expr) -> Option<(&str, usize, &Expr)> {
     let Expr::ScalarFunction(call) = expr else { return None };
     match (call.name(), call.args.as_slice()) {
-        (name @ (EXISTS | VALUE), [Expr::Literal(ScalarValue::UInt64(Some(number)), _), argument]) => {
-            Some((name, *number as usize, argument))
-        }
+        (
+            name @ (EXISTS | VALUE),
+            [Expr::Literal(ScalarValue::UInt64(Some(number)), _), argument],
+        ) => Some((name, *number as usize, argument)),
         _ => None,
     }
 }
@@ -74,15 +79,22 @@ impl Binder<'_> {
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        if let Some((_, value)) = self.scope().subqueries.iter().flatten().find(|(known, _)| known == query) {
+        if let Some((_, value)) =
+            self.scope().subqueries.iter().flatten().find(|(known, _)| known == query)
+        {
             return Ok(value.clone());
         }
         let Ok([value]) = <[Typed; 1]>::try_from(self.row_subquery(query)?) else {
             return Err(SqlError::syntax("subquery must return only one column"));
         };
         let rows = &self.subqueries[self.subqueries.len() - 1];
-        if !nodes::plan_contains(&rows.plan, is_volatile_call) && !rows.columns[0].value.expr.is_volatile() {
-            self.scope().subqueries.iter_mut().for_each(|known| known.push((query.clone(), value.clone())));
+        if !nodes::plan_contains(&rows.plan, is_volatile_call)
+            && !rows.columns[0].value.expr.is_volatile()
+        {
+            self.scope()
+                .subqueries
+                .iter_mut()
+                .for_each(|known| known.push((query.clone(), value.clone())));
         }
         Ok(value)
     }
@@ -94,20 +106,22 @@ impl Binder<'_> {
             rows = self.shared_rows(rows)?;
         }
         let Rows { plan, columns } = rows;
-        let mut values =
-            columns.into_iter().map(|output| self.known(output.value)).collect::<Result<Vec<_>>>()?;
+        let mut values = columns
+            .into_iter()
+            .map(|output| self.known(output.value))
+            .collect::<Result<Vec<_>>>()?;
         // What lies above that aggregation is computed after the join, for each outer row.
         let is_fixed = values.iter().all(|value| is_repeatable_expression(&value.expr));
         let plan = match is_fixed && is_one_aggregated_row(&plan) {
             true => plan,
             false => {
-                let aggregates = values.iter().map(representative).chain([nodes::count_rows(None)]).collect();
+                let aggregates =
+                    values.iter().map(representative).chain([nodes::count_rows(None)]).collect();
                 let (plan, mut results) = self.aggregate_node(plan, Vec::new(), aggregates)?;
                 let count = results.pop().expect("added above");
-                values
-                    .iter_mut()
-                    .zip(results)
-                    .for_each(|(value, result)| value.expr = call("only_row", [result, count.clone()]));
+                values.iter_mut().zip(results).for_each(|(value, result)| {
+                    value.expr = call("only_row", [result, count.clone()])
+                });
                 plan
             }
         };
@@ -122,16 +136,20 @@ impl Binder<'_> {
 
     /// A value that uses no column, computed once as the subquery `(SELECT value)` would be.
     pub(super) fn in_subquery(&mut self, mut value: Typed) -> Result<Typed> {
-        let input = self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
-        let (plan, mut results) = self.aggregate_node(input, Vec::new(), vec![representative(&value)])?;
+        let input =
+            self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
+        let (plan, mut results) =
+            self.aggregate_node(input, Vec::new(), vec![representative(&value)])?;
         Ok(self.value_of(plan, Typed::new(results.remove(0), value.sql_type)))
     }
 
     /// `value` is over `plan`, which is an aggregation without keys.
     fn value_of(&mut self, plan: LogicalPlan, value: Typed) -> Typed {
         let sql_type = value.sql_type;
-        let number = self
-            .remember(Rows { plan, columns: vec![Output { name: String::new(), value, declared: false }] });
+        let number = self.remember(Rows {
+            plan,
+            columns: vec![Output { name: String::new(), value, declared: false }],
+        });
         Typed::new(marker(VALUE, number, nodes::witness(sql_type)), sql_type)
     }
 
@@ -184,7 +202,8 @@ impl Binder<'_> {
         let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
         let number = self.remember(rows);
         let unknown = match (lefts.as_slice(), rights.as_slice()) {
-            // Asked as two questions of the subquery alone, this needs no join of every row with every other.
+            // Asked as two questions of the subquery alone, this needs no join of every row with
+            // every other.
             ([left], [right]) => {
                 let any_is_null = marker(EXISTS, number, right.expr.clone().is_null());
                 any_is_null.or(self.known(left.clone())?.expr.is_null().and(marker(
@@ -239,7 +258,9 @@ impl Binder<'_> {
             (_, Some((_, number, _))) => {
                 let Rows { plan, columns } = &self.subqueries[number];
                 is_correlated(plan, outer)
-                    || columns.iter().any(|output| super::decorrelate::refers_to(&output.value.expr, outer))
+                    || columns
+                        .iter()
+                        .any(|output| super::decorrelate::refers_to(&output.value.expr, outer))
             }
             _ => false,
         })
@@ -247,7 +268,8 @@ impl Binder<'_> {
 
     /// Whether a subquery that `exprs` mark refers to this column of the query around it.
     pub(super) fn subqueries_use(&self, exprs: &[Expr], column: &Column) -> bool {
-        let is_use = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, named) if named == column);
+        let is_use =
+            |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, named) if named == column);
         let uses = |part: &Expr| {
             as_marker(part).map(|(_, number, _)| &self.subqueries[number]).is_some_and(
                 |Rows { plan, columns }| {
@@ -271,9 +293,14 @@ impl Binder<'_> {
 
     /// Joins to `plan` each subquery that `exprs` mark, and puts its answer in the marker's place.
     /// Values that are marked to be computed once for each row become columns too.
-    pub(super) fn join_subqueries(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
+    pub(super) fn join_subqueries(
+        &mut self,
+        plan: LogicalPlan,
+        exprs: &mut [Expr],
+    ) -> Result<LogicalPlan> {
         let (mut plan, mut answers) = (plan, Vec::<(Expr, Expr)>::new());
-        let needs_plan = |part: &Expr| as_marker(part).is_some() || once_per_row_value(part).is_some();
+        let needs_plan =
+            |part: &Expr| as_marker(part).is_some() || once_per_row_value(part).is_some();
         let mut answer = |part: Expr| {
             if !needs_plan(&part) {
                 return Ok(Transformed::no(part));
@@ -288,9 +315,10 @@ impl Binder<'_> {
             answers.push((part, found.clone()));
             Ok(Transformed::yes(found))
         };
-        nodes::rewrite_each(exprs.iter_mut().filter(|expr| nodes::contains(expr, needs_plan)), |expr| {
-            Ok(expr.transform_up(&mut answer)?.data)
-        })?;
+        nodes::rewrite_each(
+            exprs.iter_mut().filter(|expr| nodes::contains(expr, needs_plan)),
+            |expr| Ok(expr.transform_up(&mut answer)?.data),
+        )?;
         Ok(plan)
     }
 
@@ -301,7 +329,8 @@ impl Binder<'_> {
         Ok(Expr::Column(column))
     }
 
-    /// For an outer join's condition, whose subqueries must be answered on one side before the join.
+    /// For an outer join's condition, whose subqueries must be answered on one side before the
+    /// join.
     pub(super) fn join_subqueries_to_either(
         &mut self,
         mut left: LogicalPlan,
@@ -309,20 +338,24 @@ impl Binder<'_> {
         conditions: &mut [Expr],
     ) -> Result<(LogicalPlan, LogicalPlan)> {
         for marked in nodes::find_all(conditions.iter(), |part| as_marker(part).is_some()) {
-            let side =
-                match (self.depends_on(&marked, left.schema()), self.depends_on(&marked, right.schema())) {
-                    (true, true) => {
-                        return Err(SqlError::unsupported(
-                            "a subquery that refers to both sides of an outer join's condition",
-                        ));
-                    }
-                    (true, false) => &mut left,
-                    (false, _) => &mut right,
-                };
+            let side = match (
+                self.depends_on(&marked, left.schema()),
+                self.depends_on(&marked, right.schema()),
+            ) {
+                (true, true) => {
+                    return Err(SqlError::unsupported(
+                        "a subquery that refers to both sides of an outer join's condition",
+                    ));
+                }
+                (true, false) => &mut left,
+                (false, _) => &mut right,
+            };
             let mut answer = [marked.clone()];
             *side = self.join_subqueries(side.clone(), &mut answer)?;
             let pair = [(marked, answer[0].clone())];
-            nodes::rewrite_each(conditions.iter_mut(), |condition| nodes::substitute(condition, &pair))?;
+            nodes::rewrite_each(conditions.iter_mut(), |condition| {
+                nodes::substitute(condition, &pair)
+            })?;
         }
         Ok((left, right))
     }
@@ -331,7 +364,10 @@ impl Binder<'_> {
         let (name, number, argument) = as_marker(marked).expect("the caller found a marker");
         self.check_references(number, outer)?;
         let (plan, value) = if name == VALUE {
-            (self.subqueries[number].plan.clone(), self.subqueries[number].columns[0].value.expr.clone())
+            (
+                self.subqueries[number].plan.clone(),
+                self.subqueries[number].columns[0].value.expr.clone(),
+            )
         } else {
             if let Expr::IsNull(tested) = argument
                 && tested.try_as_col().is_some()
@@ -340,7 +376,9 @@ impl Binder<'_> {
                 return Ok(lit(false));
             }
             let mut candidates = self.candidates(number, argument, outer.schema())?;
-            if !nodes::plan_contains(&candidates, |part| matches!(part, Expr::OuterReferenceColumn(..))) {
+            if !nodes::plan_contains(&candidates, |part| {
+                matches!(part, Expr::OuterReferenceColumn(..))
+            }) {
                 candidates = LogicalPlan::Limit(Limit {
                     skip: None,
                     fetch: Some(Box::new(lit(1i64))),
@@ -354,7 +392,8 @@ impl Binder<'_> {
         let (aggregate, mut value) = beneath_projections(plan, value)?;
         let (right, mut exprs, kind) =
             if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
-                let (right, conditions) = self.decorrelate_aggregate(&aggregate, outer, name == EXISTS)?;
+                let (right, conditions) =
+                    self.decorrelate_aggregate(&aggregate, outer, name == EXISTS)?;
                 value = nodes::substitute(value, &super::decorrelate::counts_as_zero(&aggregate))?;
                 (right, conditions, JoinType::Left)
             } else {
@@ -371,10 +410,16 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    /// Takes a percentile, or the like, of a gathered array before a join gives a copy of that array to every row.
+    /// Takes a percentile, or the like, of a gathered array before a join gives a copy of that
+    /// array to every row.
     fn finish_arrays(&mut self, plan: LogicalPlan, value: &mut Expr) -> Result<LogicalPlan> {
-        const FINISHERS: [&str; 5] =
-            ["array_joined", "array_total", "commonest", "continuous_percentile", "discrete_percentile"];
+        const FINISHERS: [&str; 5] = [
+            "array_joined",
+            "array_total",
+            "commonest",
+            "continuous_percentile",
+            "discrete_percentile",
+        ];
         let is_finisher = |part: &Expr| {
             matches!(part, Expr::ScalarFunction(call) if FINISHERS.contains(&call.name())
                 && call.args[0].try_as_col().is_some_and(|array| plan.schema().has_column(array))
@@ -410,7 +455,8 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Only the columns that `exprs` use, under fresh names, so that one subquery can be joined more than once.
+    /// Only the columns that `exprs` use, under fresh names, so that one subquery can be joined
+    /// more than once.
     fn isolated(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
         let used = nodes::find_all(exprs.iter(), |part| {
             part.try_as_col().is_some_and(|column| plan.schema().has_column(column))
@@ -419,13 +465,20 @@ impl Binder<'_> {
         let pairs: Vec<(Expr, Expr)> =
             used.iter().cloned().zip(fresh.iter().cloned().map(Expr::Column)).collect();
         nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))?;
-        nodes::project(plan, used.into_iter().zip(&fresh).map(|(expr, column)| named(expr, column)).collect())
+        nodes::project(
+            plan,
+            used.into_iter().zip(&fresh).map(|(expr, column)| named(expr, column)).collect(),
+        )
     }
 }
 
-/// Splits a condition into tests that all pass exactly when it is `wanted`, and not null or the opposite.
+/// Splits a condition into tests that all pass exactly when it is `wanted`, and not null or the
+/// opposite.
 fn tests_of_truth(condition: Expr, wanted: bool, tests: &mut Vec<Expr>) {
-    let is_or_null = |right: &Expr| matches!(right, Expr::BinaryExpr(and) if and.op == Operator::And && *and.right == lit(SqlType::Bool.null()));
+    let is_or_null = |right: &Expr| {
+        matches!(right, Expr::BinaryExpr(and)
+        if and.op == Operator::And && *and.right == lit(SqlType::Bool.null()))
+    };
     match condition {
         Expr::Not(inner) => tests_of_truth(*inner, !wanted, tests),
         Expr::BinaryExpr(or) if wanted && or.op == Operator::Or && is_or_null(&or.right) => {
@@ -447,7 +500,8 @@ fn tests_of_truth(condition: Expr, wanted: bool, tests: &mut Vec<Expr>) {
 fn is_one_aggregated_row(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Projection(projection) => {
-            projection.expr.iter().all(is_repeatable_expression) && is_one_aggregated_row(&projection.input)
+            projection.expr.iter().all(is_repeatable_expression)
+                && is_one_aggregated_row(&projection.input)
         }
         LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
         _ => false,

@@ -1,5 +1,5 @@
-//! Functions that return sets, in `FROM` and in the select list. Each is an array that is then unnested,
-//! except a [series](super::series) that can stream.
+//! Functions that return sets, in `FROM` and in the select list. Each is an array that is then
+//! unnested, except a [series](super::series) that can stream.
 
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
@@ -31,9 +31,9 @@ impl Binder<'_> {
             ("unnest", [_, ..]) => {
                 arguments.iter().map(|array| of_array(self.refreshed(array.clone()))).collect()
             }
-            ("regexp_split_to_table" | "string_to_table", _) => {
-                Ok(vec![of_array(self.scalar_call(&name.replace("table", "array"), arguments.to_vec())?)?])
-            }
+            ("regexp_split_to_table" | "string_to_table", _) => Ok(vec![of_array(
+                self.scalar_call(&name.replace("table", "array"), arguments.to_vec())?,
+            )?]),
             ("regexp_matches", [_, _] | [_, _, _]) => {
                 let mut arguments = arguments.to_vec();
                 arguments.resize(3, Typed::new(text(""), SqlType::Text));
@@ -52,7 +52,11 @@ impl Binder<'_> {
                     _ => vec![(name, value)],
                 };
                 let set = |(part, held)| {
-                    Ok(Set { array: self.call(&format!("{part} "), &json)?.expr, held, given: held })
+                    Ok(Set {
+                        array: self.call(&format!("{part} "), &json)?.expr,
+                        held,
+                        given: held,
+                    })
                 };
                 parts.into_iter().map(set).collect()
             }
@@ -65,16 +69,22 @@ impl Binder<'_> {
                     .map(|bound| self.scalar_call(bound, vec![array.clone(), dimension.clone()]));
                 self.sets("generate_series", &bounds.into_iter().collect::<Result<Vec<_>>>()?)
             }
-            ("generate_series" | "unnest" | "regexp_matches", _) => Err(no_function(name, arguments)),
+            ("generate_series" | "unnest" | "regexp_matches", _) => {
+                Err(no_function(name, arguments))
+            }
             _ => Ok(Vec::new()),
         }
     }
 
     /// The function that makes the series, its element types as in [`Set`], and its arguments.
-    fn series(&mut self, arguments: &[Typed]) -> Result<(&'static str, SqlType, SqlType, Vec<Expr>)> {
+    fn series(
+        &mut self,
+        arguments: &[Typed],
+    ) -> Result<(&'static str, SqlType, SqlType, Vec<Expr>)> {
         use SqlType::{Date, Int2, Int4, Int8, Interval, Numeric, Timestamp, TimestampTz};
-        let is_temporal =
-            arguments.iter().any(|bound| matches!(bound.sql_type, Date | Timestamp | TimestampTz | Interval));
+        let is_temporal = arguments
+            .iter()
+            .any(|bound| matches!(bound.sql_type, Date | Timestamp | TimestampTz | Interval));
         let alike: Vec<&Typed> = arguments.iter().take(if is_temporal { 2 } else { 3 }).collect();
         let common = self
             .common_type(&alike, "generate_series")
@@ -98,7 +108,8 @@ impl Binder<'_> {
         }
         let step = self.coerce(step, if is_temporal { Interval } else { given })?;
         bounds.push(if is_temporal { step.expr } else { self.coerce(step, held)?.expr });
-        bounds.extend(is_temporal.then(|| if held == Timestamp { text("UTC") } else { self.zone() }));
+        bounds
+            .extend(is_temporal.then(|| if held == Timestamp { text("UTC") } else { self.zone() }));
         Ok((function, held, given, bounds))
     }
 
@@ -110,15 +121,21 @@ impl Binder<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<Source> {
         let bind = |binder: &mut Self| binder.bind_all(arguments.iter().copied());
-        let (mut arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
+        let (mut arguments, _) =
+            self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
         self.compute_each_once(&mut arguments);
         let function = name.last().map_or("", String::as_str);
         if super::json::makes_records(function) {
             super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
-            return self.json_records(function, &arguments, alias.map_or(&[], |alias| &alias.columns));
+            return self.json_records(
+                function,
+                &arguments,
+                alias.map_or(&[], |alias| &alias.columns),
+            );
         }
         let sets = self.sets(function, &arguments)?;
-        // A parameter has no value while its statement is only being described, and null serves for that.
+        // A parameter has no value while its statement is only being described, and null serves for
+        // that.
         let constant = |argument: &Typed| match &argument.expr {
             Expr::Placeholder(_) => Some((argument.sql_type.null(), argument.sql_type)),
             other => Some((other.as_literal()?.clone(), argument.sql_type)),
@@ -134,10 +151,12 @@ impl Binder<'_> {
         }
         let (plan, values) = match sets.len() {
             0 => {
-                let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |binder| {
-                    binder.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
-                })?;
-                let plan = self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
+                let (mut value, _) =
+                    self.within(Scope::default(), Clause::Plain("FROM"), |binder| {
+                        binder.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
+                    })?;
+                let plan =
+                    self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
                 (
                     plan,
                     [value]
@@ -154,8 +173,10 @@ impl Binder<'_> {
             .filter(|_| count == 1)
             .map_or_else(|| function.to_owned(), |alias| crate::identifier(&alias.name));
         let names = std::iter::repeat_n(column, count).chain(["ordinality".to_owned()]);
-        let columns =
-            names.zip(values).map(|(name, value)| Output { name, value, declared: false }).collect();
+        let columns = names
+            .zip(values)
+            .map(|(name, value)| Output { name, value, declared: false })
+            .collect();
         let (plan, mut scope) = self.derived(Rows { plan, columns }, Some(function))?;
         // These name their columns, and the alias still stands for a single one.
         let own_names = super::json::columns_made(function)
@@ -190,10 +211,16 @@ impl Binder<'_> {
         self.derived(Rows { plan, columns }, Some(function))
     }
 
-    fn unnested(&mut self, sets: Vec<Set>, with_ordinality: bool) -> Result<(LogicalPlan, Vec<Typed>)> {
+    fn unnested(
+        &mut self,
+        sets: Vec<Set>,
+        with_ordinality: bool,
+    ) -> Result<(LogicalPlan, Vec<Typed>)> {
         let (mut values, mut ordinals) = (Vec::new(), Vec::new());
         for set in sets {
-            ordinals.push(element_of(functions::named("array_ordinals").unfolded(vec![set.array.clone()])));
+            ordinals.push(element_of(
+                functions::named("array_ordinals").unfolded(vec![set.array.clone()]),
+            ));
             values.push(self.cast(
                 Typed::new(element_of(set.array), set.held),
                 set.given,
@@ -212,14 +239,21 @@ impl Binder<'_> {
         let plan = self.expand_sets(plan, &mut exprs)?;
         Ok((
             plan,
-            exprs.into_iter().zip(values).map(|(expr, value)| Typed::new(expr, value.sql_type)).collect(),
+            exprs
+                .into_iter()
+                .zip(values)
+                .map(|(expr, value)| Typed::new(expr, value.sql_type))
+                .collect(),
         ))
     }
 
     pub(super) fn set_in_select_list(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         let clause = self.scope().clause;
         if clause != Clause::Results && clause != Clause::Plain("GROUP BY") {
-            return Err(SqlError::unsupported(format!("a set-returning function in {}", clause.name())));
+            return Err(SqlError::unsupported(format!(
+                "a set-returning function in {}",
+                clause.name()
+            )));
         }
         let Ok([set]) = <[Set; 1]>::try_from(self.sets(name, arguments)?) else {
             return Err(if name.contains("_each") {
@@ -231,8 +265,8 @@ impl Binder<'_> {
         self.cast(Typed::new(element_of(set.array), set.held), set.given, Coercion::Explicit)
     }
 
-    /// A field of the only record that is supported, which JDBC uses to read a key's columns: an element `x` of
-    /// an array, and its place `n`.
+    /// A field of the only record that is supported, which JDBC uses to read a key's columns: an
+    /// element `x` of an array, and its place `n`.
     pub(super) fn field_of(&mut self, record: &ast::Expr, field: &str) -> Result<Typed> {
         match (record, expanded_array(record), field) {
             (_, Some(array), "x") => {
@@ -240,8 +274,13 @@ impl Binder<'_> {
                 self.set_in_select_list("unnest", &[array])
             }
             (_, Some(array), "n") => {
-                let size = self.bind(array).and_then(|array| self.scalar_call("cardinality", vec![array]))?;
-                self.set_in_select_list("generate_series", &[Typed::new(lit(1), SqlType::Int4), size])
+                let size = self
+                    .bind(array)
+                    .and_then(|array| self.scalar_call("cardinality", vec![array]))?;
+                self.set_in_select_list(
+                    "generate_series",
+                    &[Typed::new(lit(1), SqlType::Int4), size],
+                )
             }
             (ast::Expr::CompoundIdentifier(parts), None, "x" | "n") if parts.len() == 2 => {
                 let name = format!("{}.{field}", crate::identifier(&parts[1]));
@@ -250,13 +289,19 @@ impl Binder<'_> {
             _ => {
                 let fields = self.record(record)?.into_iter().flat_map(|record| record.fields);
                 let found = fields.into_iter().find(|(name, _)| name == field);
-                found.map(|(_, value)| value).ok_or_else(|| SqlError::unsupported("a field of a record"))
+                found
+                    .map(|(_, value)| value)
+                    .ok_or_else(|| SqlError::unsupported("a field of a record"))
             }
         }
     }
 
     /// As a result, that record is a column for each field.
-    pub(super) fn record_columns(&mut self, record: &ast::Expr, name: &str) -> Result<Option<Vec<Output>>> {
+    pub(super) fn record_columns(
+        &mut self,
+        record: &ast::Expr,
+        name: &str,
+    ) -> Result<Option<Vec<Output>>> {
         let column = |field| {
             Ok(Output {
                 name: format!("{name}.{field}"),
@@ -268,7 +313,11 @@ impl Binder<'_> {
     }
 
     /// Unnests, side by side, the arrays whose elements `exprs` use.
-    pub(super) fn expand_sets(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
+    pub(super) fn expand_sets(
+        &mut self,
+        plan: LogicalPlan,
+        exprs: &mut [Expr],
+    ) -> Result<LogicalPlan> {
         let is_set = |part: &Expr| matches!(part, Expr::Unnest(_));
         let (mut arrays, mut columns, mut pairs) = (Vec::new(), Vec::new(), Vec::new());
         let sets = nodes::find_all(exprs.iter(), is_set);
@@ -277,7 +326,8 @@ impl Binder<'_> {
                 self.streamed(&Vec::from_iter(sets.iter().filter_map(array_within)))?
         {
             let pairs = Vec::from_iter(sets.into_iter().zip(elements));
-            return nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs)).map(|()| plan);
+            return nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))
+                .map(|()| plan);
         }
         for set in sets {
             let (Expr::Unnest(unnest), column) = (&set, self.fresh("element")) else { continue };
@@ -300,7 +350,8 @@ impl Binder<'_> {
 /// The argument, if this is a call of `information_schema._pg_expandarray`.
 fn expanded_array(expr: &ast::Expr) -> Option<&ast::Expr> {
     let ast::Expr::Function(function) = expr else { return None };
-    let is_expansion = crate::name_parts(&function.name) == ["information_schema", "_pg_expandarray"];
+    let is_expansion =
+        crate::name_parts(&function.name) == ["information_schema", "_pg_expandarray"];
     super::calls::plain_arguments(function)
         .ok()
         .filter(|arguments| is_expansion && arguments.len() == 1)?

@@ -1,13 +1,14 @@
 //! Computing each volatile operand once.
 //!
-//! Many forms are bound to expressions that repeat an operand: `nullif(a, b)` is
-//! `CASE WHEN a = b THEN NULL ELSE a END`, and `avg(a)` is `sum(a) / count(a)`. That is right unless
-//! the operand calls `random()`, `nextval` or the like. No form has to take care of this:
+//! Many forms are bound to expressions that repeat an operand: `nullif(a, b)` is `CASE WHEN a = b
+//! THEN NULL ELSE a END`, and `avg(a)` is `sum(a) / count(a)`. That is right unless the operand
+//! calls `random()`, `nextval` or the like. No form has to take care of this:
 //!
 //! 1. When an operand has been bound, it is *marked* if it is volatile.
 //! 2. When the form has been bound, its marks are counted. One that occurs once is dropped.
-//! 3. Otherwise the least part of the result that holds all the copies computes the operand, and the
-//!    copies become a variable. So a branch of a `CASE` that is not taken still computes nothing.
+//! 3. Otherwise the least part of the result that holds all the copies computes the operand, and
+//!    the copies become a variable. So a branch of a `CASE` that is not taken still computes
+//!    nothing.
 //! 4. If the copies are arguments of aggregates or windows, they get a mark that outlives the form,
 //!    and the operand becomes a column of the plan when its subqueries are joined.
 
@@ -30,7 +31,8 @@ const ONCE_PER_ROW: &str = "once_per_row";
 const COMPUTED_ONCE: &str = "computed once";
 const SUBQUERY_RESULT: &str = "result of a subquery";
 
-/// For a caller that builds a select list with several copies of `expr`: all have one value for a row.
+/// For a caller that builds a select list with several copies of `expr`: all have one value for a
+/// row.
 pub fn computed_once(expr: ast::Expr) -> ast::Expr {
     ast::Expr::Named { expr: Box::new(expr), name: ast::Ident::new(COMPUTED_ONCE) }
 }
@@ -40,7 +42,10 @@ pub fn computed_once(expr: ast::Expr) -> ast::Expr {
 pub fn subquery_result(query: &ast::Query, nth: usize, count: usize) -> ast::Expr {
     let number = |number: usize| ast::Expr::value(ast::Value::Number(number.to_string(), false));
     let parts = vec![ast::Expr::Subquery(Box::new(query.clone())), number(nth), number(count)];
-    ast::Expr::Named { expr: Box::new(ast::Expr::Tuple(parts)), name: ast::Ident::new(SUBQUERY_RESULT) }
+    ast::Expr::Named {
+        expr: Box::new(ast::Expr::Tuple(parts)),
+        name: ast::Ident::new(SUBQUERY_RESULT),
+    }
 }
 
 /// Marks a value that becomes a column of the plan. Equal values with one label become one column.
@@ -48,8 +53,8 @@ pub fn once_per_row(label: &str, value: Expr) -> Expr {
     functions::named(ONCE_PER_ROW).unfolded(vec![text(label), value])
 }
 
-/// The value, if this part of an expression is such a mark and can become a column before windows and
-/// set-returning functions are computed.
+/// The value, if this part of an expression is such a mark and can become a column before windows
+/// and set-returning functions are computed.
 pub fn once_per_row_value(part: &Expr) -> Option<&Expr> {
     let Expr::ScalarFunction(call) = part else { return None };
     (call.name() == ONCE_PER_ROW && !nodes::contains(part, is_plan_step)).then(|| &call.args[1])
@@ -97,12 +102,14 @@ pub fn is_volatile(expr: &Expr) -> bool {
     count_outside_steps(expr, is_volatile_call) > 0
 }
 
-/// A subquery's projected results, of which those with effects are computed even if nobody uses them.
+/// A subquery's projected results, of which those with effects are computed even if nobody uses
+/// them.
 pub fn with_effects_kept(plan: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Projection(projection) = &plan else { return Ok(plan) };
     let results = projection.expr.iter().zip(nodes::columns_of(&plan));
     let needed = results.filter(|(result, _)| nodes::contains(result, has_effect));
-    let always_true = needed.map(|(_, column)| functions::call("unchanged", [lit(true), column])).collect();
+    let always_true =
+        needed.map(|(_, column)| functions::call("unchanged", [lit(true), column])).collect();
     nodes::filter(plan, always_true)
 }
 
@@ -110,22 +117,28 @@ pub fn with_effects_kept(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// equals an earlier one in any such part is made to differ from it, though not in value.
 pub fn keep_results_apart(results: &mut [Output]) -> Result<()> {
     let mut earlier = Vec::new();
-    for (position, output) in results.iter_mut().enumerate().filter(|(_, it)| it.value.expr.is_volatile()) {
+    for (position, output) in
+        results.iter_mut().enumerate().filter(|(_, it)| it.value.expr.is_volatile())
+    {
         let expr = &mut output.value.expr;
         let mut parts = nodes::find_all([&*expr], |part| is_plan_step(part) && part.is_volatile());
         parts.push(expr.clone());
         if parts.iter().any(|part| earlier.contains(part)) {
             let number_calls = |part: &Expr| {
-                let numbered =
-                    |call: &Expr| functions::call("unchanged", [call.clone(), lit(position as u64)]);
-                nodes::replace(part.clone(), |part| Ok(is_volatile_call(part).then(|| numbered(part))))
+                let numbered = |call: &Expr| {
+                    functions::call("unchanged", [call.clone(), lit(position as u64)])
+                };
+                nodes::replace(part.clone(), |part| {
+                    Ok(is_volatile_call(part).then(|| numbered(part)))
+                })
             };
-            // Outside aggregates and windows, a mark stands for a value that the results are meant to share.
+            // Outside aggregates and windows, a mark stands for a value that the results are meant
+            // to share.
             *expr = nodes::replace(std::mem::take(expr), |part| match once_per_row_value(part) {
                 Some(_) => Ok(Some(part.clone())),
-                None => {
-                    (is_plan_step(part) || is_volatile_call(part)).then(|| number_calls(part)).transpose()
-                }
+                None => (is_plan_step(part) || is_volatile_call(part))
+                    .then(|| number_calls(part))
+                    .transpose(),
             })?;
         }
         earlier.extend(parts);
@@ -155,15 +168,16 @@ impl Binder<'_> {
             expr = compute_once(expr, operand, &format!("{} {nth}", super::column_name(form)))?;
         }
         if let Some(siblings) = self.operands.as_mut().filter(|_| is_volatile(&expr)) {
-            let mark =
-                functions::named(OPERAND).unfolded(vec![text(siblings.len().to_string()), expr.clone()]);
+            let mark = functions::named(OPERAND)
+                .unfolded(vec![text(siblings.len().to_string()), expr.clone()]);
             siblings.push(Operand { mark: mark.clone(), value: expr, data_type: sql_type.arrow() });
             expr = mark;
         }
         Ok(Typed::new(expr, sql_type))
     }
 
-    /// Binds expressions that are no operands of the form that encloses them, as a subquery's are not.
+    /// Binds expressions that are no operands of the form that encloses them, as a subquery's are
+    /// not.
     pub(super) fn apart_from_form<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
         let operands = self.operands.take();
         let bound = bind(self);
@@ -184,13 +198,18 @@ impl Binder<'_> {
         let (source, nth, count) = match (name, written) {
             (COMPUTED_ONCE, _) => (written, 0, 1),
             (SUBQUERY_RESULT, ast::Expr::Tuple(parts)) if let [query, nth, count] = &parts[..] => {
-                let number =
-                    |number: &ast::Expr| number.to_string().parse().expect("it was made of a number");
+                let number = |number: &ast::Expr| {
+                    number.to_string().parse().expect("it was made of a number")
+                };
                 (query, number(nth), number(count))
             }
-            _ => return Err(crate::SqlError::syntax(format!("syntax error at or near \"{name}\""))),
+            _ => {
+                return Err(crate::SqlError::syntax(format!("syntax error at or near \"{name}\"")));
+            }
         };
-        if let Some((_, values)) = self.scope().shared_values.iter().find(|(known, _)| known == source) {
+        if let Some((_, values)) =
+            self.scope().shared_values.iter().find(|(known, _)| known == source)
+        {
             return Ok(values[nth].clone());
         }
         let mut values = match source {
@@ -198,7 +217,9 @@ impl Binder<'_> {
             _ => vec![self.apart_from_form(|binder| binder.bind(source))?],
         };
         if values.len() != count {
-            return Err(crate::SqlError::syntax("number of columns does not match number of values"));
+            return Err(crate::SqlError::syntax(
+                "number of columns does not match number of values",
+            ));
         }
         self.compute_each_once(&mut values);
         self.scope().shared_values.push((source.clone(), values.clone()));
@@ -206,8 +227,8 @@ impl Binder<'_> {
     }
 }
 
-/// Rids `expr` of an operand's marks. The `label` depends on nothing but how the form is written, so
-/// that an expression of `GROUP BY` still equals the same one in the select list.
+/// Rids `expr` of an operand's marks. The `label` depends on nothing but how the form is written,
+/// so that an expression of `GROUP BY` still equals the same one in the select list.
 fn compute_once(expr: Expr, operand: Operand, label: &str) -> Result<Expr> {
     let copies = count_copies(&expr, &operand.mark);
     if copies <= 1 {

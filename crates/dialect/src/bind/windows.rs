@@ -6,8 +6,8 @@ use datafusion::common::{Column, ScalarValue};
 use datafusion::functions_window::{all_default_window_functions, row_number::row_number_udwf};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
-    cast, lit,
+    Expr, LogicalPlan, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    WindowFunctionDefinition, cast, lit,
 };
 
 use super::casts::Coercion;
@@ -22,7 +22,8 @@ use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 const MAX_NAMED_WINDOWS: usize = 200;
 
 pub fn is_window_function(name: &str) -> bool {
-    "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"
+    "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value \
+     nth_value"
         .split(' ')
         .any(|known| known == name)
 }
@@ -62,7 +63,11 @@ fn misuse(message: impl Into<String>) -> SqlError {
 
 impl Binder<'_> {
     /// The specification, with whatever it inherits from a named window among the first `visible`.
-    fn complete_window(&mut self, mut spec: ast::WindowSpec, visible: usize) -> Result<ast::WindowSpec> {
+    fn complete_window(
+        &mut self,
+        mut spec: ast::WindowSpec,
+        visible: usize,
+    ) -> Result<ast::WindowSpec> {
         let Some(name) = spec.window_name.take().as_ref().map(identifier) else { return Ok(spec) };
         nodes::check_width(self.scope().windows.len(), MAX_NAMED_WINDOWS, "named windows")?;
         let position = self
@@ -71,8 +76,9 @@ impl Binder<'_> {
             .iter()
             .take(visible)
             .position(|definition| identifier(&definition.0) == name);
-        let position = position
-            .ok_or_else(|| SqlState::UNDEFINED_OBJECT.error(format!("window \"{name}\" does not exist")))?;
+        let position = position.ok_or_else(|| {
+            SqlState::UNDEFINED_OBJECT.error(format!("window \"{name}\" does not exist"))
+        })?;
         let base = match self.scope().windows[position].1.clone() {
             ast::NamedWindowExpr::WindowSpec(base) => self.complete_window(base, position)?,
             ast::NamedWindowExpr::NamedWindow(other) => {
@@ -96,7 +102,8 @@ impl Binder<'_> {
     pub(super) fn window(&mut self, over: &ast::WindowType) -> Result<Window> {
         let mut window = self.apart_from_form(|binder| binder.bind_window(over))?;
         // A key is computed once to sort by, and would be again to find its peers.
-        let keys = window.partition.iter_mut().chain(window.order.iter_mut().map(|key| &mut key.expr));
+        let keys =
+            window.partition.iter_mut().chain(window.order.iter_mut().map(|key| &mut key.expr));
         for key in keys.filter(|key| is_volatile(key)) {
             *key = once_per_row("window", std::mem::take(key));
         }
@@ -109,9 +116,16 @@ impl Binder<'_> {
             ast::WindowType::NamedWindow(name) => reference_to(name.clone()),
         };
         let spec = self.complete_window(spec, usize::MAX)?;
-        nodes::check_width(spec.partition_by.len() + spec.order_by.len(), nodes::MAX_SORT_KEYS, "sort keys")?;
-        let partition =
-            spec.partition_by.iter().map(|expr| sort_key(&self.bind_known(expr)?)).collect::<Result<_>>()?;
+        nodes::check_width(
+            spec.partition_by.len() + spec.order_by.len(),
+            nodes::MAX_SORT_KEYS,
+            "sort keys",
+        )?;
+        let partition = spec
+            .partition_by
+            .iter()
+            .map(|expr| sort_key(&self.bind_known(expr)?))
+            .collect::<Result<_>>()?;
         let mut order = self.sort_keys(&spec.order_by)?;
         let written = spec.window_frame.unwrap_or_default();
         let (start, end) =
@@ -143,8 +157,11 @@ impl Binder<'_> {
             }
             // With no order, every row is a peer of every other.
             (_, []) => return Ok(Window { partition, order, frame: WindowFrame::new(None) }),
-            // Without an offset a range is a number of peer groups, which needs no arithmetic on the key.
-            _ if places == (0, 4) => return Ok(Window { partition, order, frame: WindowFrame::new(None) }),
+            // Without an offset a range is a number of peer groups, which needs no arithmetic on
+            // the key.
+            _ if places == (0, 4) => {
+                return Ok(Window { partition, order, frame: WindowFrame::new(None) });
+            }
             _ => (WindowFrameUnits::Groups, None),
         };
         let frame = WindowFrame::new_bounds(
@@ -183,7 +200,9 @@ impl Binder<'_> {
                 Err(SqlError::unsupported(
                     "RANGE with an offset of days or months in a time zone whose offset changes",
                 )
-                .with_hint("Order by the value AT TIME ZONE that zone, or give the offset in hours."))
+                .with_hint(
+                    "Order by the value AT TIME ZONE that zone, or give the offset in hours.",
+                ))
             }
             _ => Ok(span),
         }
@@ -200,8 +219,9 @@ impl Binder<'_> {
             let Some(written) = written else { return Ok(ScalarValue::UInt64(None)) };
             let (given, sql_type) = (self.bind(written)?, range_type.unwrap_or(SqlType::Int8));
             let scale = |sql_type| super::casts::digits(sql_type).map(|(_, scale)| scale);
-            let is_rounded =
-                range_type.is_some() && scale(sql_type).is_some() && scale(given.sql_type) > scale(sql_type);
+            let is_rounded = range_type.is_some()
+                && scale(sql_type).is_some()
+                && scale(given.sql_type) > scale(sql_type);
             let value = self.cast(given, sql_type, Coercion::Assignment)?;
             if value.is_null() {
                 return Err(SqlState::NULL_VALUE_NOT_ALLOWED.error("frame offset must not be null"));
@@ -222,9 +242,8 @@ impl Binder<'_> {
                 _ => value < ScalarValue::new_default(&sql_type.arrow())?,
             };
             if is_negative {
-                return Err(
-                    SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE.error("frame offset must not be negative")
-                );
+                return Err(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE
+                    .error("frame offset must not be negative"));
             }
             Ok(if range_type.is_some() {
                 value
@@ -234,8 +253,12 @@ impl Binder<'_> {
         };
         Ok(match bound {
             ast::WindowFrameBound::CurrentRow => WindowFrameBound::CurrentRow,
-            ast::WindowFrameBound::Preceding(written) => WindowFrameBound::Preceding(offset(written)?),
-            ast::WindowFrameBound::Following(written) => WindowFrameBound::Following(offset(written)?),
+            ast::WindowFrameBound::Preceding(written) => {
+                WindowFrameBound::Preceding(offset(written)?)
+            }
+            ast::WindowFrameBound::Following(written) => {
+                WindowFrameBound::Following(offset(written)?)
+            }
         })
     }
 
@@ -254,17 +277,23 @@ impl Binder<'_> {
         Ok(match (name, arguments.as_slice()) {
             ("row_number" | "rank" | "dense_rank", []) => whole(over(Vec::new()), SqlType::Int8),
             ("percent_rank" | "cume_dist", []) => Typed::new(over(Vec::new()), SqlType::Float8),
-            ("ntile", [buckets]) => whole(over(vec![self.constant_count(name, buckets)?]), SqlType::Int4),
+            ("ntile", [buckets]) => {
+                whole(over(vec![self.constant_count(name, buckets)?]), SqlType::Int4)
+            }
             ("first_value" | "last_value" | "lag" | "lead", [value]) => {
                 let value = self.known(value.clone())?;
                 Typed::new(over(vec![value.expr]), value.sql_type)
             }
             ("nth_value" | "lag" | "lead", [value, count]) => {
                 let value = self.known(value.clone())?;
-                Typed::new(over(vec![value.expr, self.constant_count(name, count)?]), value.sql_type)
+                Typed::new(
+                    over(vec![value.expr, self.constant_count(name, count)?]),
+                    value.sql_type,
+                )
             }
             ("lag" | "lead", [value, count, default]) => {
-                // DataFusion takes only a constant default, so whether the row exists is asked separately.
+                // DataFusion takes only a constant default, so whether the row exists is asked
+                // separately.
                 let (count, (values, sql_type)) = (
                     self.constant_count(name, count)?,
                     self.unify(vec![value.clone(), default.clone()], name)?,
@@ -280,7 +309,9 @@ impl Binder<'_> {
     fn constant_count(&mut self, name: &str, count: &Typed) -> Result<Expr> {
         let count = self.coerce(count.clone(), SqlType::Int4)?;
         match count.expr {
-            Expr::Literal(ScalarValue::Int32(Some(..=0)), _) if matches!(name, "ntile" | "nth_value") => {
+            Expr::Literal(ScalarValue::Int32(Some(..=0)), _)
+                if matches!(name, "ntile" | "nth_value") =>
+            {
                 Err(SqlState::new(if name == "ntile" { "22014" } else { "22016" })
                     .error(format!("argument of {name} must be greater than zero")))
             }
@@ -290,13 +321,15 @@ impl Binder<'_> {
         }
     }
 
-    /// Computes the window functions in `exprs`, with one node for each distinct partitioning and order.
+    /// Computes the window functions in `exprs`, with one node for each distinct partitioning and
+    /// order.
     pub(super) fn compute_windows(
         &mut self,
         mut plan: LogicalPlan,
         exprs: &mut [Expr],
     ) -> Result<LogicalPlan> {
-        let mut calls = nodes::find_all(exprs.iter(), |part| matches!(part, Expr::WindowFunction(_)));
+        let mut calls =
+            nodes::find_all(exprs.iter(), |part| matches!(part, Expr::WindowFunction(_)));
         let arrangement = |call: &Expr| match call {
             Expr::WindowFunction(call) => {
                 Some((call.params.partition_by.clone(), call.params.order_by.clone()))
@@ -305,11 +338,15 @@ impl Binder<'_> {
         };
         let mut computed = Vec::new();
         while let Some(first) = calls.first().map(arrangement) {
-            // DataFusion cannot always tell that rows which are sorted by an expression are partitioned by it.
+            // DataFusion cannot always tell that rows which are sorted by an expression are
+            // partitioned by it.
             let (mut partition, mut keys) = (first.clone().unwrap_or_default().0, Vec::new());
             for key in partition.iter_mut().filter(|key| key.try_as_col().is_none()) {
                 let column = self.fresh("partition");
-                keys.push(nodes::named(std::mem::replace(key, Expr::Column(column.clone())), &column));
+                keys.push(nodes::named(
+                    std::mem::replace(key, Expr::Column(column.clone())),
+                    &column,
+                ));
             }
             let mut named = Vec::new();
             for call in calls.extract_if(.., |call| arrangement(call) == first) {

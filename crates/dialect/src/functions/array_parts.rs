@@ -8,8 +8,10 @@ use super::{Call, Library, Returns};
 use crate::{Result, SqlType};
 
 pub(super) fn declare(library: &mut Library) {
-    library.internal("array_contains_all", Returns::Always(SqlType::Bool), |call| shares(call, true));
-    library.internal("array_contains_any", Returns::Always(SqlType::Bool), |call| shares(call, false));
+    library
+        .internal("array_contains_all", Returns::Always(SqlType::Bool), |call| shares(call, true));
+    library
+        .internal("array_contains_any", Returns::Always(SqlType::Bool), |call| shares(call, false));
     library.internal("array_between", Returns::LikeFirst, between);
 }
 
@@ -37,5 +39,9 @@ fn between(call: &Call) -> Result<ArrayRef> {
     };
     let indices: UInt32Array = (0..call.length).flat_map(kept).map(|index| index as u32).collect();
     let lengths = (0..call.length).map(|row| kept(row).count()).collect();
-    Ok(list(take(values, &indices, None)?, lengths, Some((0..call.length).map(is_present).collect())))
+    Ok(list(
+        take(values, &indices, None)?,
+        lengths,
+        Some((0..call.length).map(is_present).collect()),
+    ))
 }

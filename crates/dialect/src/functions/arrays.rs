@@ -1,10 +1,12 @@
-//! Functions of one-dimensional arrays, among them those that finish an aggregate which first gathers its
-//! group into an array.
+//! Functions of one-dimensional arrays, among them those that finish an aggregate which first
+//! gathers its group into an array.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, ListBuilder, StringViewBuilder, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, ListBuilder, StringViewBuilder, UInt32Array,
+};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{interleave, take};
 use arrow::datatypes::{DataType, Field};
@@ -35,7 +37,8 @@ impl Texts {
 
     /// As an array is written.
     pub fn literal(&self) -> String {
-        let quoted = |text: &String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
+        let quoted =
+            |text: &String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
         let items = self.0.iter().map(|text| text.as_ref().map_or("NULL".to_owned(), quoted));
         format!("{{{}}}", Vec::from_iter(items).join(","))
     }
@@ -61,7 +64,14 @@ impl<'a> Input<'a> for Texts {
         Ok(move |index| {
             let copy_bytes = lists.value_length(index) as usize * MIN_PART_BYTES;
             understudy_budget::or_unwind(understudy_budget::reserve(copy_bytes));
-            Texts(lists.value(index).as_string_view().iter().map(|text| text.map(str::to_owned)).collect())
+            Texts(
+                lists
+                    .value(index)
+                    .as_string_view()
+                    .iter()
+                    .map(|text| text.map(str::to_owned))
+                    .collect(),
+            )
         })
     }
 }
@@ -103,17 +113,21 @@ pub(super) fn declare(library: &mut Library) {
             let sql_type = SqlType::from_name(type_name)?;
             let fit = |text: String| Ok(match sql_type {
                 SqlType::Decimal { precision, scale } => {
-                    Numeric::new(Shape { precision, scale }.parse(text.as_bytes())?, scale as u32).to_string()
+                    Numeric::new(Shape { precision, scale }.parse(text.as_bytes())?, scale as u32)
+                        .to_string()
                 }
-                SqlType::Char(Some(width)) => crate::checkpoint().map(|()| padded(&text, width as usize))?,
+                SqlType::Char(Some(width)) =>
+                    crate::checkpoint().map(|()| padded(&text, width as usize))?,
                 _ => fit_text(&text, sql_type, true)?.to_owned(),
             });
             Texts(texts.0.into_iter().map(|text| text.map(fit).transpose()).collect::<Result<_>>()?)
         }
         "characters_of"(text: &str) -> Texts { Texts::of(text.split_inclusive(|_| true))? }
         "nulls_filled"(texts: Texts, filling: &str) -> Texts {
-            super::text::bounded(texts.0.iter().filter(|text| text.is_none()).count() * filling.len())?;
-            Texts(texts.0.into_iter().map(|text| text.or_else(|| Some(filling.to_owned()))).collect())
+            super::text::bounded(texts.0.iter().filter(|text| text.is_none())
+                .count() * filling.len())?;
+            Texts(texts.0.into_iter().map(|text| text.or_else(|| Some(filling.to_owned())))
+                .collect())
         }
     }
     library.internal("array_of_values", Returns::ArrayOfFirst, of_values);
@@ -124,7 +138,9 @@ pub(super) fn declare(library: &mut Library) {
     library.internal("array_at", Returns::ElementOfFirst, |call| {
         let position = call.argument::<i32>(1)?;
         pick(call, |row, mut range| {
-            Ok(usize::try_from(i64::from(position(row)) - 1).ok().and_then(|index| range.nth(index)))
+            Ok(usize::try_from(i64::from(position(row)) - 1)
+                .ok()
+                .and_then(|index| range.nth(index)))
         })
     });
     library.internal("array_followed_by", Returns::LikeFirst, concatenate);
@@ -200,9 +216,13 @@ pub(super) fn list(values: ArrayRef, lengths: Vec<usize>, nulls: Option<NullBuff
 }
 
 fn of_values(call: &Call) -> Result<ArrayRef> {
-    let arrays: Vec<&dyn Array> = call.arguments.iter().map(|argument| argument.array.as_ref()).collect();
+    let arrays: Vec<&dyn Array> =
+        call.arguments.iter().map(|argument| argument.array.as_ref()).collect();
     let places = |row| {
-        call.arguments.iter().enumerate().map(move |(position, argument)| (position, argument.index(row)))
+        call.arguments
+            .iter()
+            .enumerate()
+            .map(move |(position, argument)| (position, argument.index(row)))
     };
     let values = interleave(&arrays, &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
     Ok(list(values, vec![arrays.len(); call.length], None))
@@ -210,13 +230,21 @@ fn of_values(call: &Call) -> Result<ArrayRef> {
 
 fn concatenate(call: &Call) -> Result<ArrayRef> {
     let ((firsts, first), (seconds, second)) = (elements(call, 0), elements(call, 1));
-    let places = |row| first(row).map(|index| (0, index)).chain(second(row).map(|index| (1, index)));
+    let places =
+        |row| first(row).map(|index| (0, index)).chain(second(row).map(|index| (1, index)));
     check_batch(
-        (0..call.length).map(|row| first(row).len() + second(row).len()).sum::<usize>() * size_of::<i128>(),
+        (0..call.length).map(|row| first(row).len() + second(row).len()).sum::<usize>()
+            * size_of::<i128>(),
     )?;
-    let values = interleave(&[firsts, seconds], &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
-    let present = (0..call.length).map(|row| call.arguments.iter().any(|argument| !argument.is_null(row)));
-    Ok(list(values, (0..call.length).map(|row| places(row).count()).collect(), Some(present.collect())))
+    let values =
+        interleave(&[firsts, seconds], &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
+    let present =
+        (0..call.length).map(|row| call.arguments.iter().any(|argument| !argument.is_null(row)));
+    Ok(list(
+        values,
+        (0..call.length).map(|row| places(row).count()).collect(),
+        Some(present.collect()),
+    ))
 }
 
 fn without(call: &Call) -> Result<ArrayRef> {
@@ -235,15 +263,20 @@ fn without(call: &Call) -> Result<ArrayRef> {
 /// The elements whose flags, in an array of the same length, are true; null if none is.
 fn flagged(call: &Call) -> Result<ArrayRef> {
     let ((values, range), (flags, flag_range)) = (elements(call, 0), elements(call, 1));
-    let kept = |row| range(row).zip(flag_range(row)).filter(|&(_, flag)| flags.as_boolean().value(flag));
-    let indices: UInt32Array = (0..call.length).flat_map(kept).map(|(index, _)| index as u32).collect();
+    let kept =
+        |row| range(row).zip(flag_range(row)).filter(|&(_, flag)| flags.as_boolean().value(flag));
+    let indices: UInt32Array =
+        (0..call.length).flat_map(kept).map(|(index, _)| index as u32).collect();
     let lengths: Vec<_> = (0..call.length).map(|row| kept(row).count()).collect();
     let present = lengths.iter().map(|&length| length > 0).collect();
     Ok(list(take(values, &indices, None)?, lengths, Some(present)))
 }
 
 /// For each row, one element of the first argument or null.
-fn pick(call: &Call, choose: impl Fn(usize, Range<usize>) -> Result<Option<usize>>) -> Result<ArrayRef> {
+fn pick(
+    call: &Call,
+    choose: impl Fn(usize, Range<usize>) -> Result<Option<usize>>,
+) -> Result<ArrayRef> {
     let (values, range) = elements(call, 0);
     let chosen = |row| match call.arguments.iter().any(|argument| argument.is_null(row)) {
         true => Ok(None),
@@ -252,25 +285,26 @@ fn pick(call: &Call, choose: impl Fn(usize, Range<usize>) -> Result<Option<usize
     Ok(take(values, &(0..call.length).map(chosen).collect::<Result<UInt32Array>>()?, None)?)
 }
 
-/// Whether some element stands to the value in one of the orderings listed, in three-valued logic. The
-/// arguments are the array, the value, the signs `<`, `=` and `>` of value against element that count, and
-/// the elements' type.
+/// Whether some element stands to the value in one of the orderings listed, in three-valued logic.
+/// The arguments are the array, the value, the signs `<`, `=` and `>` of value against element that
+/// count, and the elements' type.
 fn holds(call: &Call) -> Result<ArrayRef> {
     let ((values, range), sought, signs) =
         (elements(call, 0), &call.arguments[1], call.argument::<&str>(2)?(0));
-    let compare: Box<dyn Fn(usize, usize) -> std::cmp::Ordering> = match call.argument::<&str>(3)?(0) {
-        "numeric" => {
-            let (ours, theirs) = (Numeric::reader(&sought.array)?, Numeric::reader(values)?);
-            Box::new(move |left, right| ours(left).compare(&theirs(right)))
-        }
-        "interval" => {
-            let (ours, theirs) = (Interval::reader(&sought.array)?, Interval::reader(values)?);
-            Box::new(move |left, right| {
-                ours(left).total_microseconds().cmp(&theirs(right).total_microseconds())
-            })
-        }
-        _ => arrow::array::make_comparator(&sought.array, values, Default::default())?,
-    };
+    let compare: Box<dyn Fn(usize, usize) -> std::cmp::Ordering> =
+        match call.argument::<&str>(3)?(0) {
+            "numeric" => {
+                let (ours, theirs) = (Numeric::reader(&sought.array)?, Numeric::reader(values)?);
+                Box::new(move |left, right| ours(left).compare(&theirs(right)))
+            }
+            "interval" => {
+                let (ours, theirs) = (Interval::reader(&sought.array)?, Interval::reader(values)?);
+                Box::new(move |left, right| {
+                    ours(left).total_microseconds().cmp(&theirs(right).total_microseconds())
+                })
+            }
+            _ => arrow::array::make_comparator(&sought.array, values, Default::default())?,
+        };
     let counts = ['<', '=', '>'].map(|sign| signs.contains(sign));
     bool::collect(call.length, call.result, |row| {
         let mut unknown = call.arguments[0].is_null(row);
@@ -298,11 +332,15 @@ fn declare_finishers(library: &mut Library) {
     library.internal("discrete_percentile", Returns::ElementOfFirst, |call| {
         let share = call.argument::<f64>(1)?;
         pick(call, |row, mut range| {
-            Ok(range.nth(((fraction(share(row))? * range.len() as f64).ceil() as usize).saturating_sub(1)))
+            Ok(range.nth(
+                ((fraction(share(row))? * range.len() as f64).ceil() as usize).saturating_sub(1),
+            ))
         })
     });
     library.internal("continuous_percentile", Returns::ElementOfFirst, |call| match call.result {
-        DataType::Float64 => interpolate(call, |low: f64, high, part| Ok(low + part * (high - low))),
+        DataType::Float64 => {
+            interpolate(call, |low: f64, high, part| Ok(low + part * (high - low)))
+        }
         _ => interpolate(call, |low: Interval, high, part| {
             low.plus(high.plus(low.negate()?)?.scaled(|gap| gap * part)?)
         }),
@@ -337,8 +375,10 @@ fn interpolate<'c, T: Input<'c> + Output + Copy>(
         let (range, share) = (range(row), fraction(share(row))?);
         let Some(last) = range.len().checked_sub(1) else { return Ok(None) };
         let place = share * last as f64;
-        let (low, high) =
-            (value(range.start + place.floor() as usize), value(range.start + place.ceil() as usize));
+        let (low, high) = (
+            value(range.start + place.floor() as usize),
+            value(range.start + place.ceil() as usize),
+        );
         Ok(Some(if place.fract() == 0.0 { low } else { between(low, high, place.fract())? }))
     })
 }

@@ -1,4 +1,5 @@
-//! Conversions between types. Which of them are implicit, and which need asking for, is the planner's to say.
+//! Conversions between types. Which of them are implicit, and which need asking for, is the
+//! planner's to say.
 
 use arrow::array::{Array, ArrayRef, BinaryViewArray};
 use arrow::row::{RowConverter, SortField};
@@ -9,7 +10,9 @@ use super::{Call, Kernel, Library, Returns};
 use crate::values::calendar::{Date, Instant, Time, Timestamp};
 use crate::values::interval::Interval;
 use crate::values::primitive::{fit_text, parse_float};
-use crate::{ColumnDecoder, ColumnEncoder, Context, Format, Numeric, Result, SqlError, SqlType, TimeZone};
+use crate::{
+    ColumnDecoder, ColumnEncoder, Context, Format, Numeric, Result, SqlError, SqlType, TimeZone,
+};
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
@@ -22,7 +25,9 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(value: f64) -> i16 { narrow::<i16>(whole(value), SqlType::Int2)? }
         "cast"(value: f64) -> i32 { narrow::<i32>(whole(value), SqlType::Int4)? }
         "cast"(value: f64) -> i64 { narrow::<i64>(whole(value), SqlType::Int8)? }
-        "cast"(value: f64) -> f32 { check_float((value as f32).into(), value.is_finite(), value != 0.0)? as f32 }
+        "cast"(value: f64) -> f32 {
+            check_float((value as f32).into(), value.is_finite(), value != 0.0)? as f32
+        }
         "cast"(value: f32) -> Numeric { Numeric::from_float(value.into(), f32::DIGITS as usize)? }
         "cast"(value: f64) -> Numeric { Numeric::from_float(value, f64::DIGITS as usize)? }
         "cast"(value: Numeric) -> Numeric { value }
@@ -38,7 +43,9 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(local: Timestamp) -> Time { local.is_finite().then(|| local.time()) }
         "cast"(local: Timestamp, zone: TimeZone) -> Instant { zone.instant(local) }
         "cast"(instant: Instant, zone: TimeZone) -> Date { zone.local(instant).date() }
-        "cast"(instant: Instant, zone: TimeZone) -> Time { Timestamp(instant.0).is_finite().then(|| zone.local(instant).time()) }
+        "cast"(instant: Instant, zone: TimeZone) -> Time {
+            Timestamp(instant.0).is_finite().then(|| zone.local(instant).time())
+        }
         "cast"(instant: Instant, zone: TimeZone) -> Timestamp { zone.local(instant) }
         "cast"(time: Time) -> Interval { Interval::new(0, 0, time.0)? }
         "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
@@ -49,7 +56,8 @@ pub(super) fn declare(library: &mut Library) {
     library.internal("row_key", Returns::Always(SqlType::Bytea), row_key);
     library.internal("unchanged", Returns::LikeFirst, |call| call.column(0));
     let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
-    library.add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
+    library
+        .add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
     library.internal("first_present", Returns::LikeFirst, |call| {
         let first = call.column(0)?;
         Ok(arrow::compute::kernels::zip::zip(
@@ -59,12 +67,19 @@ pub(super) fn declare(library: &mut Library) {
         )?)
     });
     library.internal("or_default", Returns::LikeFirst, |call| {
-        let (values, default) =
-            (call.column(0)?, datafusion::common::ScalarValue::new_default(call.result)?.to_scalar()?);
-        Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&values)?, &values, &default)?)
+        let (values, default) = (
+            call.column(0)?,
+            datafusion::common::ScalarValue::new_default(call.result)?.to_scalar()?,
+        );
+        Ok(arrow::compute::kernels::zip::zip(
+            &arrow::compute::is_not_null(&values)?,
+            &values,
+            &default,
+        )?)
     });
-    let mut strict =
-        |name: &str, returns, run| drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()));
+    let mut strict = |name: &str, returns, run| {
+        drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()))
+    };
     strict("round_seconds", Returns::LikeFirst, |call| {
         crate::round_column(&call.column(0)?, call.argument::<i32>(1)?(0) as u8)
     });
@@ -79,8 +94,9 @@ pub(super) fn declare(library: &mut Library) {
 
 /// Bytes that are equal for rows whose fields are, nulls included.
 fn row_key(call: &Call) -> Result<ArrayRef> {
-    let columns =
-        (0..call.arguments.len()).map(|position| call.column(position)).collect::<Result<Vec<_>>>()?;
+    let columns = (0..call.arguments.len())
+        .map(|position| call.column(position))
+        .collect::<Result<Vec<_>>>()?;
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
     let rows = RowConverter::new(fields)?.convert_columns(&columns)?;
     Ok(std::sync::Arc::new(BinaryViewArray::from_iter_values(rows.iter().map(|row| row.data()))))
@@ -111,8 +127,10 @@ fn text_of(call: &Call) -> Result<ArrayRef> {
 
 /// From a text, the type's name and the zone.
 fn value_of_text(call: &Call) -> Result<ArrayRef> {
-    let context =
-        Context { time_zone: call.argument::<TimeZone>(2)?(0), now: chrono::Utc::now().timestamp_micros() };
+    let context = Context {
+        time_zone: call.argument::<TimeZone>(2)?(0),
+        now: chrono::Utc::now().timestamp_micros(),
+    };
     let mut decoder = ColumnDecoder::new(named_type(call)?, Format::Text, context);
     let text = call.argument::<&str>(0)?;
     for row in 0..call.length {

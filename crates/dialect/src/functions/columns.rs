@@ -1,4 +1,5 @@
-//! The Rust types that functions take and give, and how each is read from and gathered into an Arrow array.
+//! The Rust types that functions take and give, and how each is read from and gathered into an
+//! Arrow array.
 
 use std::sync::Arc;
 
@@ -7,8 +8,8 @@ use arrow::array::{
     StringViewBuilder,
 };
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
-    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
+    Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
 
 use crate::values::calendar::{Date, Instant, Time, Timestamp};
@@ -46,7 +47,8 @@ macro_rules! primitives {
                 data_type: &DataType,
                 mut compute: impl FnMut(usize) -> Result<Option<Self>>,
             ) -> Result<ArrayRef> {
-                let (mut values, mut nulls) = (vec![Default::default(); length], NullBufferBuilder::new(length));
+                let (mut values, mut nulls) =
+                    (vec![Default::default(); length], NullBufferBuilder::new(length));
                 for (row, slot) in values.iter_mut().enumerate() {
                     match compute(row)? {
                         Some(value) => *slot = $write(value),
@@ -57,7 +59,8 @@ macro_rules! primitives {
                     }
                 }
                 nulls.append_n_non_nulls(length - nulls.len());
-                Ok(Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls.finish()).with_data_type(data_type.clone())))
+                Ok(Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls.finish())
+                    .with_data_type(data_type.clone())))
             }
         }
     )*};
@@ -69,24 +72,35 @@ primitives! {
     i32: SqlType::Int4, Int32Type, i32::from, i32::from;
     i64: SqlType::Int8, Int64Type, i64::from, i64::from;
     i128: SqlType::Decimal { precision: 38, scale: 0 }, Decimal128Type, i128::from, i128::from;
-    f32: SqlType::Float4, Float32Type, f32::from, |value: f32| if value.is_nan() { f32::NAN } else { value };
-    f64: SqlType::Float8, Float64Type, f64::from, |value: f64| if value.is_nan() { f64::NAN } else { value };
+    f32: SqlType::Float4, Float32Type, f32::from, |value: f32| if value.is_nan() {
+        f32::NAN
+    } else {
+        value
+    };
+    f64: SqlType::Float8, Float64Type, f64::from, |value: f64| if value.is_nan() {
+        f64::NAN
+    } else {
+        value
+    };
     Date: SqlType::Date, Date32Type, Date, |date: Date| date.0;
     Time: SqlType::Time, Time64MicrosecondType, Time, |time: Time| time.0;
-    Timestamp: SqlType::Timestamp, TimestampMicrosecondType, Timestamp, |timestamp: Timestamp| timestamp.0;
+    Timestamp: SqlType::Timestamp, TimestampMicrosecondType, Timestamp,
+        |timestamp: Timestamp| timestamp.0;
     Instant: SqlType::TimestampTz, TimestampMicrosecondType, Instant, |instant: Instant| instant.0;
     Interval: SqlType::Interval, IntervalMonthDayNanoType, Interval::from, Interval::into;
 }
 
-/// Each value is bounded by itself, but a batch of thousands of the longest would not fit in memory.
+/// Each value is bounded by itself, but a batch of thousands of the longest would not fit in
+/// memory.
 const MAX_BATCH_BYTES: usize = 256 << 20;
 
 /// A batch of results of this size is small, so none of them needs a checkpoint.
 const MAX_UNCHECKED_BYTES: usize = 128;
 
 pub fn check_batch(bytes: usize) -> Result<()> {
-    let too_much =
-        || SqlState::OUT_OF_MEMORY.error("a function's results for one batch of rows exceed 256 MiB");
+    let too_much = || {
+        SqlState::OUT_OF_MEMORY.error("a function's results for one batch of rows exceed 256 MiB")
+    };
     if bytes <= MAX_BATCH_BYTES { Ok(()) } else { Err(too_much()) }
 }
 
@@ -148,7 +162,8 @@ impl<'a> Input<'a> for &'a [u8] {
     }
 }
 
-/// Any exact number is read directly, so that none need be converted to the held form only to be decoded.
+/// Any exact number is read directly, so that none need be converted to the held form only to be
+/// decoded.
 impl<'a> Input<'a> for Numeric {
     const TYPE: SqlType = SqlType::Numeric;
     fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {

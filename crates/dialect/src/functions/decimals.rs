@@ -1,5 +1,6 @@
-//! Exact arithmetic on fixed-scale decimals. The planner chooses each result's scale by PostgreSQL's rules and
-//! passes it as the type of the last argument. A result that needs more than 38 digits is refused.
+//! Exact arithmetic on fixed-scale decimals. The planner chooses each result's scale by
+//! PostgreSQL's rules and passes it as the type of the last argument. A result that needs more than
+//! 38 digits is refused.
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::{DataType, Decimal128Type};
@@ -13,8 +14,9 @@ pub(super) fn declare(library: &mut Library) {
     functions! { library;
         "greater_scale"(one: i32, other: i32) -> i32 { one.max(other) }
     }
-    let mut strict =
-        |name: &str, returns, run| drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()));
+    let mut strict = |name: &str, returns, run| {
+        drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()))
+    };
     strict("decimal_add", Returns::LikeLast, |call| add(call, 1));
     strict("decimal_subtract", Returns::LikeLast, |call| add(call, -1));
     strict("decimal_multiply", Returns::LikeLast, multiply);
@@ -66,7 +68,9 @@ fn binary(call: &Call, compute: impl Fn(i128, i128) -> Option<i128>) -> Result<A
 
 /// What brings each operand to the result's scale.
 fn factors(call: &Call) -> [i128; 2] {
-    [0, 1].map(|position| POWERS_OF_TEN[(Call::shape(call.result).scale - scale_of(call, position)) as usize])
+    [0, 1].map(|position| {
+        POWERS_OF_TEN[(Call::shape(call.result).scale - scale_of(call, position)) as usize]
+    })
 }
 
 fn is_short(value: i128) -> bool {
@@ -106,10 +110,13 @@ fn multiply(call: &Call) -> Result<ArrayRef> {
 fn modulo(call: &Call) -> Result<ArrayRef> {
     let [left_factor, right_factor] = factors(call);
     let (left, right) = (call.argument::<i128>(0)?, call.argument::<i128>(1)?);
-    call.rows(|row| match (left(row).checked_mul(left_factor), right(row).checked_mul(right_factor)) {
-        (_, Some(0)) => Err(SqlError::division_by_zero()),
-        (dividend, divisor) => {
-            within_38_digits(dividend.zip(divisor).map(|(dividend, divisor)| dividend % divisor)).map(Some)
+    call.rows(|row| {
+        match (left(row).checked_mul(left_factor), right(row).checked_mul(right_factor)) {
+            (_, Some(0)) => Err(SqlError::division_by_zero()),
+            (dividend, divisor) => within_38_digits(
+                dividend.zip(divisor).map(|(dividend, divisor)| dividend % divisor),
+            )
+            .map(Some),
         }
     })
 }
@@ -119,11 +126,13 @@ fn from_integer(call: &Call) -> Result<ArrayRef> {
     call.rows(|row| target.refit(value(row).into(), 0).map(Some))
 }
 
-/// The value of the result's type that stands in for any number in a comparison with that type: the nearest
-/// one below or above it, or the equal one. Where there is none, it is just outside the type's range.
+/// The value of the result's type that stands in for any number in a comparison with that type: the
+/// nearest one below or above it, or the equal one. Where there is none, it is just outside the
+/// type's range.
 fn neighbour(call: &Call, rounding: Option<Rounding>) -> Result<ArrayRef> {
     let (target, value) = (Call::shape(call.result), call.argument::<Numeric>(0)?);
-    let nearest = |value: &Numeric, rounding| match value.to_unscaled(target.scale as u32, rounding) {
+    let nearest = |value: &Numeric, rounding| match value.to_unscaled(target.scale as u32, rounding)
+    {
         Some(unscaled) => unscaled.clamp(-target.limit(), target.limit()),
         None => target.limit() * i128::from(value.signum()),
     };

@@ -1,13 +1,15 @@
 //! The fields of dates, times and intervals: `extract`, `date_part` and `date_trunc`.
 //!
-//! A field has a fixed scale, so `extract` gives a decimal: whole for most fields, and to the microsecond
-//! for seconds and the epoch.
+//! A field has a fixed scale, so `extract` gives a decimal: whole for most fields, and to the
+//! microsecond for seconds and the epoch.
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 
 use super::{Call, Kernel, Library, Returns};
-use crate::values::calendar::{DAY, Date, FIRST_DAY, HOUR, Instant, MINUTE, SECOND, Time, Timestamp};
+use crate::values::calendar::{
+    DAY, Date, FIRST_DAY, HOUR, Instant, MINUTE, SECOND, Time, Timestamp,
+};
 use crate::values::interval::{Interval, Unit};
 use crate::{Result, SqlError, SqlType, TimeZone};
 
@@ -39,9 +41,9 @@ impl Field {
             "timezone" => Field::Zone(Unit::Second),
             "timezone_hour" => Field::Zone(Unit::Hour),
             "timezone_minute" => Field::Zone(Unit::Minute),
-            word => {
-                Field::Unit(Unit::parse(word).ok_or_else(|| SqlError::invalid_parameter(unit("recognized")))?)
-            }
+            word => Field::Unit(
+                Unit::parse(word).ok_or_else(|| SqlError::invalid_parameter(unit("recognized")))?,
+            ),
         };
         let supported = match (field, source) {
             (Field::Epoch, _) => true,
@@ -128,21 +130,31 @@ impl Field {
 
 pub(super) fn declare(library: &mut Library) {
     library.add(Kernel::new("extract_field".to_owned(), Returns::LikeLast, extract).strict());
-    library.overload(&["date_trunc"], &[SqlType::Text, SqlType::Timestamp], SqlType::Timestamp, |call| {
-        let (unit, local) = (unit_reader(call, SqlType::Timestamp)?, call.argument::<Timestamp>(1)?);
-        call.rows(|row| truncate(local(row), unit(row)?).map(Some))
-    });
+    library.overload(
+        &["date_trunc"],
+        &[SqlType::Text, SqlType::Timestamp],
+        SqlType::Timestamp,
+        |call| {
+            let (unit, local) =
+                (unit_reader(call, SqlType::Timestamp)?, call.argument::<Timestamp>(1)?);
+            call.rows(|row| truncate(local(row), unit(row)?).map(Some))
+        },
+    );
     let arguments = [SqlType::Text, SqlType::TimestampTz, SqlType::Unknown];
     library.overload(&["date_trunc"], &arguments, SqlType::TimestampTz, |call| {
-        let (unit, instant) = (unit_reader(call, SqlType::TimestampTz)?, call.argument::<Instant>(1)?);
+        let (unit, instant) =
+            (unit_reader(call, SqlType::TimestampTz)?, call.argument::<Instant>(1)?);
         let zone = call.argument::<TimeZone>(2)?;
         call.rows(|row| truncate_instant(instant(row), unit(row)?, zone(row)).map(Some))
     });
     functions! { library;
         "date_trunc"(unit: &str, instant: Instant, zone: &str) -> Instant {
-            truncate_instant(instant, parse_unit(unit, SqlType::TimestampTz)?, TimeZone::named(zone)?)?
+            truncate_instant(instant, parse_unit(unit, SqlType::TimestampTz)?,
+                TimeZone::named(zone)?)?
         }
-        "date_trunc"(unit: &str, span: Interval) -> Interval { span.truncate(parse_unit(unit, SqlType::Interval)?) }
+        "date_trunc"(unit: &str, span: Interval) -> Interval {
+            span.truncate(parse_unit(unit, SqlType::Interval)?)
+        }
     }
 }
 
@@ -160,7 +172,11 @@ fn extract(call: &Call) -> Result<ArrayRef> {
             call.rows(|row| Ok(Some(i128::from(field.of_time(time(row).0)))))
         }
         DataType::Timestamp(_, zoned) => {
-            let zone = if zoned.is_some() { call.argument::<TimeZone>(2)?(0) } else { TimeZone::default() };
+            let zone = if zoned.is_some() {
+                call.argument::<TimeZone>(2)?(0)
+            } else {
+                TimeZone::default()
+            };
             let instant = call.argument::<Instant>(1)?;
             call.rows(|row| Ok(Some(i128::from(field.of_timestamp(instant(row), zone)?))))
         }
@@ -174,14 +190,17 @@ fn extract(call: &Call) -> Result<ArrayRef> {
 fn parse_unit(name: &str, source: SqlType) -> Result<Unit> {
     match Field::parse(name, source)? {
         Field::Unit(unit) => Ok(unit),
-        _ => Err(SqlError::invalid_parameter(format!("unit \"{name}\" not recognized for type {source}"))),
+        _ => Err(SqlError::invalid_parameter(format!(
+            "unit \"{name}\" not recognized for type {source}"
+        ))),
     }
 }
 
 /// The unit named by the first argument, which is parsed only once if it is a constant.
 fn unit_reader(call: &Call, source: SqlType) -> Result<impl Fn(usize) -> Result<Unit>> {
     let name = call.argument::<&str>(0)?;
-    let constant = (call.arguments[0].array.len() == 1).then(|| parse_unit(name(0), source).ok()).flatten();
+    let constant =
+        (call.arguments[0].array.len() == 1).then(|| parse_unit(name(0), source).ok()).flatten();
     Ok(move |row| constant.map_or_else(|| parse_unit(name(row), source), Ok))
 }
 
@@ -201,9 +220,14 @@ fn truncate(local: Timestamp, unit: Unit) -> Result<Timestamp> {
     Date::from_civil(months.div_euclid(12), months.rem_euclid(12) + 1, 1)?.midnight()
 }
 
-/// Within a day the offset is kept, so that the two hours that share a name when clocks go back stay apart.
+/// Within a day the offset is kept, so that the two hours that share a name when clocks go back
+/// stay apart.
 fn truncate_instant(instant: Instant, unit: Unit, zone: TimeZone) -> Result<Instant> {
     let local = zone.local(instant);
     let truncated = truncate(local, unit)?;
-    Ok(if unit < Unit::Day { Instant(instant.0 - (local.0 - truncated.0)) } else { zone.instant(truncated) })
+    Ok(if unit < Unit::Day {
+        Instant(instant.0 - (local.0 - truncated.0))
+    } else {
+        zone.instant(truncated)
+    })
 }

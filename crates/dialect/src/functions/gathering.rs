@@ -1,7 +1,7 @@
 //! DataFusion's `array_agg`, made to own up to its memory.
 //!
-//! It counts 16 bytes for a text of any length, so a `string_agg` could grow without the pool's knowing. As a window
-//! function it is counted by nobody, and gives every row a copy of its frame.
+//! It counts 16 bytes for a text of any length, so a `string_agg` could grow without the pool's
+//! knowing. As a window function it is counted by nobody, and gives every row a copy of its frame.
 
 use std::sync::{Arc, LazyLock};
 
@@ -83,14 +83,21 @@ impl AggregateUDFImpl for Gather {
         let counts_itself = arguments.is_distinct || !arguments.order_bys.is_empty();
         let inner = self.inner.accumulator(arguments)?;
         let is_window = self.is_window;
-        Ok(if counts_itself { inner } else { Box::new(OneGroup { inner, is_window, rows: 0, bytes: 0 }) })
+        Ok(if counts_itself {
+            inner
+        } else {
+            Box::new(OneGroup { inner, is_window, rows: 0, bytes: 0 })
+        })
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
         self.inner.groups_accumulator_supported(arguments)
     }
 
-    fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+    fn create_groups_accumulator(
+        &self,
+        arguments: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
         let inner = self.inner.create_groups_accumulator(arguments)?;
         Ok(Box::new(Groups { inner, groups: 0, bytes: 0 }))
     }
@@ -128,7 +135,10 @@ impl Accumulator for OneGroup {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         if self.is_window && self.rows.saturating_mul(self.bytes) > MAX_FRAME_COPIES_BYTES {
-            return resources_err!("a frame of {} rows is too large to gather for each of them", self.rows);
+            return resources_err!(
+                "a frame of {} rows is too large to gather for each of them",
+                self.rows
+            );
         }
         self.inner.evaluate()
     }
@@ -137,7 +147,8 @@ impl Accumulator for OneGroup {
         self.inner.state()
     }
 
-    /// The inner count is of the views, and stands here for the copy that is made of them at the end.
+    /// The inner count is of the views, and stands here for the copy that is made of them at the
+    /// end.
     fn size(&self) -> usize {
         self.inner.size() + self.bytes
     }
@@ -169,7 +180,8 @@ impl GroupsAccumulator for Groups {
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
         let emitted = self.inner.evaluate(emit_to)?;
         self.groups = self.groups.saturating_sub(emitted.len());
-        self.bytes = if self.groups == 0 { 0 } else { self.bytes.saturating_sub(held_bytes(&emitted)) };
+        self.bytes =
+            if self.groups == 0 { 0 } else { self.bytes.saturating_sub(held_bytes(&emitted)) };
         Ok(emitted)
     }
 
@@ -177,7 +189,11 @@ impl GroupsAccumulator for Groups {
         Ok(vec![self.evaluate(emit_to)?])
     }
 
-    fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+    fn convert_to_state(
+        &self,
+        values: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
         self.inner.convert_to_state(values, filter)
     }
 

@@ -1,7 +1,7 @@
 //! A plain Rust function over columns, dressed as a DataFusion scalar function.
 //!
-//! The planner has already coerced the arguments, so a kernel accepts any types and checks none. A constant
-//! argument stays an array of one value and is never repeated to the batch's length.
+//! The planner has already coerced the arguments, so a kernel accepts any types and checks none. A
+//! constant argument stays an array of one value and is never repeated to the batch's length.
 
 use std::hash::{Hash, Hasher};
 
@@ -19,8 +19,8 @@ use crate::error::checkpoint_or_unwind;
 use crate::values::decimal::Shape;
 use crate::{Result, SqlError, SqlType, checkpoint, reserve};
 
-/// A function may go through, or copy, a constant array for each row. It is given no more rows at a time than
-/// make this much.
+/// A function may go through, or copy, a constant array for each row. It is given no more rows at a
+/// time than make this much.
 const MAX_EXPANDED_BYTES: usize = 4 << 20;
 
 /// A constant owns its bytes, and is cloned wherever it is used.
@@ -82,9 +82,16 @@ impl Kernel {
         Ok(ScalarValue::try_from_array(&value, 0)?)
     }
 
-    fn run_on(&self, values: Vec<ColumnarValue>, length: usize, result: &DataType) -> Result<ArrayRef> {
+    fn run_on(
+        &self,
+        values: Vec<ColumnarValue>,
+        length: usize,
+        result: &DataType,
+    ) -> Result<ArrayRef> {
         let argument = |value| match value {
-            ColumnarValue::Scalar(constant) => Ok(Argument { array: constant.to_array()?, mask: 0 }),
+            ColumnarValue::Scalar(constant) => {
+                Ok(Argument { array: constant.to_array()?, mask: 0 })
+            }
             ColumnarValue::Array(array) => Ok(Argument { array, mask: usize::MAX }),
         };
         checkpoint()?;
@@ -100,9 +107,12 @@ impl Kernel {
     }
 
     fn run_checked(&self, call: &Call) -> Result<ArrayRef> {
-        // The elements of an array may all be views of one long text, which a function may write out for each.
+        // The elements of an array may all be views of one long text, which a function may write
+        // out for each.
         let text_bytes = |argument: &Argument| match argument.array.data_type() {
-            DataType::List(element) if !element.data_type().is_primitive() => held_bytes(&argument.array),
+            DataType::List(element) if !element.data_type().is_primitive() => {
+                held_bytes(&argument.array)
+            }
             _ => 0,
         };
         reserve(2 * call.arguments.iter().map(text_bytes).sum::<usize>())?;
@@ -112,7 +122,8 @@ impl Kernel {
 }
 
 impl PartialEq for Kernel {
-    /// The binder and the optimizer compare and hash expressions in loops of their own, which this can stop.
+    /// The binder and the optimizer compare and hash expressions in loops of their own, which this
+    /// can stop.
     fn eq(&self, other: &Kernel) -> bool {
         checkpoint_or_unwind();
         self.name == other.name
@@ -142,14 +153,19 @@ impl ScalarUDFImpl for Kernel {
     }
 
     fn return_type(&self, types: &[DataType]) -> EngineResult<DataType> {
-        // The optimizer asks this all the time, even in the midst of one rule's work on one expression.
+        // The optimizer asks this all the time, even in the midst of one rule's work on one
+        // expression.
         checkpoint()?;
         Ok(match (&self.returns, types) {
             (Returns::Always(sql_type), _) => sql_type.arrow(),
             (Returns::LikeFirst, [like, ..]) | (Returns::LikeLast, [.., like]) => like.clone(),
             (Returns::ArrayOfFirst, [first, ..]) => DataType::new_list(first.clone(), true),
             (Returns::ElementOfFirst, [DataType::List(element), ..]) => element.data_type().clone(),
-            _ => return Err(SqlError::internal(format!("{} cannot take {types:?}", self.name)).into()),
+            _ => {
+                return Err(
+                    SqlError::internal(format!("{} cannot take {types:?}", self.name)).into()
+                );
+            }
         })
     }
 
@@ -158,11 +174,15 @@ impl ScalarUDFImpl for Kernel {
         if call.number_rows == 0 {
             return Ok(ColumnarValue::Array(arrow::array::new_empty_array(result)));
         }
-        // The optimiser learns whether a condition rejects nulls by running it on a column of no type.
+        // The optimiser learns whether a condition rejects nulls by running it on a column of no
+        // type.
         if call.args.iter().any(|value| value.data_type().is_null()) {
             return match self.strict {
                 true => Ok(ColumnarValue::Array(new_null_array(result, call.number_rows))),
-                false => Err(SqlError::internal(format!("{} was given a null of no type", self.name)).into()),
+                false => {
+                    Err(SqlError::internal(format!("{} was given a null of no type", self.name))
+                        .into())
+                }
             };
         }
         let constant = call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_)));
@@ -252,14 +272,18 @@ impl Call<'_> {
         self.arguments.iter().any(|Argument { array, .. }| match array.data_type() {
             DataType::Utf8View => {
                 let texts = array.as_string_view();
-                !texts.data_buffers().is_empty() && texts.lengths().max() > Some(MAX_SHORT_TEXT_BYTES)
+                !texts.data_buffers().is_empty()
+                    && texts.lengths().max() > Some(MAX_SHORT_TEXT_BYTES)
             }
             other => !other.is_primitive() && *other != DataType::Boolean,
         })
     }
 
     /// Computes each row whose arguments are all present; the others are null.
-    pub fn rows<T: Output>(&self, mut compute: impl FnMut(usize) -> Result<Option<T>>) -> Result<ArrayRef> {
+    pub fn rows<T: Output>(
+        &self,
+        mut compute: impl FnMut(usize) -> Result<Option<T>>,
+    ) -> Result<ArrayRef> {
         let checks_each_row = self.may_be_slow();
         let mut compute = |row| {
             if checks_each_row {
@@ -269,24 +293,24 @@ impl Call<'_> {
         };
         match self.nulls() {
             None => T::collect(self.length, self.result, compute),
-            Some(nulls) if nulls.null_count() == self.length => Ok(new_null_array(self.result, self.length)),
-            Some(nulls) => {
-                T::collect(
-                    self.length,
-                    self.result,
-                    |row| if nulls.is_null(row) { Ok(None) } else { compute(row) },
-                )
+            Some(nulls) if nulls.null_count() == self.length => {
+                Ok(new_null_array(self.result, self.length))
             }
+            Some(nulls) => T::collect(self.length, self.result, |row| {
+                if nulls.is_null(row) { Ok(None) } else { compute(row) }
+            }),
         }
     }
 
-    /// Combines the first two arguments in a loop without branches. `combine` also says whether its answer
-    /// holds; if any does not, perhaps for the junk under a null, the caller must go row by row.
+    /// Combines the first two arguments in a loop without branches. `combine` also says whether its
+    /// answer holds; if any does not, perhaps for the junk under a null, the caller must go row by
+    /// row.
     pub fn quickly<T: ArrowPrimitiveType>(
         &self,
         combine: impl Fn(T::Native, T::Native) -> (T::Native, bool),
     ) -> Option<ArrayRef> {
-        let values = |position: usize| &self.arguments[position].array.as_primitive::<T>().values()[..];
+        let values =
+            |position: usize| &self.arguments[position].array.as_primitive::<T>().values()[..];
         let mut holds = true;
         let mut step = |left, right| {
             let (value, fine) = combine(left, right);
@@ -296,10 +320,12 @@ impl Call<'_> {
         let results: Vec<T::Native> = match (values(0), values(1)) {
             (lefts, &[right]) => lefts.iter().map(|&left| step(left, right)).collect(),
             (&[left], rights) => rights.iter().map(|&right| step(left, right)).collect(),
-            (lefts, rights) => lefts.iter().zip(rights).map(|(&left, &right)| step(left, right)).collect(),
+            (lefts, rights) => {
+                lefts.iter().zip(rights).map(|(&left, &right)| step(left, right)).collect()
+            }
         };
-        let array =
-            PrimitiveArray::<T>::new(results.into(), self.nulls()).with_data_type(self.result.clone());
+        let array = PrimitiveArray::<T>::new(results.into(), self.nulls())
+            .with_data_type(self.result.clone());
         holds.then(|| std::sync::Arc::new(array) as ArrayRef)
     }
 }

@@ -1,13 +1,16 @@
 //! The functions and operators whose answers are PostgreSQL's own.
 //!
-//! Each is a [`Kernel`] with a unique name, so a plan that reaches a worker finds it again by that name.
-//! Those that SQL can name are also listed as overloads, which the planner chooses among as PostgreSQL
-//! does. Operators are overloads of names such as `add`, and casts are overloads of `cast`.
+//! Each is a [`Kernel`] with a unique name, so a plan that reaches a worker finds it again by that
+//! name. Those that SQL can name are also listed as overloads, which the planner chooses among as
+//! PostgreSQL does. Operators are overloads of names such as `add`, and casts are overloads of
+//! `cast`.
 
-/// Declares strict functions of one row. The SQL signature follows from the Rust types; a last argument of
-/// type `TimeZone` is supplied by the planner. A body gives its type, or an `Option` of it, and may use `?`.
+/// Declares strict functions of one row. The SQL signature follows from the Rust types; a last
+/// argument of type `TimeZone` is supplied by the planner. A body gives its type, or an `Option` of
+/// it, and may use `?`.
 macro_rules! functions {
-    ($library:ident; $($($name:literal)|+ ($($argument:ident: $type:ty),*) -> $result:ty $body:block)*) => {$(
+    ($library:ident; $($($name:literal)|+ ($($argument:ident: $type:ty),*)
+        -> $result:ty $body:block)*) => {$(
         $library.overload(
             &[$($name),+],
             &[$(<$type as $crate::functions::Input>::TYPE),*],
@@ -146,8 +149,12 @@ impl Library {
         }
         let (function, takes_zone) = (self.add(kernel), parameters.len() < arguments.len());
         for name in names {
-            let overload =
-                Overload { parameters: parameters.clone(), takes_zone, returns, function: function.clone() };
+            let overload = Overload {
+                parameters: parameters.clone(),
+                takes_zone,
+                returns,
+                function: function.clone(),
+            };
             self.overloads.entry(name).or_default().push(overload);
         }
     }
@@ -172,8 +179,8 @@ pub fn call(name: &str, arguments: impl Into<Vec<Expr>>) -> Expr {
 }
 
 impl Function {
-    /// A call, or its value if the arguments are constants. A failure is left for execution, which may never
-    /// reach it.
+    /// A call, or its value if the arguments are constants. A failure is left for execution, which
+    /// may never reach it.
     pub fn apply(&self, arguments: Vec<Expr>) -> Expr {
         match self.kernel.fold(&arguments) {
             Some(Ok(value)) => Expr::Literal(value, None),
@@ -189,14 +196,18 @@ impl Function {
     }
 }
 
-/// The value of an expression that is made of constants and these functions, with the error if it fails.
+/// The value of an expression that is made of constants and these functions, with the error if it
+/// fails.
 pub fn evaluate(expr: &Expr) -> Option<Result<datafusion::common::ScalarValue>> {
     match expr {
         Expr::Literal(value, _) => Some(Ok(value.clone())),
         Expr::ScalarFunction(call) => {
-            let arguments: Result<Vec<_>> = call.args.iter().map(evaluate).collect::<Option<_>>()?;
+            let arguments: Result<Vec<_>> =
+                call.args.iter().map(evaluate).collect::<Option<_>>()?;
             let arguments = match arguments {
-                Ok(values) => values.into_iter().map(|value| Expr::Literal(value, None)).collect::<Vec<_>>(),
+                Ok(values) => {
+                    values.into_iter().map(|value| Expr::Literal(value, None)).collect::<Vec<_>>()
+                }
                 Err(error) => return Some(Err(error)),
             };
             LIBRARY.by_name.get(call.name())?.kernel.fold(&arguments)

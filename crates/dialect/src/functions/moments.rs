@@ -40,7 +40,11 @@ impl Moments {
         let (count, sum_x, sum_y) =
             (self.count + later.count, self.sum_x + later.sum_x, self.sum_y + later.sum_y);
         let (dx, dy, weight) = match later.count {
-            1.0 => (later.sum_x * count - sum_x, later.sum_y * count - sum_y, 1.0 / (count * self.count)),
+            1.0 => (
+                later.sum_x * count - sum_x,
+                later.sum_y * count - sum_y,
+                1.0 / (count * self.count),
+            ),
             _ => (
                 self.sum_x / self.count - later.sum_x / later.count,
                 self.sum_y / self.count - later.sum_y / later.count,
@@ -54,13 +58,18 @@ impl Moments {
             merged.yy += later.yy + dy * dy * weight;
             merged.xy += later.xy + dx * dy * weight;
         } else {
-            merged.xx +=
-                later.xx + if later.count == 1.0 { dx * dx / (count * self.count) } else { dx * dx * weight };
+            merged.xx += later.xx
+                + if later.count == 1.0 {
+                    dx * dx / (count * self.count)
+                } else {
+                    dx * dx * weight
+                };
         }
         if (merged.sum_x + merged.sum_y + merged.xx + merged.yy + merged.xy).is_finite() {
             return Ok(merged);
         }
-        // An infinite input has already made its products NaN, so what is infinite here has overflowed.
+        // An infinite input has already made its products NaN, so what is infinite here has
+        // overflowed.
         let is_finite = |one: f64, other: f64| one.is_finite() && other.is_finite();
         check_float(merged.sum_x, is_finite(self.sum_x, later.sum_x), false)?;
         check_float(merged.sum_y, is_finite(self.sum_y, later.sum_y), false)?;
@@ -101,7 +110,8 @@ impl<'a> Input<'a> for Moments {
         let bytes = <&[u8]>::reader(array)?;
         Ok(move |index| {
             let (words, _) = bytes(index).as_chunks();
-            let [count, sum_x, sum_y, xx, yy, xy] = std::array::from_fn(|at| f64::from_le_bytes(words[at]));
+            let [count, sum_x, sum_y, xx, yy, xy] =
+                std::array::from_fn(|at| f64::from_le_bytes(words[at]));
             Moments { count, sum_x, sum_y, xx, yy, xy }
         })
     }

@@ -15,65 +15,111 @@ use crate::{Result, SqlError, SqlState, SqlType};
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
-        "regexp_like"(text: &str, pattern: &str) -> bool { with(pattern, "", |regexp| regexp.is_match(text))? }
-        "regexp_like"(text: &str, pattern: &str, flags: &str) -> bool { with(pattern, once(flags)?, |regexp| regexp.is_match(text))? }
+        "regexp_like"(text: &str, pattern: &str) -> bool {
+            with(pattern, "", |regexp| regexp.is_match(text))?
+        }
+        "regexp_like"(text: &str, pattern: &str, flags: &str) -> bool {
+            with(pattern, once(flags)?, |regexp| regexp.is_match(text))?
+        }
         "substring"(text: &str, pattern: &str) -> &str { substring(text, pattern)? }
-        "substring"(text: &str, pattern: &str, escape: &str) -> &str { substring(text, &similar(pattern, escape)?)? }
-        "regexp_replace"(text: &str, pattern: &str, new: &str) -> String { replace(text, pattern, new, 1, None, "")? }
-        "regexp_replace"(text: &str, pattern: &str, new: &str, flags: &str) -> String { replace(text, pattern, new, 1, None, flags)? }
-        "regexp_replace"(text: &str, pattern: &str, new: &str, start: i32) -> String { replace(text, pattern, new, start, None, "")? }
-        "regexp_replace"(text: &str, pattern: &str, new: &str, start: i32, nth: i32) -> String { replace(text, pattern, new, start, Some(nth), "")? }
-        "regexp_replace"(text: &str, pattern: &str, new: &str, start: i32, nth: i32, flags: &str) -> String {
+        "substring"(text: &str, pattern: &str, escape: &str) -> &str {
+            substring(text, &similar(pattern, escape)?)?
+        }
+        "regexp_replace"(text: &str, pattern: &str, new: &str) -> String {
+            replace(text, pattern, new, 1, None, "")?
+        }
+        "regexp_replace"(text: &str, pattern: &str, new: &str, flags: &str) -> String {
+            replace(text, pattern, new, 1, None, flags)?
+        }
+        "regexp_replace"(text: &str, pattern: &str, new: &str, start: i32) -> String {
+            replace(text, pattern, new, start, None, "")?
+        }
+        "regexp_replace"(text: &str, pattern: &str, new: &str, start: i32, nth: i32) -> String {
+            replace(text, pattern, new, start, Some(nth), "")?
+        }
+        "regexp_replace"(text: &str, pattern: &str, new: &str, start: i32, nth: i32, flags: &str)
+            -> String {
             replace(text, pattern, new, start, Some(nth), flags)?
         }
-        "regexp_match"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regexp| next_groups(&mut regexp.search(text, 0), text))? }
+        "regexp_match"(text: &str, pattern: &str) -> Texts {
+            with(pattern, "", |regexp| next_groups(&mut regexp.search(text, 0), text))?
+        }
         "regexp_match"(text: &str, pattern: &str, flags: &str) -> Texts {
             with(pattern, once(flags)?, |regexp| next_groups(&mut regexp.search(text, 0), text))?
         }
-        "regexp_split_to_array"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regexp| split(text, regexp))? }
-        "regexp_split_to_array"(text: &str, pattern: &str, flags: &str) -> Texts { with(pattern, once(flags)?, |regexp| split(text, regexp))? }
+        "regexp_split_to_array"(text: &str, pattern: &str) -> Texts {
+            with(pattern, "", |regexp| split(text, regexp))?
+        }
+        "regexp_split_to_array"(text: &str, pattern: &str, flags: &str) -> Texts {
+            with(pattern, once(flags)?, |regexp| split(text, regexp))?
+        }
         // Each match is written as an array, for the planner to make a row of.
-        "regexp_matches "(text: &str, pattern: &str, flags: &str) -> Texts { all_groups(text, pattern, flags)? }
+        "regexp_matches "(text: &str, pattern: &str, flags: &str) -> Texts {
+            all_groups(text, pattern, flags)?
+        }
         "regexp_count"(text: &str, pattern: &str) -> i32 { count(text, pattern, 1, "")? }
-        "regexp_count"(text: &str, pattern: &str, start: i32) -> i32 { count(text, pattern, start, "")? }
-        "regexp_count"(text: &str, pattern: &str, start: i32, flags: &str) -> i32 { count(text, pattern, start, flags)? }
-        "regexp_substr"(text: &str, pattern: &str) -> &str { nth_match(text, pattern, 1, 1, "", 0)?.map(|at| &text[at]) }
-        "regexp_substr"(text: &str, pattern: &str, start: i32) -> &str { nth_match(text, pattern, start, 1, "", 0)?.map(|at| &text[at]) }
-        "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32) -> &str { nth_match(text, pattern, start, nth, "", 0)?.map(|at| &text[at]) }
+        "regexp_count"(text: &str, pattern: &str, start: i32) -> i32 {
+            count(text, pattern, start, "")?
+        }
+        "regexp_count"(text: &str, pattern: &str, start: i32, flags: &str) -> i32 {
+            count(text, pattern, start, flags)?
+        }
+        "regexp_substr"(text: &str, pattern: &str) -> &str {
+            nth_match(text, pattern, 1, 1, "", 0)?.map(|at| &text[at])
+        }
+        "regexp_substr"(text: &str, pattern: &str, start: i32) -> &str {
+            nth_match(text, pattern, start, 1, "", 0)?.map(|at| &text[at])
+        }
+        "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32) -> &str {
+            nth_match(text, pattern, start, nth, "", 0)?.map(|at| &text[at])
+        }
         "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32, flags: &str) -> &str {
             nth_match(text, pattern, start, nth, flags, 0)?.map(|at| &text[at])
         }
-        "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32, flags: &str, group: i32) -> &str {
+        "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32, flags: &str, group: i32)
+            -> &str {
             nth_match(text, pattern, start, nth, flags, group)?.map(|at| &text[at])
         }
-        "regexp_instr"(text: &str, pattern: &str) -> i32 { place(text, nth_match(text, pattern, 1, 1, "", 0)?, 0)? }
-        "regexp_instr"(text: &str, pattern: &str, start: i32) -> i32 { place(text, nth_match(text, pattern, start, 1, "", 0)?, 0)? }
-        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32) -> i32 { place(text, nth_match(text, pattern, start, nth, "", 0)?, 0)? }
+        "regexp_instr"(text: &str, pattern: &str) -> i32 {
+            place(text, nth_match(text, pattern, 1, 1, "", 0)?, 0)?
+        }
+        "regexp_instr"(text: &str, pattern: &str, start: i32) -> i32 {
+            place(text, nth_match(text, pattern, start, 1, "", 0)?, 0)?
+        }
+        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32) -> i32 {
+            place(text, nth_match(text, pattern, start, nth, "", 0)?, 0)?
+        }
         "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32, end: i32) -> i32 {
             place(text, nth_match(text, pattern, start, nth, "", 0)?, end)?
         }
-        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32, end: i32, flags: &str) -> i32 {
+        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32, end: i32, flags: &str)
+            -> i32 {
             place(text, nth_match(text, pattern, start, nth, flags, 0)?, end)?
         }
-        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32, end: i32, flags: &str, group: i32) -> i32 {
+        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32, end: i32, flags: &str,
+            group: i32) -> i32 {
             place(text, nth_match(text, pattern, start, nth, flags, group)?, end)?
         }
         "similar_to_escape"(pattern: &str) -> String { similar(pattern, "\\")? }
         "similar_to_escape"(pattern: &str, escape: &str) -> String { similar(pattern, escape)? }
         "like_escape"(pattern: &str, escape: &str) -> String { with_backslashes(pattern, escape)? }
     }
-    library.add(Kernel::new(LIKE_PIECES.to_owned(), Returns::Always(SqlType::Bool), like_pieces).strict());
+    library.add(
+        Kernel::new(LIKE_PIECES.to_owned(), Returns::Always(SqlType::Bool), like_pieces).strict(),
+    );
 }
 
 /// `LIKE` with a constant pattern whose only wildcard is `%`, and which has at least one.
 pub const LIKE_PIECES: &str = "like_pieces";
 
-/// Searching for each piece in turn is several times quicker than the regular expression that Arrow would build.
+/// Searching for each piece in turn is several times quicker than the regular expression that Arrow
+/// would build.
 fn like_pieces(call: &Call) -> Result<ArrayRef> {
     let (text, pattern) = (call.argument::<&str>(0)?, call.argument::<&str>(1)?(0));
     let (start, rest) = pattern.split_once('%').unwrap_or((pattern, ""));
     let (middle, end) = rest.rsplit_once('%').unwrap_or(("", rest));
-    let pieces: Vec<_> = middle.split('%').filter(|piece| !piece.is_empty()).map(Finder::new).collect();
+    let pieces: Vec<_> =
+        middle.split('%').filter(|piece| !piece.is_empty()).map(Finder::new).collect();
     let matches = |text: &str| {
         let text = if start.is_empty() { text } else { text.strip_prefix(start)? };
         let text = if end.is_empty() { text } else { text.strip_suffix(end)? };
@@ -85,12 +131,18 @@ fn like_pieces(call: &Call) -> Result<ArrayRef> {
     call.rows(|row| Ok(Some(matches(text(row)).is_some())))
 }
 
-/// Compiles the pattern unless it is the one that this thread used last, as it is throughout a batch.
+/// Compiles the pattern unless it is the one that this thread used last, as it is throughout a
+/// batch.
 fn with<T>(pattern: &str, flags: &str, action: impl FnOnce(&Regexp) -> Result<T>) -> Result<T> {
-    thread_local!(static LAST: RefCell<Option<(String, String, Regexp)>> = const { RefCell::new(None) });
+    thread_local!(static LAST: RefCell<Option<(String, String, Regexp)>> =
+        const { RefCell::new(None) });
     LAST.with_borrow_mut(|last| match last {
-        Some((known, known_flags, regexp)) if known == pattern && known_flags == flags => action(regexp),
-        _ => action(&last.insert((pattern.to_owned(), flags.to_owned(), compile(pattern, flags)?)).2),
+        Some((known, known_flags, regexp)) if known == pattern && known_flags == flags => {
+            action(regexp)
+        }
+        _ => {
+            action(&last.insert((pattern.to_owned(), flags.to_owned(), compile(pattern, flags)?)).2)
+        }
     })
 }
 
@@ -109,7 +161,9 @@ fn compile(pattern: &str, flags: &str) -> Result<Regexp> {
 /// The flags of a function to which `g` means nothing.
 fn once(flags: &str) -> Result<&str> {
     match flags.contains('g') {
-        true => Err(SqlError::invalid_parameter("this function does not support the \"global\" option")),
+        true => {
+            Err(SqlError::invalid_parameter("this function does not support the \"global\" option"))
+        }
         false => Ok(flags),
     }
 }
@@ -117,9 +171,9 @@ fn once(flags: &str) -> Result<&str> {
 fn at_least(least: i32, value: i32, parameter: &str) -> Result<usize> {
     match value >= least {
         true => Ok(value as usize),
-        false => {
-            Err(SqlError::invalid_parameter(format!("invalid value for parameter \"{parameter}\": {value}")))
-        }
+        false => Err(SqlError::invalid_parameter(format!(
+            "invalid value for parameter \"{parameter}\": {value}"
+        ))),
     }
 }
 
@@ -139,7 +193,9 @@ fn next_groups(search: &mut Search, text: &str) -> Result<Option<Texts>> {
     let groups = search.groups(found)?;
     check_batch(groups.iter().flatten().map(Range::len).sum())?;
     let skipped = usize::from(groups.len() > 1);
-    Ok(Some(Texts(groups.into_iter().skip(skipped).map(|group| Some(text[group?].to_owned())).collect())))
+    Ok(Some(Texts(
+        groups.into_iter().skip(skipped).map(|group| Some(text[group?].to_owned())).collect(),
+    )))
 }
 
 fn all_groups(text: &str, pattern: &str, flags: &str) -> Result<Texts> {
@@ -160,7 +216,8 @@ fn all_groups(text: &str, pattern: &str, flags: &str) -> Result<Texts> {
 /// An empty match at either end, or right after another match, splits nothing.
 fn split(text: &str, regexp: &Regexp) -> Result<Texts> {
     let (mut search, mut start, mut failure) = (regexp.search(text, 0), 0, None);
-    let matches = std::iter::from_fn(|| search.next_match().map_err(|error| failure = Some(error)).ok()?);
+    let matches =
+        std::iter::from_fn(|| search.next_match().map_err(|error| failure = Some(error)).ok()?);
     let part_before = |found: Option<Range<usize>>| match found {
         Some(found) if found.end <= start || found.start == text.len() => None,
         Some(found) => Some(&text[std::mem::replace(&mut start, found.end)..found.start]),
@@ -200,7 +257,9 @@ fn nth_match(
             }
         }
         match search.next_match()? {
-            Some(found) if group == 0 || (group == 1 && regexp.group_count() == 0) => Ok(Some(found)),
+            Some(found) if group == 0 || (group == 1 && regexp.group_count() == 0) => {
+                Ok(Some(found))
+            }
             Some(found) => Ok(search.groups(found)?.get(group).cloned().flatten()),
             None => Ok(None),
         }
@@ -210,10 +269,13 @@ fn nth_match(
 /// The position of a match's first character or, if `end` is 1, of the one after its last.
 fn place(text: &str, found: Option<Range<usize>>, end: i32) -> Result<i32> {
     if !matches!(end, 0 | 1) {
-        return Err(SqlError::invalid_parameter(format!("invalid value for parameter \"endoption\": {end}")));
+        return Err(SqlError::invalid_parameter(format!(
+            "invalid value for parameter \"endoption\": {end}"
+        )));
     }
-    Ok(found
-        .map_or(0, |found| text[..if end == 0 { found.start } else { found.end }].chars().count() as i32 + 1))
+    Ok(found.map_or(0, |found| {
+        text[..if end == 0 { found.start } else { found.end }].chars().count() as i32 + 1
+    }))
 }
 
 /// Replaces the `nth` match, or every match if that is zero. Without it, the flag `g` decides.
@@ -252,7 +314,8 @@ fn replace(
 fn expand(new: &str, text: &str, groups: &Groups, expanded: &mut String) -> Result<()> {
     let mut characters = new.chars().peekable();
     while let Some(character) = characters.next() {
-        match characters.next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+        match characters.next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\'))
+        {
             None | Some('\\') => expanded.push(character),
             Some(group) => {
                 let found = groups.get(group.to_digit(10).unwrap_or(0) as usize).cloned().flatten();
@@ -294,14 +357,16 @@ fn similar(pattern: &str, escape: &str) -> Result<String> {
     }
     let (mut result, mut characters) = (String::from("^(?:"), pattern.chars());
     let mut separators = ["){1,1}?(", "){1,1}(?:"].into_iter();
-    // How many brackets are open, and where the outermost one's first member goes, which may be `]`.
+    // How many brackets are open, and where the outermost one's first member goes, which may be
+    // `]`.
     let (mut depth, mut first_member) = (0, 0);
     while let Some(character) = characters.next() {
         match character {
             _ if escape.starts_with(character) => match characters.next() {
                 Some('"') if depth == 0 => result.push_str(separators.next().ok_or_else(|| {
                     SqlState::new("2200C").error(
-                        "SQL regular expression may not contain more than two escape-double-quote separators",
+                        "SQL regular expression may not contain more than two escape-double-quote \
+                         separators",
                     )
                 })?),
                 escaped => result.extend(escaped.into_iter().flat_map(|escaped| ['\\', escaped])),
@@ -311,7 +376,9 @@ fn similar(pattern: &str, escape: &str) -> Result<String> {
                 match character {
                     ']' if result.len() > first_member => depth -= 1,
                     '[' => depth += 1,
-                    '^' if result.len() == first_member && result.ends_with('[') => first_member += 1,
+                    '^' if result.len() == first_member && result.ends_with('[') => {
+                        first_member += 1
+                    }
                     _ => {}
                 }
                 result.push(character);

@@ -1,6 +1,6 @@
-//! `generate_series`. Each kind has three functions: `_series` makes it as an array from its start, stop
-//! and step; `_series_length` counts it, or gives null if its steps are uneven; and `_series_at` gives
-//! the value at a position, from its start and step.
+//! `generate_series`. Each kind has three functions: `_series` makes it as an array from its start,
+//! stop and step; `_series_length` counts it, or gives null if its steps are uneven; and
+//! `_series_at` gives the value at a position, from its start and step.
 
 use std::cmp::Ordering;
 
@@ -50,8 +50,11 @@ fn declare_integers(library: &mut Library) {
 
 fn declare_numerics(library: &mut Library) {
     library.internal("numeric_series", Returns::ArrayOfFirst, |call| {
-        let [start, stop, step] =
-            [call.argument::<Numeric>(0)?, call.argument::<Numeric>(1)?, call.argument::<Numeric>(2)?];
+        let [start, stop, step] = [
+            call.argument::<Numeric>(0)?,
+            call.argument::<Numeric>(1)?,
+            call.argument::<Numeric>(2)?,
+        ];
         series(call, |row| {
             let (start, step) = (start(row), step(row));
             let length = short(numeric_length(&start, &stop(row), &step)?)?;
@@ -59,8 +62,11 @@ fn declare_numerics(library: &mut Library) {
         })
     });
     library.internal("numeric_series_length", Returns::Always(SqlType::Int8), |call| {
-        let [start, stop, step] =
-            [call.argument::<Numeric>(0)?, call.argument::<Numeric>(1)?, call.argument::<Numeric>(2)?];
+        let [start, stop, step] = [
+            call.argument::<Numeric>(0)?,
+            call.argument::<Numeric>(1)?,
+            call.argument::<Numeric>(2)?,
+        ];
         call.rows(|row| numeric_length(&start(row), &stop(row), &step(row)).map(Some))
     });
     library.internal("numeric_series_at", Returns::LikeFirst, |call| {
@@ -79,10 +85,13 @@ fn declare_moments(library: &mut Library) {
             let (start, stop, step) = (start(row), stop(row), step(row));
             let estimate = length(start.0.into(), stop.0.into(), step.total_microseconds())?;
             short(estimate.min(estimate / 2 + 1))?;
-            let beyond = if step.total_microseconds() > 0 { Ordering::Greater } else { Ordering::Less };
+            let beyond =
+                if step.total_microseconds() > 0 { Ordering::Greater } else { Ordering::Less };
             let next = move |value: &Result<Instant>| Some(value.as_ref().ok()?.plus(step, zone));
             let values = std::iter::successors(Some(Ok(start)), next);
-            Ok(values.take_while(move |value| !value.as_ref().is_ok_and(|value| value.cmp(&stop) == beyond)))
+            Ok(values.take_while(move |value| {
+                !value.as_ref().is_ok_and(|value| value.cmp(&stop) == beyond)
+            }))
         })
     });
     library.internal("time_series_length", Returns::Always(SqlType::Int8), |call| {
@@ -97,8 +106,11 @@ fn declare_moments(library: &mut Library) {
         })
     });
     library.internal("time_series_at", Returns::LikeFirst, |call| {
-        let (start, step, position) =
-            (call.argument::<Timestamp>(0)?, call.argument::<Interval>(1)?, call.argument::<i64>(2)?);
+        let (start, step, position) = (
+            call.argument::<Timestamp>(0)?,
+            call.argument::<Interval>(1)?,
+            call.argument::<i64>(2)?,
+        );
         call.rows(|row| {
             start(row).later(step(row).total_microseconds() * i128::from(position(row))).map(Some)
         })
@@ -111,7 +123,8 @@ fn zero_step() -> SqlError {
 
 /// A length beyond 64 bits is cut short, since nobody can read that far.
 fn length(start: i128, stop: i128, step: i128) -> Result<i64> {
-    let steps = ((stop - start) * step.signum()).checked_div_euclid(step.abs()).ok_or_else(zero_step)?;
+    let steps =
+        ((stop - start) * step.signum()).checked_div_euclid(step.abs()).ok_or_else(zero_step)?;
     Ok((steps + 1).clamp(0, i64::MAX.into()) as i64)
 }
 
@@ -153,9 +166,13 @@ fn series<T: Output, I: Iterator<Item = Result<T>>>(
     call: &Call,
     of_row: impl Fn(usize) -> Result<I>,
 ) -> Result<ArrayRef> {
-    let DataType::List(element) = call.result else { return Err(SqlError::internal("a series is an array")) };
+    let DataType::List(element) = call.result else {
+        return Err(SqlError::internal("a series is an array"));
+    };
     let (mut values, mut lengths) = (Vec::new(), vec![0; call.length]);
-    for row in (0..call.length).filter(|&row| call.arguments.iter().all(|argument| !argument.is_null(row))) {
+    for row in
+        (0..call.length).filter(|&row| call.arguments.iter().all(|argument| !argument.is_null(row)))
+    {
         for value in of_row(row)? {
             if values.len() == MAX_SERIES_LENGTH {
                 return Err(too_long());

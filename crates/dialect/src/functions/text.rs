@@ -17,21 +17,42 @@ pub(super) fn declare(library: &mut Library) {
         "length" | "char_length" | "character_length"(text: &str) -> i32 { length(text) as i32 }
         "length" | "octet_length"(bytes: &[u8]) -> i32 { bytes.len() as i32 }
         "octet_length"(text: &str) -> i32 { text.len() as i32 }
-        "bit_length"(text: &str) -> i32 { super::numbers::narrow::<i32>(text.len() as i128 * 8, SqlType::Int4)? }
+        "bit_length"(text: &str) -> i32 {
+            super::numbers::narrow::<i32>(text.len() as i128 * 8, SqlType::Int4)?
+        }
         "lower"(text: &str) -> String { map_letters(text, |_| false) }
         "upper"(text: &str) -> String { map_letters(text, |_| true) }
-        "initcap"(text: &str) -> String { map_letters(text, |previous| !previous.is_alphanumeric()) }
-        "concatenate"(left: &str, right: &str) -> String { bounded(left.len() + right.len()).map(|()| [left, right].concat())? }
-        "concatenate"(left: &[u8], right: &[u8]) -> Vec<u8> { bounded(left.len() + right.len()).map(|()| [left, right].concat())? }
-        "substring" | "substr"(text: &str, start: i32) -> &str { &text[offset(text, i64::from(start) - 1)..] }
-        "substring" | "substr"(text: &str, start: i32, count: i32) -> &str { substring(text, start, count)? }
-        "left"(text: &str, count: i32) -> &str { &text[..offset(text, from_start(text, count.into()))] }
-        "right"(text: &str, count: i32) -> &str {
-            &text[offset(text, if count < 0 { -i64::from(count) } else { length(text) - i64::from(count) })..]
+        "initcap"(text: &str) -> String {
+            map_letters(text, |previous| !previous.is_alphanumeric())
         }
-        "overlay"(text: &str, new: &str, start: i32) -> String { overlay(text, new, start, length(new))? }
-        "overlay"(text: &str, new: &str, start: i32, count: i32) -> String { overlay(text, new, start, count.into())? }
-        "strpos" | "position"(text: &str, sought: &str) -> i32 { text.find(sought).map_or(0, |at| length(&text[..at]) as i32 + 1) }
+        "concatenate"(left: &str, right: &str) -> String {
+            bounded(left.len() + right.len()).map(|()| [left, right].concat())?
+        }
+        "concatenate"(left: &[u8], right: &[u8]) -> Vec<u8> {
+            bounded(left.len() + right.len()).map(|()| [left, right].concat())?
+        }
+        "substring" | "substr"(text: &str, start: i32) -> &str {
+            &text[offset(text, i64::from(start) - 1)..]
+        }
+        "substring" | "substr"(text: &str, start: i32, count: i32) -> &str {
+            substring(text, start, count)?
+        }
+        "left"(text: &str, count: i32) -> &str {
+            &text[..offset(text, from_start(text, count.into()))]
+        }
+        "right"(text: &str, count: i32) -> &str {
+            &text[offset(text,
+                if count < 0 { -i64::from(count) } else { length(text) - i64::from(count) })..]
+        }
+        "overlay"(text: &str, new: &str, start: i32) -> String {
+            overlay(text, new, start, length(new))?
+        }
+        "overlay"(text: &str, new: &str, start: i32, count: i32) -> String {
+            overlay(text, new, start, count.into())?
+        }
+        "strpos" | "position"(text: &str, sought: &str) -> i32 {
+            text.find(sought).map_or(0, |at| length(&text[..at]) as i32 + 1)
+        }
         "starts_with"(text: &str, prefix: &str) -> bool { text.starts_with(prefix) }
         "btrim"(text: &str) -> &str { text.trim_matches(' ') }
         "ltrim"(text: &str) -> &str { text.trim_start_matches(' ') }
@@ -44,7 +65,8 @@ pub(super) fn declare(library: &mut Library) {
         "lpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, true)? }
         "rpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, false)? }
         "repeat"(text: &str, times: i32) -> String {
-            bounded(text.len() * times.max(0) as usize).map(|()| text.repeat(times.max(0) as usize))?
+            bounded(text.len() * times.max(0) as usize)
+                .map(|()| text.repeat(times.max(0) as usize))?
         }
         "replace"(text: &str, old: &str, new: &str) -> String {
             bounded(text.matches(old).count() * new.len())?;
@@ -52,14 +74,17 @@ pub(super) fn declare(library: &mut Library) {
         }
         "translate"(text: &str, old: &str, new: &str) -> String { translate(text, old, new)? }
         "reverse"(text: &str) -> String { text.chars().rev().collect::<String>() }
-        "split_part"(text: &str, delimiter: &str, field: i32) -> &str { split_part(text, delimiter, field)? }
+        "split_part"(text: &str, delimiter: &str, field: i32) -> &str {
+            split_part(text, delimiter, field)?
+        }
         "ascii"(text: &str) -> i32 { text.chars().next().map_or(0, |first| first as i32) }
         "chr"(code: i32) -> String {
             if code < 0 {
                 return Err(SqlError::invalid_parameter("character number must be positive"));
             }
             let character = char::from_u32(code as u32).filter(|&character| character != '\0');
-            character.ok_or_else(|| SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested character is not valid"))?.to_string()
+            character.ok_or_else(|| SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested character \
+                is not valid"))?.to_string()
         }
         "to_hex"(value: i32) -> String { format!("{value:x}") }
         "to_hex"(value: i64) -> String { format!("{value:x}") }
@@ -71,37 +96,57 @@ pub(super) fn declare(library: &mut Library) {
         "sha512"(bytes: &[u8]) -> Vec<u8> { <sha2::Sha512 as sha2::Digest>::digest(bytes).to_vec() }
         "encode"(bytes: &[u8], encoding: &str) -> String {
             if only(encoding, &["base64"]).is_ok() {
-                Vec::from_iter(bytes.chunks(BASE64_LINE_BYTES).map(|line| STANDARD.encode(line) + if line.len() == BASE64_LINE_BYTES { "\n" } else { "" })).concat()
+                Vec::from_iter(bytes.chunks(BASE64_LINE_BYTES).map(|line| STANDARD.encode(line) +
+                    if line.len() == BASE64_LINE_BYTES { "\n" } else { "" })).concat()
             } else {
                 only(encoding, &["hex"]).map(|()| hex(bytes))?
             }
         }
         "decode"(text: &str, encoding: &str) -> Vec<u8> {
             if only(encoding, &["base64"]).is_ok() {
-                STANDARD.decode(text.replace(char::is_whitespace, "")).map_err(|_| SqlError::invalid_parameter("invalid base64 sequence"))?
+                STANDARD.decode(text.replace(char::is_whitespace, ""))
+                    .map_err(|_| SqlError::invalid_parameter("invalid base64 sequence"))?
             } else {
                 only(encoding, &["hex"]).and_then(|()| parse_hex(text))?
             }
         }
-        // The first so many bits of `x` and hexadecimal digits, as a cast through `bit(n)` gives them.
+        // The first so many bits of `x` and hexadecimal digits, as a cast through `bit(n)` gives
+        // them.
         "leading_bits"(text: &str, count: i32) -> i64 {
-            let digits = text.strip_prefix(['x', 'X']).ok_or_else(|| SqlError::unsupported("bits that are not written in hexadecimal"))?;
-            let invalid = || SqlState::INVALID_TEXT_REPRESENTATION.error(format!("\"{digits}\" is not hexadecimal"));
-            let nibbles = digits.chars().map(|digit| digit.to_digit(16).ok_or_else(invalid)).collect::<Result<Vec<_>>>()?;
-            let word = nibbles.into_iter().chain([0; 16]).take(16).fold(0, |word, nibble| word << 4 | u64::from(nibble));
+            let digits = text.strip_prefix(['x', 'X']).ok_or_else(|| SqlError::unsupported("bits \
+                that are not written in hexadecimal"))?;
+            let invalid = || SqlState::INVALID_TEXT_REPRESENTATION.error(format!("\"{digits}\" is \
+                not hexadecimal"));
+            let nibbles = digits.chars().map(|digit| digit.to_digit(16).ok_or_else(invalid))
+                .collect::<Result<Vec<_>>>()?;
+            let word = nibbles.into_iter().chain([0; 16]).take(16)
+                .fold(0, |word, nibble| word << 4 | u64::from(nibble));
             (word >> (64 - count)) as i64
         }
-        "leading_bytes"(text: &str, count: i32) -> &str { &text[..text.floor_char_boundary(count as usize)] }
+        "leading_bytes"(text: &str, count: i32) -> &str {
+            &text[..text.floor_char_boundary(count as usize)]
+        }
         "low_bits"(bits: i64) -> i32 { bits as i32 }
         "row_count"(count: i64, clause: &str) -> i64 {
-            let state = if clause == "LIMIT" { SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE } else { SqlState::INVALID_ROW_COUNT_IN_OFFSET_CLAUSE };
-            (count >= 0).then_some(count).ok_or_else(|| state.error(format!("{clause} must not be negative")))?
+            let state = if clause == "LIMIT" {
+                SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
+            } else {
+                SqlState::INVALID_ROW_COUNT_IN_OFFSET_CLAUSE
+            };
+            (count >= 0).then_some(count).ok_or_else(|| state.error(format!("{clause} must not be \
+                negative")))?
         }
-        "convert_to"(text: &str, encoding: &str) -> Vec<u8> { only(encoding, &["utf8", "utf-8"]).map(|()| text.as_bytes().to_vec())? }
-        "convert_from"(bytes: &[u8], encoding: &str) -> &str { only(encoding, &["utf8", "utf-8"]).and_then(|()| utf8(bytes))? }
+        "convert_to"(text: &str, encoding: &str) -> Vec<u8> {
+            only(encoding, &["utf8", "utf-8"]).map(|()| text.as_bytes().to_vec())?
+        }
+        "convert_from"(bytes: &[u8], encoding: &str) -> &str {
+            only(encoding, &["utf8", "utf-8"]).and_then(|()| utf8(bytes))?
+        }
     }
     library.internal("join_texts", Returns::Always(SqlType::Text), |call| {
-        each_row(call, |separator, texts| joined(texts.iter().flatten().copied().collect(), separator))
+        each_row(call, |separator, texts| {
+            joined(texts.iter().flatten().copied().collect(), separator)
+        })
     });
     library.internal("format_texts", Returns::Always(SqlType::Text), |call| each_row(call, format));
 }
@@ -128,7 +173,8 @@ fn only(encoding: &str, supported: &[&str]) -> Result<()> {
 }
 
 pub(super) fn joined(parts: Vec<&str>, separator: &str) -> Result<String> {
-    bounded(parts.iter().map(|part| part.len() + separator.len()).sum()).map(|()| parts.join(separator))
+    bounded(parts.iter().map(|part| part.len() + separator.len()).sum())
+        .map(|()| parts.join(separator))
 }
 
 /// Whether a text of this length may be made.
@@ -161,8 +207,10 @@ fn from_start(text: &str, count: i64) -> i64 {
 /// One character for one, in upper case where `is_upper` of the character before it says so.
 fn map_letters(text: &str, is_upper: impl Fn(char) -> bool) -> String {
     let mut previous = ' ';
-    let mapped = |letter: char| match (is_upper(std::mem::replace(&mut previous, letter)), letter.is_ascii())
-    {
+    let mapped = |letter: char| match (
+        is_upper(std::mem::replace(&mut previous, letter)),
+        letter.is_ascii(),
+    ) {
         (true, true) => letter.to_ascii_uppercase(),
         (false, true) => letter.to_ascii_lowercase(),
         (true, false) if letter.to_uppercase().len() > 1 => letter,
@@ -260,7 +308,9 @@ fn format(template: &str, arguments: &[Option<&str>]) -> Result<String> {
             rest = after;
             continue;
         }
-        if let (position, Some(later)) = (&after[..digits(after)], after[digits(after)..].strip_prefix('$')) {
+        if let (position, Some(later)) =
+            (&after[..digits(after)], after[digits(after)..].strip_prefix('$'))
+        {
             (next, after) = (position.parse().unwrap_or(0usize).wrapping_sub(1), later);
         }
         let (is_left, after) = (after.starts_with('-'), after.trim_start_matches('-'));
@@ -272,9 +322,14 @@ fn format(template: &str, arguments: &[Option<&str>]) -> Result<String> {
             Some('s') => argument.unwrap_or("").to_owned(),
             Some('L') => argument.map_or("NULL".to_owned(), quote_literal),
             Some('I') => quote_identifier(argument.ok_or_else(|| {
-                SqlState::NULL_VALUE_NOT_ALLOWED.error("null values cannot be formatted as an SQL identifier")
+                SqlState::NULL_VALUE_NOT_ALLOWED
+                    .error("null values cannot be formatted as an SQL identifier")
             })?),
-            _ => return Err(SqlError::unsupported("a format() specifier other than %s, %I, %L and %%")),
+            _ => {
+                return Err(SqlError::unsupported(
+                    "a format() specifier other than %s, %I, %L and %%",
+                ));
+            }
         };
         result += &pad(&text, width.parse().unwrap_or(0).max(length(&text) as i32), " ", !is_left)?;
         bounded(result.len())?;

@@ -25,8 +25,8 @@ use crate::values::decimal::within_38_digits;
 use crate::values::interval::Interval;
 use crate::{Numeric, Result, SqlError};
 
-/// A frame or a batch of up to so many floats is folded from its first value to its last, and so has
-/// exactly the digits that PostgreSQL gives. It covers a year of days.
+/// A frame or a batch of up to so many floats is folded from its first value to its last, and so
+/// has exactly the digits that PostgreSQL gives. It covers a year of days.
 const MAX_ROWS_IN_ORDER: usize = 400;
 
 const NAMES: [&str; 8] = [
@@ -42,7 +42,9 @@ const NAMES: [&str; 8] = [
 
 pub static FOLDS: LazyLock<[Arc<AggregateUDF>; NAMES.len()]> = LazyLock::new(|| {
     let signature = Signature::variadic_any(Volatility::Immutable);
-    NAMES.map(|name| Arc::new(AggregateUDF::new_from_impl(Folding { name, signature: signature.clone() })))
+    NAMES.map(|name| {
+        Arc::new(AggregateUDF::new_from_impl(Folding { name, signature: signature.clone() }))
+    })
 });
 
 /// The aggregate with this name, which the planner's own code supplies. None takes `DISTINCT`.
@@ -116,7 +118,10 @@ impl AggregateUDFImpl for Folding {
         Ok(with_fold!(self.name, &data_type, F => Totals::<F> { data_type, totals: vec![None] }))
     }
 
-    fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
+    fn create_sliding_accumulator(
+        &self,
+        arguments: AccumulatorArgs,
+    ) -> EngineResult<Box<dyn Accumulator>> {
         let data_type = arguments.return_type().clone();
         Ok(with_fold!(self.name, &data_type, F => Frame::<F>::new(data_type)))
     }
@@ -205,7 +210,8 @@ macro_rules! float_sums {
 
             /// A total that is not finite is computed again, to learn whether it overflowed.
             fn at_once(column: &ArrayRef) -> Option<$float> {
-                let long = Some(column.as_primitive::<$arrow>()).filter(|values| values.len() > MAX_ROWS_IN_ORDER);
+                let long = Some(column.as_primitive::<$arrow>())
+                    .filter(|values| values.len() > MAX_ROWS_IN_ORDER);
                 arrow::compute::sum(long?).filter(|sum| sum.is_finite())
             }
 
@@ -270,9 +276,12 @@ impl<const OPERATOR: char> Fold for Bits<OPERATOR> {
 
 /// The rows to leave out: those with a null argument, and those for which the filter is not true.
 fn absent(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Option<NullBuffer> {
-    let rejected =
-        filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
-    columns.iter().fold(rejected, |absent, column| NullBuffer::union(absent.as_ref(), column.nulls()))
+    let rejected = filter.and_then(|filter| {
+        NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls())
+    });
+    columns
+        .iter()
+        .fold(rejected, |absent, column| NullBuffer::union(absent.as_ref(), column.nulls()))
 }
 
 fn each_present(
@@ -308,7 +317,12 @@ impl<F: Fold> GroupsAccumulator for Totals<F> {
         })?)
     }
 
-    fn merge_batch(&mut self, values: &[ArrayRef], groups: &[usize], count: usize) -> EngineResult<()> {
+    fn merge_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        count: usize,
+    ) -> EngineResult<()> {
         GroupsAccumulator::update_batch(self, values, groups, None, count)
     }
 
@@ -327,7 +341,8 @@ impl<F: Fold> GroupsAccumulator for Totals<F> {
         filter: Option<&BooleanArray>,
     ) -> EngineResult<Vec<ArrayRef>> {
         let (value, absent) = (F::reader(values)?, absent(values, filter));
-        let present = |row| Ok(absent.as_ref().is_none_or(|absent| absent.is_valid(row)).then(|| value(row)));
+        let present =
+            |row| Ok(absent.as_ref().is_none_or(|absent| absent.is_valid(row)).then(|| value(row)));
         Ok(vec![F::Value::collect(values[0].len(), &self.data_type, present)?])
     }
 
@@ -392,11 +407,17 @@ impl<F: Fold> Frame<F> {
         if self.older.is_none() {
             let mut older: Vec<F::Value> = Vec::with_capacity(self.values.len());
             for value in self.values.iter().rev() {
-                older.push(older.last().map_or_else(|| Ok(value.clone()), |later| F::combine(value, later))?);
+                older.push(
+                    older
+                        .last()
+                        .map_or_else(|| Ok(value.clone()), |later| F::combine(value, later))?,
+                );
             }
             (self.counted, self.older, self.newer) = (older.len(), Some(older), None);
         }
-        self.values.range(self.counted..).try_for_each(|value| F::add(&mut self.newer, value.clone()))?;
+        self.values
+            .range(self.counted..)
+            .try_for_each(|value| F::add(&mut self.newer, value.clone()))?;
         self.counted = self.values.len();
         let parts = self.older.iter().filter_map(|older| older.last()).chain(&self.newer);
         parts.cloned().try_for_each(|part| F::add(&mut total, part))?;
@@ -418,7 +439,8 @@ impl<F: Fold> Accumulator for Frame<F> {
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
-        let leaving = values[0].len() - absent(values, None).map_or(0, |absent| absent.null_count());
+        let leaving =
+            values[0].len() - absent(values, None).map_or(0, |absent| absent.null_count());
         self.values.drain(..leaving);
         self.counted = self.counted.saturating_sub(leaving);
         match &mut self.older {

@@ -11,7 +11,10 @@ use datafusion::logical_expr::{
 };
 
 pub static WITH_VALUE: LazyLock<Arc<HigherOrderUDF>> = LazyLock::new(|| {
-    Arc::new(HigherOrderUDF::new_from_impl(WithValue(HigherOrderSignature::any(2, Volatility::Volatile))))
+    Arc::new(HigherOrderUDF::new_from_impl(WithValue(HigherOrderSignature::any(
+        2,
+        Volatility::Volatile,
+    ))))
 });
 
 /// `body`, in which each [`variable`] of this name is the one result of computing `value`.
@@ -55,7 +58,8 @@ impl HigherOrderUDFImpl for WithValue {
         Ok(field(body.data_type()))
     }
 
-    /// Keeps the optimizer from computing parts of the body outside it, where the variable is unknown.
+    /// Keeps the optimizer from computing parts of the body outside it, where the variable is
+    /// unknown.
     fn short_circuits(&self) -> bool {
         true
     }

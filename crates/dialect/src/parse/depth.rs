@@ -1,8 +1,9 @@
 //! Limits on the depth of a statement, so that no input can overflow a stack.
 //!
-//! The parser bounds its own recursion, but builds `a + b + c + ...` in a loop, as a tree as deep as the chain
-//! is long. So the tokens are first checked for chains too long even to drop. Then long chains of `AND` and
-//! `OR`, which programs do write, are rebuilt as balanced trees, and what depth remains is measured.
+//! The parser bounds its own recursion, but builds `a + b + c + ...` in a loop, as a tree as deep
+//! as the chain is long. So the tokens are first checked for chains too long even to drop. Then
+//! long chains of `AND` and `OR`, which programs do write, are rebuilt as balanced trees, and what
+//! depth remains is measured.
 
 use std::ops::ControlFlow;
 
@@ -18,10 +19,11 @@ const MAX_CHAIN: usize = 10_000;
 const MAX_SET_OPERATIONS: usize = 500;
 const BALANCE_FROM: usize = 16;
 
-/// Whether the tree might be deep enough to need [`Limit`]. Every token but a name or a value is counted as
-/// one more level, until a comma ends its chain.
+/// Whether the tree might be deep enough to need [`Limit`]. Every token but a name or a value is
+/// counted as one more level, until a comma ends its chain.
 pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<bool> {
-    // For each open bracket: the chain's length so far, the deepest bracket within it, and the deepest item.
+    // For each open bracket: the chain's length so far, the deepest bracket within it, and the
+    // deepest item.
     let mut levels = vec![[0usize; 3]];
     let (mut deepest, mut set_operations) = (0, 0);
     for token in tokens {
@@ -36,7 +38,8 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<bool> {
             Token::RParen | Token::RBracket if !outermost => {
                 let depth = *item + 1;
                 levels.pop();
-                let [_, within, _] = levels.last_mut().expect("the outermost level is never closed");
+                let [_, within, _] =
+                    levels.last_mut().expect("the outermost level is never closed");
                 *within = depth.max(*within);
             }
             Token::Comma => (*chain, *within) = (0, 0),
@@ -47,8 +50,11 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<bool> {
             | Token::Period => {}
             Token::Word(word) => match word.keyword {
                 Keyword::NoKeyword => {}
-                Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS => set_operations += 1,
-                // The arms of a `CASE` are a list. They cannot end a chain, since these words are also names.
+                Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS => {
+                    set_operations += 1
+                }
+                // The arms of a `CASE` are a list. They cannot end a chain, since these words are
+                // also names.
                 Keyword::WHEN | Keyword::THEN => {}
                 _ => *chain += 1,
             },
@@ -72,7 +78,11 @@ pub struct Limit {
 impl Limit {
     fn descend(&mut self) -> ControlFlow<SqlError> {
         self.depth += 1;
-        if self.depth > MAX_TREE_DEPTH { ControlFlow::Break(too_deep()) } else { ControlFlow::Continue(()) }
+        if self.depth > MAX_TREE_DEPTH {
+            ControlFlow::Break(too_deep())
+        } else {
+            ControlFlow::Continue(())
+        }
     }
 }
 
@@ -104,7 +114,8 @@ pub(super) fn take(expr: &mut Expr) -> Expr {
 }
 
 fn balance(expr: &mut Expr) {
-    let Expr::BinaryOp { op: operator @ (BinaryOperator::And | BinaryOperator::Or), .. } = expr else {
+    let Expr::BinaryOp { op: operator @ (BinaryOperator::And | BinaryOperator::Or), .. } = expr
+    else {
         return;
     };
     let operator = operator.clone();
@@ -124,7 +135,10 @@ fn balance(expr: &mut Expr) {
     }
     terms.push(rest);
     terms.reverse();
-    let join =
-        |left, right| Expr::BinaryOp { left: Box::new(left), op: operator.clone(), right: Box::new(right) };
+    let join = |left, right| Expr::BinaryOp {
+        left: Box::new(left),
+        op: operator.clone(),
+        right: Box::new(right),
+    };
     *expr = crate::balanced(terms, &join).expect("a chain has terms");
 }

@@ -1,7 +1,8 @@
 //! A limit on how much the parser may backtrack.
 //!
-//! When `CAST(`, `ARRAY[` or a bracketed table fails to parse, `sqlparser` reads the same tokens again as something
-//! else. A mistake inside n of them thus takes 2^n steps, and a hundred bytes could keep a gateway busy for ever.
+//! When `CAST(`, `ARRAY[` or a bracketed table fails to parse, `sqlparser` reads the same tokens
+//! again as something else. A mistake inside n of them thus takes 2^n steps, and a hundred bytes
+//! could keep a gateway busy for ever.
 
 use std::cell::Cell;
 
@@ -11,14 +12,16 @@ use crate::Result;
 const STEPS_PER_TOKEN: usize = 8;
 const STEPS_FOR_ANY_TEXT: usize = 20_000;
 
-/// Some of the parser's recursion is not counted towards its own limit. So a text that may be deep is parsed on a
-/// stack of its own, whose pages go back to the system afterwards, and is refused once little of that is left.
+/// Some of the parser's recursion is not counted towards its own limit. So a text that may be deep
+/// is parsed on a stack of its own, whose pages go back to the system afterwards, and is refused
+/// once little of that is left.
 const DEEP_STACK_BYTES: usize = 12 << 20;
 /// Enough to drop the longest chain of operators.
 const MIN_FREE_STACK_BYTES: usize = 3 << 20;
 
 thread_local! {
-    /// The parser asks its dialect through a reference that must be static, so the count cannot be kept there.
+    /// The parser asks its dialect through a reference that must be static, so the count cannot be
+    /// kept there.
     static STEPS_LEFT: Cell<usize> = const { Cell::new(usize::MAX) };
     static STACK_TO_KEEP: Cell<usize> = const { Cell::new(0) };
 }

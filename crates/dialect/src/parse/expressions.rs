@@ -51,7 +51,8 @@ pub fn precedence(parser: &Parser) -> Option<u8> {
     }
 }
 
-/// `sqlparser` reads only a constant after `ESCAPE`, and would apply what follows to the whole test.
+/// `sqlparser` reads only a constant after `ESCAPE`, and would apply what follows to the whole
+/// test.
 pub fn continues_escape(parser: &Parser) -> bool {
     matches!(parser.peek_token_ref().token, Token::StringConcat | Token::DoubleColon)
         && keyword(&parser.get_previous_token().token) == Some(Keyword::ESCAPE)
@@ -73,9 +74,14 @@ pub fn operand(parser: &mut Parser) -> Option<Parsed> {
                 Keyword::TRIM if *token(1) == Token::LParen => trim,
                 Keyword::SUBSTRING if *token(1) == Token::LParen => substring,
                 Keyword::INTERVAL if is_string(token(1)) => interval,
-                Keyword::INTERVAL if *token(1) == Token::LParen && is_string(token(4)) => typed_string,
+                Keyword::INTERVAL if *token(1) == Token::LParen && is_string(token(4)) => {
+                    typed_string
+                }
                 Keyword::NoKeyword | Keyword::NAME if is_string(token(1)) => typed_string,
-                _ if *token(1) == Token::Period && keyword(token(2)).is_some() && is_string(token(3)) => {
+                _ if *token(1) == Token::Period
+                    && keyword(token(2)).is_some()
+                    && is_string(token(3)) =>
+                {
                     typed_string
                 }
                 _ => return None,
@@ -90,7 +96,9 @@ pub fn operand(parser: &mut Parser) -> Option<Parsed> {
 
 /// Whether the parenthesis at `token(0)` holds a query that does not begin with `SELECT` or `WITH`.
 pub fn opens_unusual_query<'t>(token: impl Fn(usize) -> &'t Token) -> bool {
-    use Keyword::{EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
+    use Keyword::{
+        EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH,
+    };
     let opened = (0..).take_while(|&ahead| *token(ahead) == Token::LParen).count();
     let is_values = keyword(token(opened)) == Some(VALUES) && *token(opened + 1) == Token::LParen;
     if opened == 1 || !(is_values || matches!(keyword(token(opened)), Some(SELECT | WITH))) {
@@ -98,11 +106,14 @@ pub fn opens_unusual_query<'t>(token: impl Fn(usize) -> &'t Token) -> bool {
     }
     let (mut ahead, mut depth) = (opened, opened);
     while depth > 1 && *token(ahead) != Token::EOF {
-        depth =
-            depth + usize::from(*token(ahead) == Token::LParen) - usize::from(*token(ahead) == Token::RParen);
+        depth = depth + usize::from(*token(ahead) == Token::LParen)
+            - usize::from(*token(ahead) == Token::RParen);
         ahead += 1;
     }
-    matches!(keyword(token(ahead)), Some(UNION | INTERSECT | EXCEPT | ORDER | LIMIT | OFFSET | FETCH | FOR))
+    matches!(
+        keyword(token(ahead)),
+        Some(UNION | INTERSECT | EXCEPT | ORDER | LIMIT | OFFSET | FETCH | FOR)
+    )
 }
 
 fn subquery(parser: &mut Parser) -> Parsed {
@@ -137,10 +148,13 @@ fn interval(parser: &mut Parser) -> Parsed {
     parser.advance_token();
     let (value, leading_field) = (Box::new(Expr::Value(parser.parse_value()?)), field(parser));
     let last_field = match leading_field.is_some() && parser.parse_keyword(Keyword::TO) {
-        true => Some(field(parser).map_or_else(|| parser.expected("a field", parser.peek_token()), Ok)?),
+        true => Some(
+            field(parser).map_or_else(|| parser.expected("a field", parser.peek_token()), Ok)?,
+        ),
         false => None,
     };
-    let has_seconds = last_field.as_ref().or(leading_field.as_ref()) == Some(&DateTimeField::Second);
+    let has_seconds =
+        last_field.as_ref().or(leading_field.as_ref()) == Some(&DateTimeField::Second);
     let precision = if has_seconds { parser.parse_optional_precision()? } else { None };
     // The tree prints `SECOND (p)` from its leading precision, and `TO SECOND (p)` from the other.
     let (leading_precision, fractional_seconds_precision) =
@@ -163,13 +177,20 @@ fn trim(parser: &mut Parser) -> Parsed {
         (Keyword::LEADING, TrimWhereField::Leading),
         (Keyword::TRAILING, TrimWhereField::Trailing),
     ];
-    let trim_where = sides.into_iter().find(|(word, _)| parser.parse_keyword(*word)).map(|(_, side)| side);
+    let trim_where =
+        sides.into_iter().find(|(word, _)| parser.parse_keyword(*word)).map(|(_, side)| side);
     let has_from = parser.parse_keyword(Keyword::FROM);
     let first = Box::new(parser.parse_expr()?);
     let (expr, trim_what) = if !has_from && parser.parse_keyword(Keyword::FROM) {
         (Box::new(parser.parse_expr()?), Some(first))
     } else {
-        (first, parser.consume_token(&Token::Comma).then(|| parser.parse_expr().map(Box::new)).transpose()?)
+        (
+            first,
+            parser
+                .consume_token(&Token::Comma)
+                .then(|| parser.parse_expr().map(Box::new))
+                .transpose()?,
+        )
     };
     parser.expect_token(&Token::RParen)?;
     Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters: None })
@@ -182,7 +203,8 @@ fn substring(parser: &mut Parser) -> Parsed {
     let expr = Box::new(parser.parse_expr()?);
     let special = parser.peek_token_ref().token == Token::Comma;
     let mut after = |word| {
-        let comes = if special { parser.consume_token(&Token::Comma) } else { parser.parse_keyword(word) };
+        let comes =
+            if special { parser.consume_token(&Token::Comma) } else { parser.parse_keyword(word) };
         comes.then(|| parser.parse_expr().map(Box::new)).transpose()
     };
     let (substring_from, substring_for) = match after(Keyword::SIMILAR)? {

@@ -1,7 +1,8 @@
 //! `sqlparser`'s PostgreSQL dialect, less one option and with a limit on its effort.
 //!
-//! With that option every argument of a call is first tried as the name of a named argument and then parsed again,
-//! so that calls nested n deep take 2^n steps. Without it a name must be an identifier, as it is in PostgreSQL.
+//! With that option every argument of a call is first tried as the name of a named argument and
+//! then parsed again, so that calls nested n deep take 2^n steps. Without it a name must be an
+//! identifier, as it is in PostgreSQL.
 
 use std::any::TypeId;
 
@@ -16,7 +17,8 @@ const POSTGRESQL: PostgreSqlDialect = PostgreSqlDialect {};
 
 #[derive(Debug)]
 pub struct Grammar {
-    /// Whether `a JOIN b JOIN c ON .. ON ..` can be read. If so, the join after a `NATURAL` one is misread as such.
+    /// Whether `a JOIN b JOIN c ON .. ON ..` can be read. If so, the join after a `NATURAL` one is
+    /// misread as such.
     pub nests_joins: bool,
 }
 
@@ -61,7 +63,9 @@ impl Dialect for Grammar {
         if super::expressions::continues_escape(parser) {
             return Some(parser.expected("the end of ESCAPE", parser.peek_token()));
         }
-        super::expressions::precedence(parser).map(Ok).or_else(|| POSTGRESQL.get_next_precedence(parser))
+        super::expressions::precedence(parser)
+            .map(Ok)
+            .or_else(|| POSTGRESQL.get_next_precedence(parser))
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {

@@ -1,4 +1,5 @@
-//! PostgreSQL's spellings that we cannot read. They are no syntax errors, and must not be called so.
+//! PostgreSQL's spellings that we cannot read. They are no syntax errors, and must not be called
+//! so.
 //!
 //! Whether a text is valid is asked of PostgreSQL's own grammar, whose tables the crate
 //! `postgresql-cst-parser` holds. That happens only after our parser has failed.
@@ -46,7 +47,8 @@ pub fn explaining(error: SqlError, parser: &Parser, text: &str) -> SqlError {
         return error;
     }
     // The parser may have gone back before it gave up, so this looks at the whole statement.
-    let is_within = |&index: &usize| !matches!(parser.token_at(index).token, Token::SemiColon | Token::EOF);
+    let is_within =
+        |&index: &usize| !matches!(parser.token_at(index).token, Token::SemiColon | Token::EOF);
     let start = (0..parser.get_current_index())
         .rev()
         .take_while(is_within)
@@ -57,16 +59,17 @@ pub fn explaining(error: SqlError, parser: &Parser, text: &str) -> SqlError {
         let pair = format!("{} {}", shown(index), shown(index + 1));
         SPELLINGS.iter().find(|(words, _)| *words == pair)
     });
-    let refusal =
-        match (is_valid((start..).take_while(is_within).map(|index| &parser.token_at(index).token)), feature)
-        {
-            (Some(false), _) | (None, None) => return error,
-            (_, Some((_, feature))) => SqlError::unsupported(feature),
-            (Some(true), None) => {
-                let at = error.position.map_or(0, |position| position as usize - 1);
-                SqlError::unsupported(format!("the syntax \"{}\"", excerpt(text, at)))
-            }
-        };
+    let refusal = match (
+        is_valid((start..).take_while(is_within).map(|index| &parser.token_at(index).token)),
+        feature,
+    ) {
+        (Some(false), _) | (None, None) => return error,
+        (_, Some((_, feature))) => SqlError::unsupported(feature),
+        (Some(true), None) => {
+            let at = error.position.map_or(0, |position| position as usize - 1);
+            SqlError::unsupported(format!("the syntax \"{}\"", excerpt(text, at)))
+        }
+    };
     SqlError { position: error.position, ..refusal }
 }
 
@@ -112,11 +115,13 @@ fn plain_form(token: &Token) -> Option<String> {
 
 /// `None` if that cannot be told.
 fn is_valid<'t>(statement: impl Iterator<Item = &'t Token>) -> Option<bool> {
-    let forms: Option<Vec<String>> = statement.take(MAX_CHECKED_TOKENS + 1).map(plain_form).collect();
+    let forms: Option<Vec<String>> =
+        statement.take(MAX_CHECKED_TOKENS + 1).map(plain_form).collect();
     let Some(forms) = forms.filter(|forms| !forms.is_empty()) else { return Some(false) };
     if forms.len() > MAX_CHECKED_TOKENS {
         return None;
     }
-    let builder = std::thread::Builder::new().stack_size((1 << 20) + STACK_BYTES_PER_TOKEN * forms.len());
+    let builder =
+        std::thread::Builder::new().stack_size((1 << 20) + STACK_BYTES_PER_TOKEN * forms.len());
     builder.spawn(move || postgresql_cst_parser::parse(&forms.join(" ")).is_ok()).ok()?.join().ok()
 }

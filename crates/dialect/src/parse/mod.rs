@@ -1,7 +1,8 @@
 //! From text to queries and expressions.
 //!
-//! `sqlparser` reads them. The statements around them are the caller's, to be read from the same [`Tokens`].
-//! Every tree that leaves this module is shallow enough for recursive code to walk, clone and drop.
+//! `sqlparser` reads them. The statements around them are the caller's, to be read from the same
+//! [`Tokens`]. Every tree that leaves this module is shallow enough for recursive code to walk,
+//! clone and drop.
 
 mod depth;
 mod effort;
@@ -40,10 +41,14 @@ pub fn parse_name(text: &str) -> Result<Vec<String>> {
         return Ok(vec![text.to_owned()]);
     }
     let name = whole(text, |parser| parser.parse_object_name(false));
-    name.map(|name| name_parts(&name)).map_err(|_| crate::SqlState::new("42602").error("invalid name syntax"))
+    name.map(|name| name_parts(&name))
+        .map_err(|_| crate::SqlState::new("42602").error("invalid name syntax"))
 }
 
-fn whole<T: ast::VisitMut>(sql: &str, step: fn(&mut Parser<'static>) -> Result<T, ParserError>) -> Result<T> {
+fn whole<T: ast::VisitMut>(
+    sql: &str,
+    step: fn(&mut Parser<'static>) -> Result<T, ParserError>,
+) -> Result<T> {
     Tokens::new(sql)?.read(|parser| {
         let tree = step(parser)?;
         while parser.consume_token(&Token::SemiColon) {}
@@ -53,12 +58,18 @@ fn whole<T: ast::VisitMut>(sql: &str, step: fn(&mut Parser<'static>) -> Result<T
 
 /// The words that must be quoted to serve as names.
 pub fn reserved_words() -> impl Iterator<Item = &'static str> {
-    const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both case cast check collate column \
-        constraint create cross current_catalog current_date current_role current_schema current_time current_timestamp \
-        current_user default deferrable desc distinct do else end except false fetch for foreign from full grant group \
-        having ilike in initially inner intersect into is join lateral leading left like limit localtime localtimestamp \
-        natural not null offset on only or order outer placing primary references returning right select session_user \
-        similar some symmetric table then to trailing true union unique user using variadic when where window with";
+    const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both case cast \
+                            check collate column \
+        constraint create cross current_catalog current_date current_role current_schema \
+        current_time current_timestamp \
+        current_user default deferrable desc distinct do else end except false fetch for foreign \
+        from full grant group \
+        having ilike in initially inner intersect into is join lateral leading left like limit \
+        localtime localtimestamp \
+        natural not null offset on only or order outer placing primary references returning right \
+        select session_user \
+        similar some symmetric table then to trailing true union unique user using variadic when \
+        where window with";
     RESERVED.split(' ')
 }
 
@@ -70,7 +81,8 @@ pub fn identifier(ident: &ast::Ident) -> String {
 /// A quote that no statement can contain, since the tokenizer knows only `"`.
 const HIDDEN_QUOTE: char = '\0';
 
-/// The only way to name a [hidden](crate::RelationColumn::hidden) column. It has no spelling in SQL.
+/// The only way to name a [hidden](crate::RelationColumn::hidden) column. It has no spelling in
+/// SQL.
 pub fn hidden_identifier(name: &str) -> ast::Ident {
     ast::Ident { quote_style: Some(HIDDEN_QUOTE), ..ast::Ident::new(name) }
 }
@@ -89,8 +101,9 @@ impl From<ParserError> for SqlError {
         let (ParserError::ParserError(text) | ParserError::TokenizerError(text)) = error else {
             return too_deep();
         };
-        let found =
-            text.rsplit_once("found: ").map(|(_, found)| found.split(" at Line: ").next().unwrap_or(found));
+        let found = text
+            .rsplit_once("found: ")
+            .map(|(_, found)| found.split(" at Line: ").next().unwrap_or(found));
         let message = match found {
             Some("EOF") => "syntax error at end of input".to_owned(),
             Some(token) => format!("syntax error at or near \"{token}\""),
@@ -109,8 +122,10 @@ impl From<TokenizerError> for SqlError {
 /// `sqlparser` gives a line and a column only as the end of its message.
 fn with_position(error: SqlError, sql: &str) -> SqlError {
     let position = || {
-        let (line, column) = error.detail.as_ref()?.rsplit_once(" at Line: ")?.1.split_once(", Column: ")?;
-        let earlier_lines = sql.split_inclusive('\n').take(line.parse::<usize>().ok()?.checked_sub(1)?);
+        let (line, column) =
+            error.detail.as_ref()?.rsplit_once(" at Line: ")?.1.split_once(", Column: ")?;
+        let earlier_lines =
+            sql.split_inclusive('\n').take(line.parse::<usize>().ok()?.checked_sub(1)?);
         Some(
             earlier_lines.map(|line| line.chars().count() as u32).sum::<u32>()
                 + column.parse::<u32>().ok()?,

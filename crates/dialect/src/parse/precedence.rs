@@ -1,6 +1,7 @@
-//! Repairs a place where `sqlparser` groups operators differently from PostgreSQL, and would give a wrong
-//! answer: it reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`. Written parentheses
-//! are nodes of their own, so a bare loose operator under a tight one can only have come from this.
+//! Repairs a place where `sqlparser` groups operators differently from PostgreSQL, and would give a
+//! wrong answer: it reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`. Written
+//! parentheses are nodes of their own, so a bare loose operator under a tight one can only have
+//! come from this.
 
 use std::ops::ControlFlow;
 

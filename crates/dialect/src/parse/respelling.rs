@@ -1,4 +1,5 @@
-//! Rewrites of tokens, for what `sqlparser` would split, order or bracket differently from PostgreSQL.
+//! Rewrites of tokens, for what `sqlparser` would split, order or bracket differently from
+//! PostgreSQL.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -6,7 +7,8 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::expressions::{is_string, keyword, opens_unusual_query};
 use crate::{Result, SqlError, checkpoint};
 
-/// A clause that is longer is left as it is. This keeps the rewrites linear in the length of a text.
+/// A clause that is longer is left as it is. This keeps the rewrites linear in the length of a
+/// text.
 const MAX_CLAUSE_TOKENS: usize = 200;
 
 /// The operators that mean something here. Any other is read as a custom one, and refused by name.
@@ -92,8 +94,10 @@ fn relexed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 tokens.next();
             }
             let is_rare = run.contains(['~', '!', '@', '#', '%', '^', '&', '|', '`', '?']);
-            let length = if is_rare { run.len() } else { run.trim_end_matches(['+', '-']).len().max(1) };
-            let symbols = [&run[..length]].into_iter().chain((length..run.len()).map(|at| &run[at..=at]));
+            let length =
+                if is_rare { run.len() } else { run.trim_end_matches(['+', '-']).len().max(1) };
+            let symbols =
+                [&run[..length]].into_iter().chain((length..run.len()).map(|at| &run[at..=at]));
             result.extend(symbols.map(|symbol| TokenWithSpan::new(operator(symbol), token.span)));
             continue;
         }
@@ -108,7 +112,8 @@ fn relexed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             }
             (_, Token::Assignment) => result.push(TokenWithSpan::new(Token::RArrow, token.span)),
             (Some(before), Token::Word(word)) => {
-                let touches = before.token == Token::Ampersand && before.span.end == token.span.start;
+                let touches =
+                    before.token == Token::Ampersand && before.span.end == token.span.start;
                 let is_prefix = |token: &TokenWithSpan| token.to_string().eq_ignore_ascii_case("u");
                 if (before.token == Token::Ampersand || is_string(&before.token))
                     && (word.keyword == Keyword::UESCAPE
@@ -146,7 +151,9 @@ fn order_final_clauses(tokens: &mut [TokenWithSpan]) -> Result<()> {
     use Keyword::{
         FETCH, FIRST, FOR, KEY, LIMIT, NEXT, NO, OFFSET, ON, RETURNING, SHARE, TIES, UPDATE, WITH,
     };
-    let word = |tokens: &[TokenWithSpan], at: usize| tokens.get(at).and_then(|token| keyword(&token.token));
+    let word = |tokens: &[TokenWithSpan], at: usize| {
+        tokens.get(at).and_then(|token| keyword(&token.token))
+    };
     let clause_end = |tokens: &[TokenWithSpan], start: usize| {
         let mut depth = 0;
         (start + 1..=tokens.len()).take(MAX_CLAUSE_TOKENS).find(|&at| {
@@ -170,7 +177,8 @@ fn order_final_clauses(tokens: &mut [TokenWithSpan]) -> Result<()> {
         for _ in outranking {
             let next = clause_end(tokens, start)
                 .filter(|&end| word(tokens, end).is_some_and(|it| outranking.contains(&it)));
-            let Some((middle, end)) = next.and_then(|middle| Some((middle, clause_end(tokens, middle)?)))
+            let Some((middle, end)) =
+                next.and_then(|middle| Some((middle, clause_end(tokens, middle)?)))
             else {
                 break;
             };
@@ -184,8 +192,8 @@ fn order_final_clauses(tokens: &mut [TokenWithSpan]) -> Result<()> {
 /// Adds the parentheses, and the words, without which `sqlparser` would take one thing for another.
 fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     use Keyword::{
-        ALL, AND, ANY, AS, BETWEEN, EXCEPT, GROUPS, ILIKE, IN, INTERSECT, LIKE, RANGE, ROWS, SELECT, SOME,
-        TABLE, UNION,
+        ALL, AND, ANY, AS, BETWEEN, EXCEPT, GROUPS, ILIKE, IN, INTERSECT, LIKE, RANGE, ROWS,
+        SELECT, SOME, TABLE, UNION,
     };
     let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |token| &token.token);
     let word_before = |at: usize, distance: usize| keyword(token(at.checked_sub(distance)?));
@@ -195,7 +203,8 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         "]" => Token::RBracket,
         _ => Token::make_keyword(word),
     };
-    // New tokens, each with the position of the one that it goes before, and the positions of those that go.
+    // New tokens, each with the position of the one that it goes before, and the positions of those
+    // that go.
     let (mut additions, mut dropped) = (Vec::new(), Vec::new());
     let mut open = Vec::new();
     for at in 1..tokens.len() {
@@ -211,22 +220,32 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 let is_quantified = matches!(word_before(start, 1), Some(ANY | SOME | ALL))
                     && start > 1
                     && operator_text(token(start - 2)).is_some();
-                // `x IN ((SELECT ..), y)` would be read as one subquery, but `coalesce((SELECT ..))` is an item.
+                // `x IN ((SELECT ..), y)` would be read as one subquery, but `coalesce((SELECT
+                // ..))` is an item.
                 let is_first_item = word_before(start, 2) == Some(IN)
                     && *token(at + 1) != Token::RParen
                     && *token(start - 1) == Token::LParen
                     && keyword(token(start + 1)) == Some(SELECT)
                     && !opens_unusual_query(|ahead| token(start - 1 + ahead));
-                if is_first_item || (is_quantified && opens_unusual_query(|ahead| token(start + ahead))) {
-                    additions.extend(is_first_item.then(|| (start, Token::make_word("coalesce", None))));
+                if is_first_item
+                    || (is_quantified && opens_unusual_query(|ahead| token(start + ahead)))
+                {
+                    additions
+                        .extend(is_first_item.then(|| (start, Token::make_word("coalesce", None))));
                     additions.extend([(start, Token::LParen), (at, Token::RParen)]);
                 }
                 continue;
             }
-            // A frame's offset that begins with a string would be read as an interval, and no further.
-            string if is_string(string) && matches!(before, Some(RANGE | ROWS | GROUPS | BETWEEN | AND)) => {
+            // A frame's offset that begins with a string would be read as an interval, and no
+            // further.
+            string
+                if is_string(string)
+                    && matches!(before, Some(RANGE | ROWS | GROUPS | BETWEEN | AND)) =>
+            {
                 let end = offset_length(&tokens[at..]).map(|length| at + length);
-                additions.extend(end.into_iter().flat_map(|end| [(at, Token::LParen), (end, Token::RParen)]));
+                additions.extend(
+                    end.into_iter().flat_map(|end| [(at, Token::LParen), (end, Token::RParen)]),
+                );
                 continue;
             }
             Token::Word(word) if word.quote_style.is_none() => match word.keyword {
@@ -242,7 +261,8 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 // After a type, where it would be taken for an alias.
                 Keyword::ARRAY
                     if !matches!(token(at + 1), Token::LParen | Token::LBracket)
-                        && (*token(at - 1) == Token::RParen || before.is_some_and(|word| word != AS)) =>
+                        && (*token(at - 1) == Token::RParen
+                            || before.is_some_and(|word| word != AS)) =>
                 {
                     "[ ]"
                 }

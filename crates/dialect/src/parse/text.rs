@@ -1,9 +1,9 @@
 //! SQL text that is kept: a view's query, a default, a check, or an index's expression.
 //!
-//! A [`SqlText`] is always parsed by itself, as one expression or one query, and statements are then
-//! built around its tree. It is never made by printing a tree, because `sqlparser` does not quote
-//! faithfully. It starts as the user's own spelling, and can only be changed by replacing whole
-//! tokens with others that are quoted here. So no name or value can ever be read as syntax.
+//! A [`SqlText`] is always parsed by itself, as one expression or one query, and statements are
+//! then built around its tree. It is never made by printing a tree, because `sqlparser` does not
+//! quote faithfully. It starts as the user's own spelling, and can only be changed by replacing
+//! whole tokens with others that are quoted here. So no name or value can ever be read as syntax.
 
 use std::fmt;
 
@@ -40,7 +40,8 @@ impl SqlText {
     /// Appends an identifier, in quotes if it could otherwise be read as anything else.
     pub fn name(self, name: &str) -> SqlText {
         let is_read_as_name = || {
-            matches!(Token::make_word(name, None), Token::Word(word) if word.keyword == Keyword::NoKeyword)
+            matches!(Token::make_word(name, None), Token::Word(word)
+                if word.keyword == Keyword::NoKeyword)
                 || matches!(super::parse_expression(&format!("{name} - 1")),
                 Ok(ast::Expr::BinaryOp { left, .. }) if matches!(*left, ast::Expr::Identifier(_)))
         };
@@ -50,7 +51,8 @@ impl SqlText {
         }
     }
 
-    /// Appends a string literal. Strings always conform to the standard, so a backslash is ordinary.
+    /// Appends a string literal. Strings always conform to the standard, so a backslash is
+    /// ordinary.
     pub fn literal(self, value: &str) -> SqlText {
         self.append(&format!("'{}'", value.replace('\'', "''")))
     }
@@ -72,7 +74,8 @@ impl SqlText {
     }
 
     fn append(mut self, more: &str) -> SqlText {
-        let could_join = |edge: char| !edge.is_ascii() || edge.is_alphanumeric() || "_$'\"".contains(edge);
+        let could_join =
+            |edge: char| !edge.is_ascii() || edge.is_alphanumeric() || "_$'\"".contains(edge);
         if self.0.ends_with(could_join) && more.starts_with(could_join) {
             self.0.push(' ');
         }
@@ -133,7 +136,8 @@ impl fmt::Display for SqlText {
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let mut tokens = Tokenizer::new(&Grammar { nests_joins: true }, text).tokenize_with_location()?;
+    let mut tokens =
+        Tokenizer::new(&Grammar { nests_joins: true }, text).tokenize_with_location()?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     Ok(tokens)
 }
@@ -177,7 +181,10 @@ mod tests {
                 break;
             }
             strings.extend(
-                "'\"\\-$é\na".chars().map(|next| format!("{}{next}", strings[at])).collect::<Vec<_>>(),
+                "'\"\\-$é\na"
+                    .chars()
+                    .map(|next| format!("{}{next}", strings[at]))
+                    .collect::<Vec<_>>(),
             );
         }
         strings.extend(["interval", "exists", "user", "select", "Mixed"].map(String::from));
@@ -194,8 +201,12 @@ mod tests {
                 (tokens[2].span, SqlText::default().literal(&string)),
             ];
             let edited = original.replace(edits).unwrap();
-            let Ok(ast::Expr::Like { expr, pattern, .. }) = edited.expression() else { panic!("{edited}") };
-            assert!(matches!(*expr, ast::Expr::Identifier(name) if crate::identifier(&name) == string));
+            let Ok(ast::Expr::Like { expr, pattern, .. }) = edited.expression() else {
+                panic!("{edited}")
+            };
+            assert!(
+                matches!(*expr, ast::Expr::Identifier(name) if crate::identifier(&name) == string)
+            );
             assert_eq!(*pattern, ast::Expr::value(ast::Value::SingleQuotedString(string)));
         }
     }

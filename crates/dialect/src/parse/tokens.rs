@@ -13,7 +13,8 @@ use crate::{Result, SqlError, ast};
 
 /// The tokens of one text, which may hold several statements.
 pub struct Tokens<'t> {
-    /// For looking at and stepping over single tokens. Trees must be taken through [`Tokens::read`].
+    /// For looking at and stepping over single tokens. Trees must be taken through
+    /// [`Tokens::read`].
     pub parser: Parser<'static>,
     /// The identifiers that were too long, as they were written.
     pub truncated_names: Vec<String>,
@@ -36,7 +37,10 @@ impl<'t> Tokens<'t> {
         }
         let may_be_misread = precedence::may_be_misread(&tokens);
         let effort = Effort::for_tokens(tokens.len());
-        let is_natural = |token: &TokenWithSpan| matches!(&token.token, Token::Word(word) if word.keyword == Keyword::NATURAL);
+        let is_natural = |token: &TokenWithSpan| {
+            matches!(&token.token, Token::Word(word)
+                if word.keyword == Keyword::NATURAL)
+        };
         let grammar = if tokens.iter().any(is_natural) {
             &Grammar { nests_joins: false }
         } else {
@@ -53,13 +57,15 @@ impl<'t> Tokens<'t> {
         })
     }
 
-    /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive code.
+    /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive
+    /// code.
     pub fn read<T: ast::VisitMut>(
         &mut self,
         step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
         let tree = self.effort.spend_on(self.may_be_deep, || step(&mut self.parser))?;
-        let mut tree = tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
+        let mut tree =
+            tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
         if self.may_be_misread {
             tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;
         }
@@ -81,7 +87,8 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     crate::reserve(2 * text.len())?;
     let (mut tokens, mut count) = (Vec::new(), 0usize);
     let counted = |token| {
-        let growth = if count.is_power_of_two() { 2 * count * size_of::<TokenWithSpan>() } else { 0 };
+        let growth =
+            if count.is_power_of_two() { 2 * count * size_of::<TokenWithSpan>() } else { 0 };
         or_unwind(understudy_budget::reserve(growth));
         count += 1;
         token
@@ -92,10 +99,14 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
-/// `sqlparser` knows neither `FOR NO KEY UPDATE` nor `FOR KEY SHARE`. Each is read as the next stronger lock.
+/// `sqlparser` knows neither `FOR NO KEY UPDATE` nor `FOR KEY SHARE`. Each is read as the next
+/// stronger lock.
 fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
     use Keyword::{FOR, KEY, NO, SHARE, UPDATE};
-    let is = |(token, keyword): (&TokenWithSpan, &Keyword)| matches!(&token.token, Token::Word(word) if word.keyword == *keyword);
+    let is = |(token, keyword): (&TokenWithSpan, &Keyword)| {
+        matches!(&token.token, Token::Word(word)
+            if word.keyword == *keyword)
+    };
     for phrase in [&[FOR, NO, KEY, UPDATE][..], &[FOR, KEY, SHARE]] {
         for at in 0..tokens.len() {
             if let Some(words) = tokens.get_mut(at..at + phrase.len())
@@ -111,25 +122,27 @@ fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
 /// Other systems reserve these, and so `sqlparser` will not have them as aliases.
 fn free_names(tokens: &mut [TokenWithSpan]) {
     use Keyword::{
-        ANTI, ASOF, CLUSTER, CONNECT, DISTRIBUTE, FORMAT, GLOBAL, MAP, MINUS, OPEN, OUTPUT, PIVOT, PRIOR,
-        SAMPLE, SEMI, SETTINGS, SORT, START, STRUCT, TOP, UNPIVOT, VIEW,
+        ANTI, ASOF, CLUSTER, CONNECT, DISTRIBUTE, FORMAT, GLOBAL, MAP, MINUS, OPEN, OUTPUT, PIVOT,
+        PRIOR, SAMPLE, SEMI, SETTINGS, SORT, START, STRUCT, TOP, UNPIVOT, VIEW,
     };
     for token in tokens {
         if let Token::Word(word) = &mut token.token
-            && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | FORMAT | GLOBAL | MAP | MINUS | OPEN
-            | OUTPUT | PIVOT | PRIOR | SAMPLE | SEMI | SETTINGS | SORT | START | STRUCT | TOP | UNPIVOT
-            | VIEW = word.keyword
+            && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | FORMAT | GLOBAL | MAP | MINUS
+            | OPEN | OUTPUT | PIVOT | PRIOR | SAMPLE | SEMI | SETTINGS | SORT | START
+            | STRUCT | TOP | UNPIVOT | VIEW = word.keyword
         {
             word.keyword = Keyword::NoKeyword;
         }
     }
 }
 
-/// Phrases that `sqlparser` cannot read, and that mean the same with some of their words left out or exchanged.
+/// Phrases that `sqlparser` cannot read, and that mean the same with some of their words left out
+/// or exchanged.
 fn respell(tokens: &mut Vec<TokenWithSpan>) {
     use Keyword::{ASYMMETRIC, BETWEEN, FOR, FROM, JOIN, ONLY, READ};
-    let keyword =
-        |token: &TokenWithSpan| if let Token::Word(word) = &token.token { Some(word.keyword) } else { None };
+    let keyword = |token: &TokenWithSpan| {
+        if let Token::Word(word) = &token.token { Some(word.keyword) } else { None }
+    };
     for at in 0..tokens.len() {
         let word = |ahead: usize| tokens.get(at + ahead).and_then(keyword);
         let dropped = match (word(0), word(1)) {

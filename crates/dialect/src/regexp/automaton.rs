@@ -72,7 +72,11 @@ fn spend(left: &mut usize, amount: usize) -> Result<()> {
 
 impl Automaton {
     /// Takes its size out of `bytes_left`.
-    pub fn new(language: &Hir, direction: Direction, bytes_left: &Cell<usize>) -> Result<Automaton> {
+    pub fn new(
+        language: &Hir,
+        direction: Direction,
+        bytes_left: &Cell<usize>,
+    ) -> Result<Automaton> {
         crate::checkpoint()?;
         let config = thompson::Config::new()
             .reverse(direction == Direction::Backwards)
@@ -80,18 +84,28 @@ impl Automaton {
             .nfa_size_limit(Some(bytes_left.get()));
         let nfa = thompson::Compiler::new().configure(config).build_from_hir(language);
         let nfa = nfa.map_err(|_| too_complex())?;
-        bytes_left
-            .set(bytes_left.get().checked_sub(nfa.memory_usage() + CACHE_BYTES).ok_or_else(too_complex)?);
+        bytes_left.set(
+            bytes_left
+                .get()
+                .checked_sub(nfa.memory_usage() + CACHE_BYTES)
+                .ok_or_else(too_complex)?,
+        );
         let config = DFA::config()
             .match_kind(MatchKind::All)
             .unicode_word_boundary(true)
             .cache_capacity(CACHE_BYTES)
             .skip_cache_capacity_check(true);
-        let dfa = DFA::builder().configure(config).build_from_nfa(nfa).map_err(|_| too_complex())?;
+        let dfa =
+            DFA::builder().configure(config).build_from_nfa(nfa).map_err(|_| too_complex())?;
         Ok(Automaton { cache: RefCell::new(dfa.create_cache()), dfa, direction })
     }
 
-    pub fn ends(&self, text: &str, span: Range<usize>, steps_left: &mut usize) -> Result<Positions> {
+    pub fn ends(
+        &self,
+        text: &str,
+        span: Range<usize>,
+        steps_left: &mut usize,
+    ) -> Result<Positions> {
         let mut ends = Positions { origin: span.start, words: Vec::new() };
         self.scan(text, span, steps_left, |at| {
             ends.insert(at);
@@ -141,7 +155,8 @@ impl Automaton {
         };
         let Ok(mut state) = start else { return Ok(false) };
         let (mut taken, mut clears) = (0, cache.clear_count());
-        // Most bytes lead to an ordinary state, so steps are paid for and the cache is watched in runs.
+        // Most bytes lead to an ordinary state, so steps are paid for and the cache is watched in
+        // runs.
         loop {
             let (first, last) = (taken, span.len().min(taken + STEPS_PER_RUN));
             let mut outcome = None;
@@ -161,7 +176,8 @@ impl Automaton {
                 }
             }
             let refills = cache.clear_count() - std::mem::replace(&mut clears, cache.clear_count());
-            let refill = || CACHE_BYTES.max(STEPS_PER_NEW_STATE * self.dfa.get_nfa().states().len());
+            let refill =
+                || CACHE_BYTES.max(STEPS_PER_NEW_STATE * self.dfa.get_nfa().states().len());
             spend(steps_left, taken - first + if refills == 0 { 0 } else { refills * refill() })?;
             if let Some(is_done) = outcome.or((taken > span.len()).then_some(true)) {
                 return Ok(is_done);
@@ -189,15 +205,22 @@ impl Automaton {
                 spend(steps_left, 4)?;
                 match nfa.state(id) {
                     State::ByteRange { trans } => {
-                        next.extend(byte.filter(|&byte| trans.matches_byte(byte)).map(|_| trans.next));
+                        next.extend(
+                            byte.filter(|&byte| trans.matches_byte(byte)).map(|_| trans.next),
+                        );
                     }
-                    State::Sparse(ranges) => next.extend(byte.and_then(|byte| ranges.matches_byte(byte))),
-                    State::Dense(table) => next.extend(byte.and_then(|byte| table.matches_byte(byte))),
+                    State::Sparse(ranges) => {
+                        next.extend(byte.and_then(|byte| ranges.matches_byte(byte)))
+                    }
+                    State::Dense(table) => {
+                        next.extend(byte.and_then(|byte| table.matches_byte(byte)))
+                    }
                     State::Look { look, next } => {
                         // A backward automaton's constraints are written for a reversed text.
                         let look = if nfa.is_reverse() { look.reversed() } else { *look };
-                        current
-                            .extend(nfa.look_matcher().matches(look, text.as_bytes(), at).then_some(*next));
+                        current.extend(
+                            nfa.look_matcher().matches(look, text.as_bytes(), at).then_some(*next),
+                        );
                     }
                     State::Union { alternates } => current.extend(alternates.iter().copied()),
                     State::BinaryUnion { alt1, alt2 } => current.extend([*alt1, *alt2]),

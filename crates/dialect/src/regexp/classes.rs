@@ -27,7 +27,8 @@ static CLASSES: LazyLock<BTreeMap<&str, ClassUnicode>> = LazyLock::new(|| {
         ("word", format!("[{ALPHA}0-9_]")),
         ("xdigit", "[0-9A-Fa-f]".to_owned()),
     ];
-    let class = |definition: &str| match regex_syntax::parse(definition).map(|hir| hir.into_kind()) {
+    let class = |definition: &str| match regex_syntax::parse(definition).map(|hir| hir.into_kind())
+    {
         Ok(HirKind::Class(Class::Unicode(class))) => class,
         other => panic!("{definition} is not a class: {other:?}"),
     };
@@ -52,6 +53,8 @@ pub fn in_any_case(first: char, last: char) -> ClassUnicode {
     });
     let others = cases.filter(|case| !(first..=last).contains(case));
     ClassUnicode::new(
-        others.map(|case| ClassUnicodeRange::new(case, case)).chain([ClassUnicodeRange::new(first, last)]),
+        others
+            .map(|case| ClassUnicodeRange::new(case, case))
+            .chain([ClassUnicodeRange::new(first, last)]),
     )
 }

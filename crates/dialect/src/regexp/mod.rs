@@ -83,8 +83,12 @@ impl Part {
         match &self.shape {
             Shape::Plain(hir) => hir.clone(),
             Shape::Group(_, inner) => inner.language(),
-            Shape::Sequence(parts) => Hir::concat(parts.iter().map(|(part, _)| part.language()).collect()),
-            Shape::Alternatives(parts) => Hir::alternation(parts.iter().map(Part::language).collect()),
+            Shape::Sequence(parts) => {
+                Hir::concat(parts.iter().map(|(part, _)| part.language()).collect())
+            }
+            Shape::Alternatives(parts) => {
+                Hir::alternation(parts.iter().map(Part::language).collect())
+            }
             Shape::Repeated(it) => repetition(it.body.language(), it.min, it.max),
         }
     }
@@ -120,7 +124,8 @@ pub type Groups = Vec<Option<Range<usize>>>;
 impl Regexp {
     pub fn new(pattern: &str, options: Options) -> Result<Regexp> {
         let (root, groups) = syntax::parse(pattern, options)?;
-        let finder = meta::Regex::builder().build_from_hir(&root.language()).map_err(|_| too_complex())?;
+        let finder =
+            meta::Regex::builder().build_from_hir(&root.language()).map_err(|_| too_complex())?;
         let max_finder_bytes = MAX_UNINTERRUPTED_WORK / finder.memory_usage().max(1);
         Ok(Regexp {
             finder,
@@ -181,8 +186,11 @@ impl Search<'_> {
                 !root.prefers_shortest()
             })?;
         }
-        let skipped =
-            if start == end { self.text[end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
+        let skipped = if start == end {
+            self.text[end..].chars().next().map_or(1, char::len_utf8)
+        } else {
+            0
+        };
         self.next = end + skipped;
         Ok(Some(start..end))
     }
@@ -194,8 +202,11 @@ impl Search<'_> {
             let to_the_end =
                 || Hir::concat(vec![root.language(), repetition(Hir::dot(Dot::AnyChar), 0, None)]);
             let automaton = self.built(starts, Direction::Backwards, to_the_end)?;
-            self.starts =
-                Some(automaton.ends(self.text, self.next..self.text.len(), &mut self.steps_left)?);
+            self.starts = Some(automaton.ends(
+                self.text,
+                self.next..self.text.len(),
+                &mut self.steps_left,
+            )?);
         }
         Ok(self
             .starts
@@ -263,15 +274,22 @@ impl Search<'_> {
         let needed = parts.iter().rposition(|(part, _)| part.has_groups).map_or(0, |last| last + 1);
         for (index, (part, backwards)) in parts[..needed].iter().enumerate() {
             let rest = || parts[index + 1..].iter().map(|(later, _)| later);
-            let middle = match (part.length, rest().map(|later| later.length).sum::<Option<usize>>()) {
-                (Some(length), _) => start + length,
-                (_, Some(length)) => end - length,
-                _ => {
-                    let ends = self.ends(part, start..end)?;
-                    let language = || Hir::concat(rest().map(Part::language).collect());
-                    self.meeting(&ends, backwards, language, start..end, part.prefers_shortest())?
-                }
-            };
+            let middle =
+                match (part.length, rest().map(|later| later.length).sum::<Option<usize>>()) {
+                    (Some(length), _) => start + length,
+                    (_, Some(length)) => end - length,
+                    _ => {
+                        let ends = self.ends(part, start..end)?;
+                        let language = || Hir::concat(rest().map(Part::language).collect());
+                        self.meeting(
+                            &ends,
+                            backwards,
+                            language,
+                            start..end,
+                            part.prefers_shortest(),
+                        )?
+                    }
+                };
             self.assign(part, start..middle, groups)?;
             start = middle;
         }
@@ -299,7 +317,12 @@ impl Search<'_> {
     }
 
     /// Where the last round of a repetition starts, which is the one that its groups report.
-    fn last_round(&mut self, whole: &Part, repeated: &Repeated, span: Range<usize>) -> Result<Option<usize>> {
+    fn last_round(
+        &mut self,
+        whole: &Part,
+        repeated: &Repeated,
+        span: Range<usize>,
+    ) -> Result<Option<usize>> {
         let Repeated { body, min, max, all_but_last, backwards } = repeated;
         if *min > 0 {
             // The earlier rounds take their share together, and may leave the last one nothing.
@@ -311,20 +334,23 @@ impl Search<'_> {
                 .map(Some);
         }
         if span.is_empty() {
-            let takes_part = !body.prefers_shortest() && self.ends(body, span.clone())?.contains(span.end);
+            let takes_part =
+                !body.prefers_shortest() && self.ends(body, span.clone())?.contains(span.end);
             return Ok(takes_part.then_some(span.start));
         } else if *max == Some(1) {
             return Ok(Some(span.start));
         }
-        // A depth-first search for rounds that are not empty, each as the body prefers it. A place is
-        // tried again only if it is reached in fewer rounds and their number is limited.
+        // A depth-first search for rounds that are not empty, each as the body prefers it. A place
+        // is tried again only if it is reached in fewer rounds and their number is limited.
         let (mut starts, mut tried) = (vec![span.start], HashMap::new());
         while let Some(&start) = starts.last() {
             let rounds = max.map_or(0, |_| starts.len());
             let is_last = max.is_some_and(|max| rounds == max as usize);
             let is_open = |&end: &usize| {
                 end == span.end
-                    || (!is_last && end > start && tried.get(&end).is_none_or(|&known| rounds < known))
+                    || (!is_last
+                        && end > start
+                        && tried.get(&end).is_none_or(|&known| rounds < known))
             };
             let ends = self.ends(body, start..span.end)?;
             let mut open = ends.iter().filter(is_open);
@@ -351,14 +377,16 @@ mod tests {
     /// The library would take minutes over this, without a checkpoint.
     #[test]
     fn a_large_pattern_is_kept_from_the_library_on_a_long_text() {
-        let regexp = Regexp::new(&format!("^{}b$", ".*a".repeat(5000)), Options::default()).unwrap();
+        let regexp =
+            Regexp::new(&format!("^{}b$", ".*a".repeat(5000)), Options::default()).unwrap();
         assert!(regexp.max_finder_bytes < 100_000);
         assert!(!regexp.is_match(&"a".repeat(1_000_000)).unwrap());
     }
 
     #[test]
     fn the_search_of_long_texts_finds_the_same_matches() {
-        let patterns = ["", "a", "a*", "a+?b", "é|ab", "^a", "b$", r"\y\w+\y", "(a|ab)(c|bcd)?", "x*?", "."];
+        let patterns =
+            ["", "a", "a*", "a+?b", "é|ab", "^a", "b$", r"\y\w+\y", "(a|ab)(c|bcd)?", "x*?", "."];
         for (pattern, text) in
             patterns.iter().flat_map(|it| ["", "aab é abcd\nb", "ééa"].map(|text| (it, text)))
         {

@@ -35,7 +35,9 @@ impl Options {
                 self.stops_at_newline = matches!(letter, 'n' | 'm' | 'p');
                 self.anchors_at_newline = matches!(letter, 'n' | 'm' | 'w');
             }
-            'b' | 'e' => return Err(SqlError::unsupported("a basic or extended regular expression")),
+            'b' | 'e' => {
+                return Err(SqlError::unsupported("a basic or extended regular expression"));
+            }
             _ => return Ok(false),
         }
         Ok(true)
@@ -44,7 +46,8 @@ impl Options {
 
 /// The pattern, and the number of its groups.
 pub fn parse(pattern: &str, options: Options) -> Result<(Part, usize)> {
-    let mut parser = Parser { rest: pattern, options, groups: 0, closed_groups: Vec::new(), weight: 0 };
+    let mut parser =
+        Parser { rest: pattern, options, groups: 0, closed_groups: Vec::new(), weight: 0 };
     parser.weigh(pattern.len())?;
     parser.prefixes()?;
     if parser.options.is_literal {
@@ -82,7 +85,8 @@ impl Traits {
 
     /// The earlier preference prevails.
     fn then(self, later: Traits) -> Traits {
-        let clashes = self.preference.zip(later.preference).is_some_and(|(one, other)| one != other);
+        let clashes =
+            self.preference.zip(later.preference).is_some_and(|(one, other)| one != other);
         Traits {
             preference: self.preference.or(later.preference),
             is_mixed: self.is_mixed || later.is_mixed || clashes,
@@ -183,11 +187,15 @@ impl Parser<'_> {
         if branches.len() == 1 {
             return Ok(branches.remove(0));
         }
-        let traits =
-            branches.iter().map(Traits::of).fold(Traits::preferring(Some(Preference::Longest)), Traits::then);
+        let traits = branches
+            .iter()
+            .map(Traits::of)
+            .fold(Traits::preferring(Some(Preference::Longest)), Traits::then);
         Ok(match traits.has_groups {
             true => traits.part(Shape::Alternatives(branches), None),
-            false => traits.plain(Hir::alternation(branches.into_iter().map(into_language).collect())),
+            false => {
+                traits.plain(Hir::alternation(branches.into_iter().map(into_language).collect()))
+            }
         })
     }
 
@@ -205,12 +213,15 @@ impl Parser<'_> {
                 continue;
             }
             if !run.is_empty() {
-                parts.push(std::mem::take(&mut run_traits).plain(Hir::concat(std::mem::take(&mut run))));
+                parts.push(
+                    std::mem::take(&mut run_traits).plain(Hir::concat(std::mem::take(&mut run))),
+                );
             }
             let Some(atom) = atom else { break };
             parts.push(atom);
         }
-        // At the end of a branch, `{1,1}?` passes no preference up from an atom that has none of its own.
+        // At the end of a branch, `{1,1}?` passes no preference up from an atom that has none of
+        // its own.
         if let [.., Part { shape: Shape::Repeated(only), preference, .. }] = &mut parts[..]
             && (only.min, only.max, only.body.preference) == (1, Some(1), None)
         {
@@ -221,8 +232,10 @@ impl Parser<'_> {
             return Ok(traits.plain(Hir::concat(parts.into_iter().map(into_language).collect())));
         }
         let length = parts.iter().map(|part| part.length).sum();
-        Ok(traits
-            .part(Shape::Sequence(parts.into_iter().map(|part| (part, OnceCell::new())).collect()), length))
+        Ok(traits.part(
+            Shape::Sequence(parts.into_iter().map(|part| (part, OnceCell::new())).collect()),
+            length,
+        ))
     }
 
     fn quantified_atom(&mut self, depth: usize) -> Result<Part> {
@@ -256,7 +269,13 @@ impl Parser<'_> {
             _ => {
                 let (all_but_last, backwards) = Default::default();
                 traits.part(
-                    Shape::Repeated(Box::new(Repeated { body: atom, min, max, all_but_last, backwards })),
+                    Shape::Repeated(Box::new(Repeated {
+                        body: atom,
+                        min,
+                        max,
+                        all_but_last,
+                        backwards,
+                    })),
                     None,
                 )
             }
@@ -307,7 +326,8 @@ impl Parser<'_> {
     }
 
     fn bound(&mut self) -> Result<Option<u32>> {
-        let skip_space = |rest| if self.options.ignores_space { str::trim_start(rest) } else { rest };
+        let skip_space =
+            |rest| if self.options.ignores_space { str::trim_start(rest) } else { rest };
         let rest = skip_space(self.rest);
         let (digits, rest) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count());
         self.rest = skip_space(rest);
@@ -347,8 +367,9 @@ impl Parser<'_> {
         let count = self.rest.chars().take(most).take_while(|digit| digit.is_digit(radix)).count();
         let digits;
         (digits, self.rest) = self.rest.split_at(count);
-        let code =
-            u32::from_str_radix(digits, radix).ok().filter(|&code| count >= least && code < i32::MAX as u32);
+        let code = u32::from_str_radix(digits, radix)
+            .ok()
+            .filter(|&code| count >= least && code < i32::MAX as u32);
         // No text holds a zero, and so it stands for the codes that are no character.
         Ok(char::from_u32(code.ok_or_else(bad_escape)?).unwrap_or('\0'))
     }
@@ -421,7 +442,9 @@ impl Parser<'_> {
             let item = match self.bracket_item()? {
                 Escape::Character(first) if starts_range(self.rest) => {
                     self.take("-");
-                    let Escape::Character(last) = self.bracket_item()? else { return Err(bad_range()) };
+                    let Escape::Character(last) = self.bracket_item()? else {
+                        return Err(bad_range());
+                    };
                     if last < first {
                         return Err(bad_range());
                     } else if self.options.ignores_case {
@@ -441,7 +464,8 @@ impl Parser<'_> {
 
     fn bracket_item(&mut self) -> Result<Escape> {
         let unclosed = || invalid("brackets [] not balanced");
-        let Some(kind) = [":", ".", "="].into_iter().find(|kind| self.take(&format!("[{kind}"))) else {
+        let Some(kind) = [":", ".", "="].into_iter().find(|kind| self.take(&format!("[{kind}")))
+        else {
             return match self.next().ok_or_else(unclosed)? {
                 '\\' => self.escape(),
                 character => Ok(Escape::Character(character)),
@@ -456,7 +480,9 @@ impl Parser<'_> {
                 } else {
                     name
                 };
-                classes::named(name).map(Escape::Class).ok_or_else(|| invalid("invalid character class"))
+                classes::named(name)
+                    .map(Escape::Class)
+                    .ok_or_else(|| invalid("invalid character class"))
             }
             (".", Ok(character)) => Ok(Escape::Character(character)),
             (_, Ok(character)) => Ok(Escape::Class(self.range(character, character))),

@@ -1,14 +1,14 @@
 //! PostgreSQL's types, and the one Arrow type that holds each.
 //!
 //! The Arrow type does not determine the SQL type (`varchar(3)` and `text` are both `Utf8View`;
-//! unconstrained `numeric` and `bytea` are both `BinaryView`), so an [`SqlType`] travels beside every
-//! column. Two representations are not the obvious ones:
+//! unconstrained `numeric` and `bytea` are both `BinaryView`), so an [`SqlType`] travels beside
+//! every column. Two representations are not the obvious ones:
 //!
-//! - `character(n)` is held without its trailing spaces, which are added on output. Comparing, hashing
-//!   and casting to text are then those of plain strings. Without a length it keeps its spaces, and is
-//!   trimmed to be compared.
-//! - Unconstrained `numeric` has a scale for each value and any number of digits, so it is held as the
-//!   bytes of [`Numeric`](crate::Numeric). `numeric(p, s)` is a `Decimal128`.
+//! - `character(n)` is held without its trailing spaces, which are added on output. Comparing,
+//!   hashing and casting to text are then those of plain strings. Without a length it keeps its
+//!   spaces, and is trimmed to be compared.
+//! - Unconstrained `numeric` has a scale for each value and any number of digits, so it is held as
+//!   the bytes of [`Numeric`](crate::Numeric). `numeric(p, s)` is a `Decimal128`.
 
 mod spelling;
 
@@ -60,7 +60,8 @@ pub enum SqlType {
     Json,
     /// One-dimensional; made by [`SqlType::array`]. Stored only once it is [packed](crate::packed).
     Array(Element),
-    /// A string literal, null or parameter that its context has not yet given a type. Never a result.
+    /// A string literal, null or parameter that its context has not yet given a type. Never a
+    /// result.
     Unknown,
     Uuid,
     Jsonb,
@@ -76,7 +77,8 @@ const _: () = assert!(matches!(CATALOG[7].0, SqlType::Text));
 
 pub(crate) const MAX_PRECISION: u8 = 38;
 
-/// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in messages.
+/// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in
+/// messages.
 const CATALOG: [(SqlType, u32, u32, &str, &str); 29] = [
     (SqlType::Bool, 16, 1000, "bool", "boolean"),
     (SqlType::Int2, 21, 1005, "int2", "smallint"),
@@ -110,14 +112,16 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 29] = [
 ];
 
 impl SqlType {
-    /// How many spaces may be added to a value when it is written out. They are not held before then.
+    /// How many spaces may be added to a value when it is written out. They are not held before
+    /// then.
     pub fn max_padding(self) -> usize {
         if let SqlType::Char(Some(width)) = self { width as usize } else { 0 }
     }
 
     pub(crate) const TEXT_ARRAY: SqlType = SqlType::Array(Element(7));
 
-    /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says "infer it".
+    /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says
+    /// "infer it".
     pub fn from_oid(oid: u32) -> Option<SqlType> {
         SqlType::all().find(|known| known.oid() == oid)
     }
@@ -128,11 +132,13 @@ impl SqlType {
             .iter()
             .map(|entry| entry.0)
             .filter(|known| !matches!(known, SqlType::Unknown | SqlType::Void));
-        plain.flat_map(|known| [Some(known), known.element().is_none().then(|| known.array())]).flatten()
+        plain
+            .flat_map(|known| [Some(known), known.element().is_none().then(|| known.array())])
+            .flatten()
     }
 
-    /// The nearest type for a column that did not come from [`Binder`](crate::Binder). See the module's
-    /// essay for what this cannot tell apart.
+    /// The nearest type for a column that did not come from [`Binder`](crate::Binder). See the
+    /// module's essay for what this cannot tell apart.
     pub fn from_field(field: &Field) -> Result<SqlType> {
         SqlType::from_arrow(field.data_type())
     }
@@ -156,7 +162,9 @@ impl SqlType {
             Arrow::Timestamp(_, Some(_)) => SqlType::TimestampTz,
             Arrow::Interval(_) | Arrow::Duration(_) => SqlType::Interval,
             Arrow::Dictionary(_, values) => SqlType::from_arrow(values)?,
-            Arrow::List(element) | Arrow::LargeList(element) => SqlType::from_field(element)?.array(),
+            Arrow::List(element) | Arrow::LargeList(element) => {
+                SqlType::from_field(element)?.array()
+            }
             other => return Err(SqlError::unsupported(format!("a value of type {other}"))),
         })
     }
@@ -191,7 +199,9 @@ impl SqlType {
     fn catalog_position(self) -> usize {
         match self.unconstrained() {
             SqlType::Array(Element(position)) => position.into(),
-            plain => CATALOG.iter().position(|entry| entry.0 == plain).expect("every type is listed"),
+            plain => {
+                CATALOG.iter().position(|entry| entry.0 == plain).expect("every type is listed")
+            }
         }
     }
 
@@ -203,7 +213,9 @@ impl SqlType {
     /// `atttypmod`: -1 where there is none.
     pub fn typmod(self) -> i32 {
         match self {
-            SqlType::Decimal { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+            SqlType::Decimal { precision, scale } => {
+                (i32::from(precision) << 16 | i32::from(scale)) + 4
+            }
             SqlType::Varchar(Some(length)) | SqlType::Char(Some(length)) => length as i32 + 4,
             _ => -1,
         }
@@ -213,7 +225,9 @@ impl SqlType {
     pub fn with_typmod(self, typmod: i32) -> SqlType {
         match (self.unconstrained(), typmod - 4) {
             (plain, ..0) => plain,
-            (SqlType::Numeric, bits) => SqlType::Decimal { precision: (bits >> 16) as u8, scale: bits as i8 },
+            (SqlType::Numeric, bits) => {
+                SqlType::Decimal { precision: (bits >> 16) as u8, scale: bits as i8 }
+            }
             (SqlType::Varchar(_), length) => SqlType::Varchar(Some(length as u32)),
             (SqlType::Char(_), length) => SqlType::Char(Some(length as u32)),
             (plain, _) => plain,
@@ -226,7 +240,11 @@ impl SqlType {
             SqlType::Bool | SqlType::Letter => 1,
             SqlType::Int2 => 2,
             SqlType::Int4 | SqlType::Float4 | SqlType::Date | SqlType::Oid | SqlType::Void => 4,
-            SqlType::Int8 | SqlType::Float8 | SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz => 8,
+            SqlType::Int8
+            | SqlType::Float8
+            | SqlType::Time
+            | SqlType::Timestamp
+            | SqlType::TimestampTz => 8,
             SqlType::Interval | SqlType::Uuid => 16,
             SqlType::Name => 64,
             _ if self.is_alias() => 4,
@@ -234,7 +252,8 @@ impl SqlType {
         }
     }
 
-    /// `typname`, such as `int4`; for an array, its element's. `Display` gives what `format_type` does.
+    /// `typname`, such as `int4`; for an array, its element's. `Display` gives what `format_type`
+    /// does.
     pub fn name(self) -> &'static str {
         CATALOG[self.catalog_position()].3
     }
@@ -286,8 +305,8 @@ impl SqlType {
         if matches!(self, SqlType::Array(_)) { SqlType::Text } else { self }
     }
 
-    /// Whether values that are equal in SQL are equal as stored, as keys, distribution columns and storage's
-    /// filters require. Not so for `1.0` and `1.00`, or `1 day` and `24 hours`.
+    /// Whether values that are equal in SQL are equal as stored, as keys, distribution columns and
+    /// storage's filters require. Not so for `1.0` and `1.00`, or `1 day` and `24 hours`.
     pub fn can_be_key(self) -> bool {
         !matches!(
             self,
@@ -316,16 +335,26 @@ impl SqlType {
     pub fn is_text(self) -> bool {
         matches!(
             self,
-            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name | SqlType::Letter
+            SqlType::Text
+                | SqlType::Varchar(_)
+                | SqlType::Char(_)
+                | SqlType::Name
+                | SqlType::Letter
         )
     }
 
     /// Whether it is an alias of `oid`.
     pub fn is_alias(self) -> bool {
-        matches!(self, SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole)
+        matches!(
+            self,
+            SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole
+        )
     }
 
     fn is_temporal(self) -> bool {
-        matches!(self, SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz | SqlType::Interval)
+        matches!(
+            self,
+            SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz | SqlType::Interval
+        )
     }
 }

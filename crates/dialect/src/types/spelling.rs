@@ -8,7 +8,8 @@ use super::{CATALOG, MAX_PRECISION, SqlType};
 use crate::{Result, SqlError, SqlState};
 
 impl SqlType {
-    /// The type that a statement names. `serial` and its kin are not types, and are the caller's to handle.
+    /// The type that a statement names. `serial` and its kin are not types, and are the caller's to
+    /// handle.
     pub fn from_ast(data_type: &ast::DataType) -> Result<SqlType> {
         if let ast::DataType::Array(
             ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::AngleBracket(element),
@@ -31,10 +32,12 @@ impl SqlType {
         SqlType::from_ast(element).ok().filter(|element| element.unconstrained() != *element)
     }
 
-    /// As [`SqlType::from_ast`], but a time may keep fewer than six decimals of a second. Their number is no part of its type.
+    /// As [`SqlType::from_ast`], but a time may keep fewer than six decimals of a second. Their
+    /// number is no part of its type.
     pub fn with_precision(data_type: &ast::DataType) -> Result<(SqlType, Option<u8>)> {
         let spelling = data_type.to_string();
-        let parts = spelling.split_once('(').and_then(|(head, rest)| Some((head, rest.split_once(')')?)));
+        let parts =
+            spelling.split_once('(').and_then(|(head, rest)| Some((head, rest.split_once(')')?)));
         if let Some((head, (digits, tail))) = parts
             && let (Ok(precision @ 0..=5), Ok(time)) =
                 (digits.parse(), SqlType::from_name(&format!("{head}{tail}")))
@@ -45,7 +48,8 @@ impl SqlType {
         Ok((SqlType::from_ast(data_type)?, None))
     }
 
-    /// A type from any of its spellings, such as `int`, `pg_catalog.int4` or `character varying(20)`.
+    /// A type from any of its spellings, such as `int`, `pg_catalog.int4` or `character
+    /// varying(20)`.
     pub fn from_name(spelling: &str) -> Result<SqlType> {
         let lower = spelling.to_ascii_lowercase().replace("\"char\"", "'char'").replace('"', "");
         let lower = lower.trim_start_matches("pg_catalog.");
@@ -60,11 +64,15 @@ impl SqlType {
         let (head, rest) = lower.split_once('(').unwrap_or((lower, ")"));
         let (modifiers, tail) = rest.split_once(')').unwrap_or((rest, ""));
         let modifiers: Vec<i64> = (modifiers.split(',').filter(|number| !number.is_empty()))
-            .map(|number| number.trim().parse().map_err(|_| SqlError::syntax("invalid type modifier")))
+            .map(|number| {
+                number.trim().parse().map_err(|_| SqlError::syntax("invalid type modifier"))
+            })
             .collect::<Result<_>>()?;
         let length = |length: i64| match length {
             1..=10_485_760 => Ok(Some(length as u32)),
-            _ => Err(SqlError::invalid_parameter(format!("length for type {head} is out of range"))),
+            _ => {
+                Err(SqlError::invalid_parameter(format!("length for type {head} is out of range")))
+            }
         };
         let name = format!("{}{tail}", head.trim_end());
         Ok(match (name.as_str(), modifiers.as_slice()) {
@@ -74,9 +82,13 @@ impl SqlType {
             ("float", [1..=24]) => SqlType::Float4,
             ("decimal" | "dec", []) => SqlType::Numeric,
             ("numeric" | "decimal" | "dec", &[precision]) => SqlType::decimal(precision, 0)?,
-            ("numeric" | "decimal" | "dec", &[precision, scale]) => SqlType::decimal(precision, scale)?,
+            ("numeric" | "decimal" | "dec", &[precision, scale]) => {
+                SqlType::decimal(precision, scale)?
+            }
             ("char varying", []) => SqlType::Varchar(None),
-            ("varchar" | "character varying" | "char varying", &[n]) => SqlType::Varchar(length(n)?),
+            ("varchar" | "character varying" | "char varying", &[n]) => {
+                SqlType::Varchar(length(n)?)
+            }
             ("char" | "character", []) => SqlType::Char(Some(1)),
             ("char" | "character" | "bpchar", &[n]) => SqlType::Char(length(n)?),
             (name, modifiers) => {
@@ -85,9 +97,8 @@ impl SqlType {
                     (Some(sql_type), []) => sql_type,
                     (Some(sql_type), [6..=i64::MAX]) if sql_type.is_temporal() => sql_type,
                     (None, _) if !is_unsupported_type(name.trim_start_matches('_')) => {
-                        return Err(
-                            SqlState::UNDEFINED_OBJECT.error(format!("type \"{name}\" does not exist"))
-                        );
+                        return Err(SqlState::UNDEFINED_OBJECT
+                            .error(format!("type \"{name}\" does not exist")));
                     }
                     _ => return Err(SqlError::unsupported(format!("type {lower}"))),
                 }
@@ -102,14 +113,17 @@ impl SqlType {
         }
         if precision > MAX_PRECISION.into() || !(0..=precision).contains(&scale) {
             return Err(SqlError::unsupported(format!("type numeric({precision},{scale})"))
-                .with_hint("Use a precision of at most 38 and a scale within it, or numeric with neither."));
+                .with_hint(
+                    "Use a precision of at most 38 and a scale within it, or numeric with neither.",
+                ));
         }
         Ok(SqlType::Decimal { precision: precision as u8, scale: scale as i8 })
     }
 }
 
 fn is_unsupported_type(name: &str) -> bool {
-    // The grammar has spellings of its own for some types, such as `bit varying` and `interval year`.
+    // The grammar has spellings of its own for some types, such as `bit varying` and `interval
+    // year`.
     let first = name.split(' ').next().unwrap_or(name);
     crate::postgres_names::has_type(first) || matches!(first, "nchar" | "national")
 }
@@ -119,7 +133,9 @@ impl fmt::Display for SqlType {
         formatter.write_str(CATALOG[self.catalog_position()].4)?;
         match self {
             SqlType::Decimal { precision, scale } => write!(formatter, "({precision},{scale})"),
-            SqlType::Varchar(Some(length)) | SqlType::Char(Some(length)) => write!(formatter, "({length})"),
+            SqlType::Varchar(Some(length)) | SqlType::Char(Some(length)) => {
+                write!(formatter, "({length})")
+            }
             SqlType::Array(_) => formatter.write_str("[]"),
             _ => Ok(()),
         }

@@ -1,7 +1,7 @@
 //! Dates and timestamps in the proleptic Gregorian calendar, counted from 1970.
 //!
-//! The least and greatest integers stand for `-infinity` and `infinity`, so they compare correctly with no
-//! special case. Years are astronomical here: year 0 is shown as 1 BC.
+//! The least and greatest integers stand for `-infinity` and `infinity`, so they compare correctly
+//! with no special case. Years are astronomical here: year 0 is shown as 1 BC.
 
 use super::interval::Interval;
 use super::zone::TimeZone;
@@ -93,12 +93,17 @@ impl Date {
     /// Year, month and day.
     pub fn civil(self) -> (i64, i64, i64) {
         let days = i64::from(self.0) + DAYS_FROM_MARCH_OF_YEAR_ZERO;
-        let (era, in_era) = (days.div_euclid(DAYS_IN_400_YEARS), days.rem_euclid(DAYS_IN_400_YEARS));
+        let (era, in_era) =
+            (days.div_euclid(DAYS_IN_400_YEARS), days.rem_euclid(DAYS_IN_400_YEARS));
         let year = (in_era - in_era / 1460 + in_era / 36_524 - in_era / 146_096) / 365;
         let in_year = in_era - (365 * year + year / 4 - year / 100);
         let month = (5 * in_year + 2) / 153;
         let day = in_year - (153 * month + 2) / 5 + 1;
-        if month < 10 { (era * 400 + year, month + 3, day) } else { (era * 400 + year + 1, month - 9, day) }
+        if month < 10 {
+            (era * 400 + year, month + 3, day)
+        } else {
+            (era * 400 + year + 1, month - 9, day)
+        }
     }
 
     pub fn is_finite(self) -> bool {
@@ -141,7 +146,8 @@ impl Date {
 impl Timestamp {
     pub fn checked(microseconds: i128) -> Result<Timestamp> {
         let range = i64::from(FIRST_DAY) * DAY..LAST_TIMESTAMP_DAY * DAY;
-        let valid = i64::try_from(microseconds).ok().filter(|microseconds| range.contains(microseconds));
+        let valid =
+            i64::try_from(microseconds).ok().filter(|microseconds| range.contains(microseconds));
         // Counted from 1970, 64 bits end before PostgreSQL's timestamps do.
         let is_postgresql_only =
             || (range.end.into()..POSTGRESQL_END_DAY * i128::from(DAY)).contains(&microseconds);
@@ -168,7 +174,11 @@ impl Timestamp {
     }
 
     pub fn later(self, microseconds: i128) -> Result<Timestamp> {
-        if self.is_finite() { Timestamp::checked(i128::from(self.0) + microseconds) } else { Ok(self) }
+        if self.is_finite() {
+            Timestamp::checked(i128::from(self.0) + microseconds)
+        } else {
+            Ok(self)
+        }
     }
 
     /// Months first, keeping to the end of a shorter month; then days; then time.
@@ -178,15 +188,17 @@ impl Timestamp {
             let (year, month, day) = self.date().civil();
             let months = year * 12 + month - 1 + i64::from(span.months);
             let (year, month) = (months.div_euclid(12), months.rem_euclid(12) + 1);
-            days +=
-                days_from_civil(year, month, day.min(days_in_month(year, month))) - i64::from(self.date().0);
+            days += days_from_civil(year, month, day.min(days_in_month(year, month)))
+                - i64::from(self.date().0);
         }
         self.later(i128::from(days) * i128::from(DAY) + i128::from(span.microseconds))
     }
 
     pub fn since(self, earlier: Timestamp) -> Result<Interval> {
         if !self.is_finite() || !earlier.is_finite() {
-            return Err(SqlState::DATETIME_FIELD_OVERFLOW.error("cannot subtract infinite timestamps"));
+            return Err(
+                SqlState::DATETIME_FIELD_OVERFLOW.error("cannot subtract infinite timestamps")
+            );
         }
         let elapsed = self.0.checked_sub(earlier.0).ok_or_else(|| out_of_range("interval"))?;
         Interval::new(0, elapsed / DAY, elapsed % DAY)

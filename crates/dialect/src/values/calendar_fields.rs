@@ -1,5 +1,5 @@
-//! Splits the text of a date, a time or an interval into fields, as PostgreSQL's manual describes in
-//! its appendix "Date/Time Input Interpretation".
+//! Splits the text of a date, a time or an interval into fields, as PostgreSQL's manual describes
+//! in its appendix "Date/Time Input Interpretation".
 
 use super::calendar::{HOUR, MINUTE, MONTHS, SECOND};
 
@@ -48,7 +48,8 @@ pub fn is_name_of(name: &str, word: &str) -> bool {
 
 /// The words that end before a digit. Any other goes on, as `est5edt` does.
 fn is_keyword(word: &str) -> bool {
-    const WORDS: &str = "ad allballs am at bc d dow doy dst epoch fri friday h infinity isodow isoyear j jd \
+    const WORDS: &str = "ad allballs am at bc d dow doy dst epoch fri friday h infinity isodow \
+                         isoyear j jd \
         julian m mm mon monday now on pm s sat saturday sun sunday t thu thur thurs thursday today \
         tomorrow tue tues tuesday wed wednesday weds y yesterday";
     month_named(word).is_some() || WORDS.split(' ').any(|known| known == word)
@@ -84,9 +85,10 @@ pub fn split(text: &str) -> Result<Vec<(Kind, String)>, Fault> {
             b'.' => (Kind::Number, digits(start + 1)),
             b'a'..=b'z' => match (letters(start), byte(letters(start))) {
                 (end, b'+' | b'0'..=b'9') if is_keyword(&lower[start..end]) => (Kind::Word, end),
-                (end, b'+' | b'-' | b'/' | b'.' | b'0'..=b'9') => {
-                    (Kind::Joined, run(end, &|it| it.is_ascii_alphanumeric() || b"+-/_.:".contains(&it)))
-                }
+                (end, b'+' | b'-' | b'/' | b'.' | b'0'..=b'9') => (
+                    Kind::Joined,
+                    run(end, &|it| it.is_ascii_alphanumeric() || b"+-/_.:".contains(&it)),
+                ),
                 (end, _) => (Kind::Word, end),
             },
             b'+' | b'-' => match run(start + 1, &is_space) {
@@ -114,7 +116,10 @@ pub fn leading_integer(text: &str) -> Result<(i64, &str), Fault> {
     let sign = usize::from(text.starts_with(['+', '-']));
     match text[sign..].bytes().take_while(u8::is_ascii_digit).count() {
         0 => Ok((0, text)),
-        count => Ok((text[..sign + count].parse().map_err(|_| Fault::OutOfRange)?, &text[sign + count..])),
+        count => Ok((
+            text[..sign + count].parse().map_err(|_| Fault::OutOfRange)?,
+            &text[sign + count..],
+        )),
     }
 }
 

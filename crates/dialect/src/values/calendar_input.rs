@@ -6,8 +6,8 @@ use super::calendar::{
     DAY, Date, FIRST_DAY, HOUR, Instant, MINUTE, SECOND, Timestamp, WEEKDAYS, days_from_civil,
 };
 use super::calendar_fields::{
-    Fault, Kind, clock, fraction, fraction_of_second, is_name_of, leading_integer, month_named, require,
-    split,
+    Fault, Kind, clock, fraction, fraction_of_second, is_name_of, leading_integer, month_named,
+    require, split,
 };
 use super::zone::{TimeZone, unrecognized};
 use crate::{Context, SqlError, SqlState};
@@ -66,7 +66,9 @@ pub fn read(text: &str, is_time_only: bool, context: Context) -> Result<Reading,
     let kind_at = |index: usize| fields.get(index).map(|field| field.0);
     for (index, (kind, field)) in fields.iter().enumerate() {
         let may_be_date = match is_time_only {
-            true => index == 0 && fields.len() > 1 && kind_at(fields.len() - 1) == Some(Kind::Joined),
+            true => {
+                index == 0 && fields.len() > 1 && kind_at(fields.len() - 1) == Some(Kind::Joined)
+            }
             false => parts.month.is_none() || parts.day.is_none(),
         };
         match (kind, parts.label.take()) {
@@ -82,7 +84,9 @@ pub fn read(text: &str, is_time_only: bool, context: Context) -> Result<Reading,
                 require(hours * HOUR + rest <= DAY, Fault::OutOfRange)?;
                 set(&mut parts.time, (hours, rest))?;
             }
-            (Kind::Joined, None) if may_be_date || (index == 0 && kind_at(1) == Some(Kind::Clock)) => {
+            (Kind::Joined, None)
+                if may_be_date || (index == 0 && kind_at(1) == Some(Kind::Clock)) =>
+            {
                 parts.date(field)?
             }
             (Kind::Joined, None) if field.starts_with(char::is_alphabetic) => {
@@ -112,11 +116,16 @@ pub fn read(text: &str, is_time_only: bool, context: Context) -> Result<Reading,
 /// From `+h`, `+hh:mm[:ss]` or `+hhmm`, which count east.
 pub fn offset(text: &str) -> Result<TimeZone, Fault> {
     let out_of_range = || {
-        Fault::Other(SqlState::new("22009").error(format!("time zone displacement out of range: \"{text}\"")))
+        Fault::Other(
+            SqlState::new("22009")
+                .error(format!("time zone displacement out of range: \"{text}\"")),
+        )
     };
     let (mut rest, mut parts) = (text.strip_prefix(['+', '-']).ok_or(Fault::Malformed)?, [0; 3]);
     for (position, part) in parts.iter_mut().enumerate() {
-        let Some(digits) = (if position == 0 { Some(rest) } else { rest.strip_prefix(':') }) else { break };
+        let Some(digits) = (if position == 0 { Some(rest) } else { rest.strip_prefix(':') }) else {
+            break;
+        };
         (*part, rest) = leading_integer(digits).map_err(|_| out_of_range())?;
     }
     if rest.is_empty() && text.len() > 3 && !text.contains(':') {
@@ -206,7 +215,8 @@ impl Parts {
 
     fn julian_day(&mut self, field: &str) -> Step {
         let (day, rest) = leading_integer(field)?;
-        let date = Date::checked(day.saturating_add(FIRST_DAY.into())).map_err(|_| Fault::OutOfRange)?;
+        let date =
+            Date::checked(day.saturating_add(FIRST_DAY.into())).map_err(|_| Fault::OutOfRange)?;
         self.set_whole_date(date)?;
         match rest.chars().next() {
             None => Ok(()),
@@ -218,13 +228,15 @@ impl Parts {
         }
     }
 
-    /// A whole date in one field. The month's name is taken first, since it settles what the numbers are.
+    /// A whole date in one field. The month's name is taken first, since it settles what the
+    /// numbers are.
     fn date(&mut self, mut field: &str) -> Step {
         let (mut numbers, mut has_month_name) = (Vec::new(), false);
         while !field.is_empty() {
             field = field.trim_start_matches(|c: char| !c.is_ascii_alphanumeric());
             let is_number = field.starts_with(|c: char| c.is_ascii_digit());
-            let ends = |c: char| if is_number { !c.is_ascii_digit() } else { !c.is_ascii_alphabetic() };
+            let ends =
+                |c: char| if is_number { !c.is_ascii_digit() } else { !c.is_ascii_alphabetic() };
             let (part, rest) = field.split_at(field.find(ends).unwrap_or(field.len()));
             field = rest.get(1..).unwrap_or("");
             if is_number {
@@ -284,7 +296,9 @@ impl Parts {
 
     fn finish(self) -> Result<Reading, Fault> {
         let year = match (self.year, self.is_before_christ == Some(true)) {
-            (Some(year), false) if self.has_short_year => year + if year < 70 { 2000 } else { 1900 },
+            (Some(year), false) if self.has_short_year => {
+                year + if year < 70 { 2000 } else { 1900 }
+            }
             (Some(..=0), _) => return Err(Fault::OutOfRange),
             (Some(year), true) => 1 - year,
             (year, _) => year.unwrap_or(2000),
@@ -326,6 +340,10 @@ impl Parts {
 impl Reading {
     /// `None` if it has no date.
     pub fn local(&self) -> Option<crate::Result<Timestamp>> {
-        Some(self.date?.midnight().and_then(|midnight| midnight.later(self.time.unwrap_or(0).into())))
+        Some(
+            self.date?
+                .midnight()
+                .and_then(|midnight| midnight.later(self.time.unwrap_or(0).into())),
+        )
     }
 }

@@ -1,5 +1,5 @@
-//! The text of dates and times. Output is ISO 8601. Input in that form is read here, quickly, and any
-//! other by [`super::calendar_input`].
+//! The text of dates and times. Output is ISO 8601. Input in that form is read here, quickly, and
+//! any other by [`super::calendar_input`].
 
 use bytes::{BufMut, BytesMut};
 
@@ -12,7 +12,8 @@ use crate::{Context, Result, SqlError, SqlState};
 
 fn malformed(type_name: &str, bytes: &[u8]) -> SqlError {
     let text = String::from_utf8_lossy(bytes);
-    SqlState::INVALID_DATETIME_FORMAT.error(format!("invalid input syntax for type {type_name}: \"{text}\""))
+    SqlState::INVALID_DATETIME_FORMAT
+        .error(format!("invalid input syntax for type {type_name}: \"{text}\""))
 }
 
 fn number(digits: &[u8]) -> Option<i64> {
@@ -30,12 +31,15 @@ fn read_iso(bytes: &[u8]) -> Option<Reading> {
     let [b' ' | b'T', h0, h1, b':', m0, m1, b':', s0, s1, rest @ ..] = rest else {
         return rest.is_empty().then_some(Reading { date, ..Reading::default() });
     };
-    let (hours, minutes, seconds) = (number(&[*h0, *h1])?, number(&[*m0, *m1])?, number(&[*s0, *s1])?);
+    let (hours, minutes, seconds) =
+        (number(&[*h0, *h1])?, number(&[*m0, *m1])?, number(&[*s0, *s1])?);
     let in_utc = rest.strip_suffix(b"+00").or_else(|| rest.strip_suffix(b"Z"));
     let (rest, zone) = in_utc.map_or((rest, None), |rest| (rest, Some(TimeZone::default())));
     let fraction = match rest {
         [] => 0,
-        [b'.', digits @ ..] if digits.len() <= 6 => number(digits)? * 10i64.pow(6 - digits.len() as u32),
+        [b'.', digits @ ..] if digits.len() <= 6 => {
+            number(digits)? * 10i64.pow(6 - digits.len() as u32)
+        }
         _ => return None,
     };
     let time = Some(hours * HOUR + minutes * MINUTE + seconds * SECOND + fraction);
@@ -49,9 +53,8 @@ fn read(bytes: &[u8], type_name: &str, context: Context) -> Result<Reading> {
     let text = utf8(bytes)?;
     calendar_input::read(text, type_name == "time", context).map_err(|fault| match fault {
         Fault::Malformed => malformed(type_name, bytes),
-        Fault::OutOfRange => {
-            SqlState::DATETIME_FIELD_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""))
-        }
+        Fault::OutOfRange => SqlState::DATETIME_FIELD_OVERFLOW
+            .error(format!("date/time field value out of range: \"{text}\"")),
         Fault::Other(error) => error,
     })
 }
@@ -77,7 +80,10 @@ pub fn parse_instant(bytes: &[u8], context: Context) -> Result<Instant> {
 }
 
 pub fn checked_time(microseconds: i64) -> Result<Time> {
-    (0..=DAY).contains(&microseconds).then_some(Time(microseconds)).ok_or_else(|| out_of_range("time"))
+    (0..=DAY)
+        .contains(&microseconds)
+        .then_some(Time(microseconds))
+        .ok_or_else(|| out_of_range("time"))
 }
 
 fn two_digits(separator: &[u8], value: i64, out: &mut BytesMut) {
@@ -118,7 +124,9 @@ pub fn write_time(Time(microseconds): Time, out: &mut BytesMut) {
     if microseconds % SECOND != 0 {
         let mut buffer = itoa::Buffer::new();
         out.put_u8(b'.');
-        out.put_slice(buffer.format(SECOND + microseconds % SECOND)[1..].trim_end_matches('0').as_bytes());
+        out.put_slice(
+            buffer.format(SECOND + microseconds % SECOND)[1..].trim_end_matches('0').as_bytes(),
+        );
     }
 }
 

@@ -28,14 +28,17 @@ impl Shape {
     }
 
     pub fn check(self, unscaled: Option<i128>) -> Result<i128> {
-        unscaled.filter(|value| value.unsigned_abs() < self.limit() as u128).ok_or_else(|| self.overflow())
+        unscaled
+            .filter(|value| value.unsigned_abs() < self.limit() as u128)
+            .ok_or_else(|| self.overflow())
     }
 
     #[cold]
     fn overflow(self) -> SqlError {
         let Shape { precision, scale } = self;
         SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error("numeric field overflow").with_detail(format!(
-            "A field with precision {precision}, scale {scale} must round to an absolute value less than 10^{}.",
+            "A field with precision {precision}, scale {scale} must round to an absolute value \
+             less than 10^{}.",
             precision as i8 - scale
         ))
     }

@@ -1,5 +1,5 @@
-//! Intervals: months, days and time, kept apart because their lengths vary. Only to compare or scale them is
-//! a month taken as thirty days and a day as twenty-four hours.
+//! Intervals: months, days and time, kept apart because their lengths vary. Only to compare or
+//! scale them is a month taken as thirty days and a day as twenty-four hours.
 //!
 //! Arrow holds the time part in nanoseconds, which limits that part to 292 years.
 
@@ -111,7 +111,8 @@ impl Interval {
             + i128::from(self.microseconds)
     }
 
-    /// The same length as days and a time of one sign, so that equal lengths are equal and sort as such.
+    /// The same length as days and a time of one sign, so that equal lengths are equal and sort as
+    /// such.
     pub fn key(self) -> Result<Interval> {
         let total = self.total_microseconds();
         Interval::new(0, (total / i128::from(DAY)) as i64, (total % i128::from(DAY)) as i64)
@@ -128,11 +129,15 @@ impl Interval {
 
     pub fn truncate(self, unit: Unit) -> Interval {
         match unit {
-            _ if unit >= Unit::Month => {
-                Interval { months: self.months - self.months % unit.length() as i32, ..Interval::ZERO }
-            }
+            _ if unit >= Unit::Month => Interval {
+                months: self.months - self.months % unit.length() as i32,
+                ..Interval::ZERO
+            },
             Unit::Day => Interval { microseconds: 0, ..self },
-            _ => Interval { microseconds: self.microseconds - self.microseconds % unit.length(), ..self },
+            _ => Interval {
+                microseconds: self.microseconds - self.microseconds % unit.length(),
+                ..self
+            },
         }
     }
 
@@ -144,10 +149,18 @@ impl Interval {
 
     pub fn write(self, out: &mut BytesMut) {
         let (mut gap, mut after_negative) = ("", false);
-        for (amount, unit) in [(self.months / 12, "year"), (self.months % 12, "mon"), (self.days, "day")] {
+        for (amount, unit) in
+            [(self.months / 12, "year"), (self.months % 12, "mon"), (self.days, "day")]
+        {
             if amount != 0 {
                 let sign = if after_negative && amount > 0 { "+" } else { "" };
-                put(out, format_args!("{gap}{sign}{amount} {unit}{}", if amount == 1 { "" } else { "s" }));
+                put(
+                    out,
+                    format_args!(
+                        "{gap}{sign}{amount} {unit}{}",
+                        if amount == 1 { "" } else { "s" }
+                    ),
+                );
                 (gap, after_negative) = (" ", amount < 0);
             }
         }

@@ -31,9 +31,8 @@ impl Interval {
             }
             Err(Fault::Malformed) => Err(SqlState::INVALID_DATETIME_FORMAT
                 .error(format!("invalid input syntax for type interval: \"{text}\""))),
-            Err(Fault::OutOfRange) => {
-                Err(SqlState::new("22015").error(format!("interval field value out of range: \"{text}\"")))
-            }
+            Err(Fault::OutOfRange) => Err(SqlState::new("22015")
+                .error(format!("interval field value out of range: \"{text}\""))),
             Err(Fault::Other(error)) => Err(error),
         }
     }
@@ -47,7 +46,11 @@ struct Sum {
     microseconds: i64,
 }
 
-fn grow<N: TryFrom<i128> + Into<i128> + Copy>(total: &mut N, amount: i64, scale: i64) -> Result<(), Fault> {
+fn grow<N: TryFrom<i128> + Into<i128> + Copy>(
+    total: &mut N,
+    amount: i64,
+    scale: i64,
+) -> Result<(), Fault> {
     let grown = (*total).into() + i128::from(amount) * i128::from(scale);
     N::try_from(grown).map(|grown| *total = grown).map_err(|_| Fault::OutOfRange)
 }
@@ -103,7 +106,11 @@ fn traditional(text: &str, fields: Fields) -> Result<Sum, Fault> {
             Unit::Microsecond..=Unit::Hour
         } else if *kind == Kind::Word {
             is_past |= field == "ago";
-            unit = if field == "ago" { None } else { Some(Unit::parse(field).ok_or(Fault::Malformed)?) };
+            unit = if field == "ago" {
+                None
+            } else {
+                Some(Unit::parse(field).ok_or(Fault::Malformed)?)
+            };
             continue;
         } else {
             let (mut whole, mut rest) = leading_integer(field)?;
@@ -152,12 +159,18 @@ fn iso(text: &str) -> Result<Sum, Fault> {
             if count == 0 && digits == packed_digits && after.is_empty() {
                 let (whole, fraction) = amount;
                 let parts = [whole / 10_000, whole / 100 % 100, whole % 100];
-                parts.into_iter().zip(units).try_for_each(|(part, unit)| sum.add((part, 0.0), unit))?;
+                parts
+                    .into_iter()
+                    .zip(units)
+                    .try_for_each(|(part, unit)| sum.add((part, 0.0), unit))?;
                 sum.add_part_of(fraction, if position == 0 { DAY } else { 1 })?;
                 break;
             }
             let letter = after.chars().next().and_then(|letter| letters.find(letter));
-            require(*has_letters.get_or_insert(letter.is_some()) == letter.is_some(), Fault::Malformed)?;
+            require(
+                *has_letters.get_or_insert(letter.is_some()) == letter.is_some(),
+                Fault::Malformed,
+            )?;
             let is_separated = after.starts_with(separator) && after.len() > 1 && count < 2;
             require(letter.is_some() || is_separated || after.is_empty(), Fault::Malformed)?;
             sum.add(amount, units[letter.unwrap_or(count)])?;

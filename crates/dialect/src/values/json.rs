@@ -1,5 +1,5 @@
-//! `json` is held as it was written, and `jsonb` as the one text that PostgreSQL prints for it. Any part of such a
-//! text is again one, so the same functions look into both. They take valid text.
+//! `json` is held as it was written, and `jsonb` as the one text that PostgreSQL prints for it. Any
+//! part of such a text is again one, so the same functions look into both. They take valid text.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -20,7 +20,8 @@ const BYTES_PER_VALUE: usize = 32;
 const MIN_RESERVING_BYTES: usize = 64 << 10;
 const MIN_FREE_STACK_BYTES: usize = 64 << 10;
 
-/// Every loop and every recursion over JSON takes containers apart, so one checkpoint here bounds them all.
+/// Every loop and every recursion over JSON takes containers apart, so one checkpoint here bounds
+/// them all.
 fn before_taking_apart(json: &str) {
     crate::error::keep_stack_or_unwind(MIN_FREE_STACK_BYTES);
     if json.len() >= MIN_RESERVING_BYTES {
@@ -80,7 +81,9 @@ pub fn pairs(json: &str) -> Option<Vec<(String, &str)>> {
 
 pub fn elements(json: &str) -> Option<Vec<&str>> {
     before_taking_apart(json);
-    Some(serde_json::from_str::<Vec<&RawValue>>(json).ok()?.into_iter().map(RawValue::get).collect())
+    Some(
+        serde_json::from_str::<Vec<&RawValue>>(json).ok()?.into_iter().map(RawValue::get).collect(),
+    )
 }
 
 pub fn member<'j>(json: &'j str, name: &str) -> Option<&'j str> {
@@ -130,11 +133,13 @@ fn normalized_within(json: &str, depth: usize, spent: &Cell<usize>) -> Result<St
     };
     Ok(match kind(json) {
         "object" => {
-            let mut members =
-                Vec::from_iter(members(json).ok_or_else(|| invalid("a name is not valid Unicode"))?);
+            let mut members = Vec::from_iter(
+                members(json).ok_or_else(|| invalid("a name is not valid Unicode"))?,
+            );
             members.sort_by_key(|(name, _)| name.len());
-            let members =
-                members.into_iter().map(|(name, value)| Ok(format!("{}: {}", string(&name)?, inner(value)?)));
+            let members = members
+                .into_iter()
+                .map(|(name, value)| Ok(format!("{}: {}", string(&name)?, inner(value)?)));
             format!("{{{}}}", members.collect::<Result<Vec<_>>>()?.join(", "))
         }
         "array" => {
@@ -162,7 +167,8 @@ pub fn contains(whole: &str, part: &str) -> bool {
 fn holds(whole: &str, part: &str) -> bool {
     crate::error::checkpoint_or_unwind();
     let number = |text: &str| {
-        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned()
+        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }
+            .to_owned()
     };
     match (kind(whole), kind(part)) {
         ("object", "object") => {
@@ -174,7 +180,10 @@ fn holds(whole: &str, part: &str) -> bool {
         }
         ("array", "array") => {
             let ours = elements(whole).unwrap_or_default();
-            elements(part).into_iter().flatten().all(|part| ours.iter().any(|whole| holds(whole, part)))
+            elements(part)
+                .into_iter()
+                .flatten()
+                .all(|part| ours.iter().any(|whole| holds(whole, part)))
         }
         ("number", "number") => number(whole) == number(part),
         _ => whole == part,

@@ -1,4 +1,5 @@
-//! Making one `jsonb` value from another, and ordering them. Both take and give the text that `jsonb` is held as.
+//! Making one `jsonb` value from another, and ordering them. Both take and give the text that
+//! `jsonb` is held as.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,8 @@ use crate::{Numeric, Result, SqlError, SqlState};
 fn object<V: AsRef<str>>(members: BTreeMap<String, V>) -> String {
     let mut members = Vec::from_iter(members);
     members.sort_by_key(|(name, _)| name.len());
-    let members = members.iter().map(|(name, value)| format!("{}: {}", quoted(name), value.as_ref()));
+    let members =
+        members.iter().map(|(name, value)| format!("{}: {}", quoted(name), value.as_ref()));
     format!("{{{}}}", Vec::from_iter(members).join(", "))
 }
 
@@ -34,7 +36,9 @@ pub fn without(json: &str, is_unwanted: impl Fn(&str) -> bool) -> Result<String>
     }
     let mut elements =
         elements(json).ok_or_else(|| SqlError::invalid_parameter("cannot delete from scalar"))?;
-    elements.retain(|item| kind(item) != "string" || !as_text(item).is_some_and(|text| is_unwanted(&text)));
+    elements.retain(|item| {
+        kind(item) != "string" || !as_text(item).is_some_and(|text| is_unwanted(&text))
+    });
     Ok(array(&elements))
 }
 
@@ -55,8 +59,9 @@ pub fn edited(json: &str, path: &[Option<String>], edit: Edit) -> Result<String>
 
 fn edit_within(json: &str, path: &[Option<String>], edit: Edit) -> Result<String> {
     let Some((step, rest)) = path.split_first() else { return Ok(json.to_owned()) };
-    let step =
-        step.as_ref().ok_or_else(|| SqlState::NULL_VALUE_NOT_ALLOWED.error("a path element is null"))?;
+    let step = step
+        .as_ref()
+        .ok_or_else(|| SqlState::NULL_VALUE_NOT_ALLOWED.error("a path element is null"))?;
     let changed = |old: Option<&str>| match (old, rest, edit) {
         (Some(old), [_, ..], _) => edit_within(old, rest, edit).map(Some),
         (Some(_), [], Edit::Replace(new)) | (_, [], Edit::Put(new)) => Ok(Some(new.to_owned())),
@@ -68,9 +73,12 @@ fn edit_within(json: &str, path: &[Option<String>], edit: Edit) -> Result<String
         return Ok(object(members));
     }
     let Some(mut elements) = elements(json) else { return Ok(json.to_owned()) };
-    let not_an_index =
-        |_| SqlState::INVALID_TEXT_REPRESENTATION.error(format!("path element \"{step}\" is not an integer"));
-    let (index, count) = (i64::from(step.parse::<i32>().map_err(not_an_index)?), elements.len() as i64);
+    let not_an_index = |_| {
+        SqlState::INVALID_TEXT_REPRESENTATION
+            .error(format!("path element \"{step}\" is not an integer"))
+    };
+    let (index, count) =
+        (i64::from(step.parse::<i32>().map_err(not_an_index)?), elements.len() as i64);
     let index = if index < 0 { index + count } else { index };
     let at = index.clamp(0, count) as usize;
     let new = changed((0..count).contains(&index).then(|| elements.remove(at)))?;
@@ -91,7 +99,10 @@ pub fn pretty(json: &str, depth: usize) -> String {
     let inner = |json| pretty(json, depth + 1);
     let (lines, (open, close)): (Vec<_>, _) = match (pairs(json), elements(json)) {
         (Some(pairs), _) => (
-            pairs.into_iter().map(|(name, value)| format!("{}: {}", quoted(&name), inner(value))).collect(),
+            pairs
+                .into_iter()
+                .map(|(name, value)| format!("{}: {}", quoted(&name), inner(value)))
+                .collect(),
             ('{', '}'),
         ),
         (_, Some(elements)) => (elements.into_iter().map(inner).collect(), ('[', ']')),
@@ -102,7 +113,8 @@ pub fn pretty(json: &str, depth: usize) -> String {
     format!("{open}{}{margin}{close}", lines.join(","))
 }
 
-/// Bytes that compare as the values do: by kind, then a container by its size, and then by its parts.
+/// Bytes that compare as the values do: by kind, then a container by its size, and then by its
+/// parts.
 pub fn sort_key(json: &str) -> Result<Vec<u8>> {
     let mut key = Vec::new();
     // An empty array comes before every scalar, unless it is within something.
@@ -114,7 +126,11 @@ pub fn sort_key(json: &str) -> Result<Vec<u8>> {
 
 fn write_key(json: &str, key: &mut Vec<u8>) -> Result<()> {
     let terminated = |bytes: &[u8], key: &mut Vec<u8>| {
-        key.extend(bytes.iter().flat_map(|&byte| [byte, 0xff].into_iter().take(1 + usize::from(byte == 0))));
+        key.extend(
+            bytes
+                .iter()
+                .flat_map(|&byte| [byte, 0xff].into_iter().take(1 + usize::from(byte == 0))),
+        );
         key.extend([0, 0]);
     };
     let kinds = ["null", "string", "number", "boolean", "array", "object"];

@@ -1,4 +1,5 @@
-//! Single values of the types whose arithmetic or text is PostgreSQL's own. Nothing here knows of plans.
+//! Single values of the types whose arithmetic or text is PostgreSQL's own. Nothing here knows of
+//! plans.
 
 pub mod calendar;
 mod calendar_fields;

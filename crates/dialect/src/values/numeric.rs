@@ -1,7 +1,8 @@
 //! Unconstrained `numeric`: any number of digits, and a display scale that belongs to each value.
 //!
-//! Sums, differences and products are exact. A quotient has the scale that PostgreSQL would choose for
-//! those two operands, which is why no fixed-scale Arrow type can hold the result of a division.
+//! Sums, differences and products are exact. A quotient has the scale that PostgreSQL would choose
+//! for those two operands, which is why no fixed-scale Arrow type can hold the result of a
+//! division.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -88,7 +89,8 @@ impl Numeric {
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return Err(invalid());
         }
-        let scale = fraction.len() as i64 - i64::from(exponent.parse::<i32>().map_err(|_| invalid())?);
+        let scale =
+            fraction.len() as i64 - i64::from(exponent.parse::<i32>().map_err(|_| invalid())?);
         if scale > MAX_SCALE.into() || digits.len() as i64 - scale > MAX_WHOLE_DIGITS as i64 {
             return Err(overflow());
         }
@@ -195,8 +197,9 @@ impl Numeric {
 
     /// Where an operand is infinite or NaN, the rules are those of floats and only signs matter.
     fn beyond_finite(&self, other: &Numeric, operation: fn(f64, f64) -> f64) -> Result<Numeric> {
-        let stand_in =
-            |value: &Numeric| if value.is_finite() { value.signum().into() } else { value.to_f64() };
+        let stand_in = |value: &Numeric| {
+            if value.is_finite() { value.signum().into() } else { value.to_f64() }
+        };
         Numeric::from_float(operation(stand_in(self), stand_in(other)), 1)
     }
 
@@ -224,10 +227,11 @@ impl Numeric {
         self.divide_to(divisor, self.quotient_scale(divisor), Rounding::HalfAwayFromZero)
     }
 
-    /// Enough for sixteen significant digits, by an estimate in groups of four, and no less than either
-    /// operand's scale.
+    /// Enough for sixteen significant digits, by an estimate in groups of four, and no less than
+    /// either operand's scale.
     pub(super) fn quotient_scale(&self, divisor: &Numeric) -> u32 {
-        let ((our_weight, ours), (their_weight, theirs)) = (self.leading_group(), divisor.leading_group());
+        let ((our_weight, ours), (their_weight, theirs)) =
+            (self.leading_group(), divisor.leading_group());
         let weight = our_weight - their_weight - i32::from(ours <= theirs);
         let least = self.scale().max(divisor.scale()) as i32;
         (SIGNIFICANT_DIGITS - weight * 4).max(least).min(MAX_CHOSEN_SCALE) as u32

@@ -1,8 +1,9 @@
 //! The two binary forms of a [`Numeric`], both in PostgreSQL's groups of four decimal digits.
 //!
-//! The held form is a class byte, the weight of the first group, the groups, a terminator, and last the
-//! display scale. Its bytes sort as the numbers do, except that equal numbers may differ in that last field.
-//! With the field zeroed ([`Numeric::key_bytes`]) equal numbers have equal bytes, and still decode.
+//! The held form is a class byte, the weight of the first group, the groups, a terminator, and last
+//! the display scale. Its bytes sort as the numbers do, except that equal numbers may differ in
+//! that last field. With the field zeroed ([`Numeric::key_bytes`]) equal numbers have equal bytes,
+//! and still decode.
 
 use bytes::{BufMut, BytesMut};
 use num_bigint::{BigInt, BigUint, Sign};
@@ -29,12 +30,15 @@ fn words(bytes: &[u8]) -> impl ExactSizeIterator<Item = u16> + Clone {
 }
 
 impl Numeric {
-    /// The power of 10,000 that the first group stands for, and the groups without zeros at either end.
+    /// The power of 10,000 that the first group stands for, and the groups without zeros at either
+    /// end.
     fn groups(&self) -> (i32, Vec<u16>) {
         let Numeric::Finite { unscaled, scale } = self else { return (0, Vec::new()) };
         let fraction_groups = scale.div_ceil(4);
-        let digits = (unscaled.magnitude() * 10u32.pow(fraction_groups * 4 - scale)).to_radix_be(100);
-        let group = |pair: &[u8]| pair.iter().fold(0, |group, &digit| group * 100 + u16::from(digit));
+        let digits =
+            (unscaled.magnitude() * 10u32.pow(fraction_groups * 4 - scale)).to_radix_be(100);
+        let group =
+            |pair: &[u8]| pair.iter().fold(0, |group, &digit| group * 100 + u16::from(digit));
         let mut groups: Vec<u16> = digits.rchunks(2).rev().map(group).collect();
         let weight = groups.len() as i32 - 1 - fraction_groups as i32;
         while groups.last() == Some(&0) {
@@ -61,9 +65,13 @@ impl Numeric {
         } else {
             groups.fold(BigUint::ZERO, |sum, group| sum * BASE + group)
         };
-        let unscaled = BigInt::from_biguint(if negative { Sign::Minus } else { Sign::Plus }, magnitude);
+        let unscaled =
+            BigInt::from_biguint(if negative { Sign::Minus } else { Sign::Plus }, magnitude);
         if held_scale <= scale as i32 {
-            return Numeric::new(unscaled * power_of_ten((scale as i32 - held_scale) as u32), scale);
+            return Numeric::new(
+                unscaled * power_of_ten((scale as i32 - held_scale) as u32),
+                scale,
+            );
         }
         let trimmed = Numeric::new(unscaled, held_scale as u32).trim_scale();
         if trimmed.scale() < scale { trimmed.round(scale as i32) } else { trimmed }
@@ -73,7 +81,9 @@ impl Numeric {
         let mut bytes = Vec::with_capacity(24);
         let (class, flip) = match (self, self.signum()) {
             (Numeric::NaN, _) => (NAN, 0),
-            (Numeric::Infinity { negative }, _) => (if *negative { NEGATIVE_INFINITY } else { INFINITY }, 0),
+            (Numeric::Infinity { negative }, _) => {
+                (if *negative { NEGATIVE_INFINITY } else { INFINITY }, 0)
+            }
             (_, 0) => (ZERO, 0),
             (_, 1) => (POSITIVE, 0),
             _ => (NEGATIVE, u16::MAX),
@@ -95,7 +105,9 @@ impl Numeric {
         let scale = word(bytes.len() - 2).into();
         match bytes[0] {
             NAN => Numeric::NaN,
-            class @ (INFINITY | NEGATIVE_INFINITY) => Numeric::Infinity { negative: class != INFINITY },
+            class @ (INFINITY | NEGATIVE_INFINITY) => {
+                Numeric::Infinity { negative: class != INFINITY }
+            }
             ZERO => Numeric::new(0, scale),
             class => {
                 let flip = if class == NEGATIVE { u16::MAX } else { 0 };
@@ -124,10 +136,12 @@ impl Numeric {
     }
 
     pub fn from_wire(bytes: &[u8]) -> Result<Numeric> {
-        let invalid = || SqlState::INVALID_BINARY_REPRESENTATION.error("invalid external \"numeric\" value");
+        let invalid =
+            || SqlState::INVALID_BINARY_REPRESENTATION.error("invalid external \"numeric\" value");
         let mut groups = words(bytes);
         let mut header = || groups.next().ok_or_else(invalid);
-        let (count, weight, sign, scale) = (header()?, header()? as i16, header()?, u32::from(header()?));
+        let (count, weight, sign, scale) =
+            (header()?, header()? as i16, header()?, u32::from(header()?));
         if bytes.len() != 8 + 2 * usize::from(count)
             || scale > MAX_SCALE
             || groups.clone().any(|group| group >= BASE)
@@ -136,7 +150,9 @@ impl Numeric {
         }
         Ok(match sign {
             WIRE_NAN => Numeric::NaN,
-            WIRE_INFINITY | WIRE_NEGATIVE_INFINITY => Numeric::Infinity { negative: sign != WIRE_INFINITY },
+            WIRE_INFINITY | WIRE_NEGATIVE_INFINITY => {
+                Numeric::Infinity { negative: sign != WIRE_INFINITY }
+            }
             0 | WIRE_NEGATIVE => Numeric::from_groups(sign != 0, weight.into(), groups, scale)
                 .rescale(scale as i32, Rounding::TowardZero),
             _ => return Err(invalid()),
@@ -148,12 +164,15 @@ impl Numeric {
 mod tests {
     use super::*;
 
-    const ASCENDING: &str = "-Infinity -1e50 -10000.5 -10000 -9999.99990 -1.0001 -1 -0.00001 0.000 1e-60 0.00001 \
-        0.5 1.00 1.0001 1.00010001 9999 10000 123456789012345678901234567890123456789012.50 Infinity NaN";
+    const ASCENDING: &str = "-Infinity -1e50 -10000.5 -10000 -9999.99990 -1.0001 -1 -0.00001 \
+                             0.000 1e-60 0.00001 \
+        0.5 1.00 1.0001 1.00010001 9999 10000 123456789012345678901234567890123456789012.50 \
+        Infinity NaN";
 
     #[test]
     fn bytes_keep_order_value_and_scale() {
-        let numbers: Vec<Numeric> = ASCENDING.split(' ').map(|text| Numeric::parse(text).unwrap()).collect();
+        let numbers: Vec<Numeric> =
+            ASCENDING.split(' ').map(|text| Numeric::parse(text).unwrap()).collect();
         assert!(numbers.is_sorted_by(|low, high| low.to_bytes() < high.to_bytes()));
         for number in numbers {
             assert_eq!(Numeric::from_bytes(&number.to_bytes()).to_string(), number.to_string());

@@ -1,11 +1,13 @@
-//! Roots, logarithms, powers and variance of [`Numeric`]s. Each is computed with guard digits and rounded
-//! once, to the scale that PostgreSQL 15 chooses from an estimate of the result's size.
+//! Roots, logarithms, powers and variance of [`Numeric`]s. Each is computed with guard digits and
+//! rounded once, to the scale that PostgreSQL 15 chooses from an estimate of the result's size.
 
 use std::f64::consts::{LN_10, LOG10_E};
 
 use num_bigint::{BigInt, Sign};
 
-use super::numeric::{MAX_CHOSEN_SCALE, Numeric, Rounding, SIGNIFICANT_DIGITS, overflow, power_of_ten};
+use super::numeric::{
+    MAX_CHOSEN_SCALE, Numeric, Rounding, SIGNIFICANT_DIGITS, overflow, power_of_ten,
+};
 use crate::{Result, SqlState};
 
 const GUARD_DIGITS: u32 = 30;
@@ -53,9 +55,8 @@ impl Numeric {
     fn ln_weight(&self) -> Result<i32> {
         if self.signum() <= 0 {
             let what = if self.signum() == 0 { "zero" } else { "a negative number" };
-            return Err(
-                SqlState::INVALID_ARGUMENT_FOR_LOGARITHM.error(format!("cannot take logarithm of {what}"))
-            );
+            return Err(SqlState::INVALID_ARGUMENT_FOR_LOGARITHM
+                .error(format!("cannot take logarithm of {what}")));
         }
         let excess = self.minus(&1.into())?.abs();
         if excess.compare(&Numeric::new(1, 1)).is_gt() {
@@ -65,7 +66,8 @@ impl Numeric {
         Ok(weight * 4 + group.checked_ilog10().unwrap_or(0) as i32)
     }
 
-    /// Takes square roots until the value is near one, then sums the series of the inverse hyperbolic tangent.
+    /// Takes square roots until the value is near one, then sums the series of the inverse
+    /// hyperbolic tangent.
     fn ln_to(&self, scale: u32) -> Result<Numeric> {
         let working = scale + self.scale() + GUARD_DIGITS;
         let one = power_of_ten(working);
@@ -132,25 +134,35 @@ impl Numeric {
         let undefined = |message| Err(SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION.error(message));
         let whole = exponent.clone().trim_scale().scale() == 0;
         match self.signum() {
-            0 if exponent.signum() < 0 => return undefined("zero raised to a negative power is undefined"),
+            0 if exponent.signum() < 0 => {
+                return undefined("zero raised to a negative power is undefined");
+            }
             -1 if !whole => {
-                return undefined("a negative number raised to a non-integer power yields a complex result");
+                return undefined(
+                    "a negative number raised to a non-integer power yields a complex result",
+                );
             }
             _ if !self.is_finite() || !exponent.is_finite() => {
                 return Numeric::from_float(self.to_f64().powf(exponent.to_f64()), 1);
             }
             0 => {
-                return Ok(
-                    Numeric::from(i64::from(exponent.signum() == 0)).round(scale_for(0, &[self]) as i32)
-                );
+                return Ok(Numeric::from(i64::from(exponent.signum() == 0)).round(scale_for(
+                    0,
+                    &[self],
+                )
+                    as i32));
             }
             _ => {}
         }
         let weight = (self.rough_ln() * exponent.to_f64() * LOG10_E).clamp(-3000.0, 3000.0) as i32;
-        let scale = if whole { scale_for(0, &[self]) } else { scale_for(weight, &[self, exponent]) };
-        if let (true, Ok(count)) = (whole && self.scale() < 200, exponent.to_integer::<i8>("integer")) {
+        let scale =
+            if whole { scale_for(0, &[self]) } else { scale_for(weight, &[self, exponent]) };
+        if let (true, Ok(count)) =
+            (whole && self.scale() < 200, exponent.to_integer::<i8>("integer"))
+        {
             let times = u32::from(count.unsigned_abs());
-            let exact = Numeric::checked(self.fixed(self.scale()).pow(times), self.scale() * times)?;
+            let exact =
+                Numeric::checked(self.fixed(self.scale()).pow(times), self.scale() * times)?;
             return match count {
                 0.. => Ok(exact.round(scale as i32)),
                 _ => Numeric::from(1).divide_to(&exact, scale, Rounding::HalfAwayFromZero),

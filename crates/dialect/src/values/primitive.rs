@@ -43,8 +43,10 @@ where
     }
     let text = utf8(bytes)?;
     text.trim_ascii().parse().map_err(|error: ParseIntError| match error.kind() {
-        IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => SqlState::NUMERIC_VALUE_OUT_OF_RANGE
-            .error(format!("value \"{text}\" is out of range for type {sql_type}")),
+        IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
+            SqlState::NUMERIC_VALUE_OUT_OF_RANGE
+                .error(format!("value \"{text}\" is out of range for type {sql_type}"))
+        }
         _ => SqlError::invalid_text(sql_type, text),
     })
 }
@@ -54,8 +56,12 @@ pub fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, sql_type: SqlType)
     // A NaN with its sign bit set would sort first.
     let trimmed = if trimmed.eq_ignore_ascii_case("-nan") { "nan" } else { trimmed };
     let value: F = trimmed.parse().map_err(|_| SqlError::invalid_text(sql_type, text))?;
-    let has_digits =
-        || trimmed.bytes().take_while(|byte| byte | 0x20 != b'e').any(|byte| matches!(byte, b'1'..=b'9'));
+    let has_digits = || {
+        trimmed
+            .bytes()
+            .take_while(|byte| byte | 0x20 != b'e')
+            .any(|byte| matches!(byte, b'1'..=b'9'))
+    };
     if (value.into().is_infinite() || value.into() == 0.0) && has_digits() {
         let message = format!("\"{text}\" is out of range for type {sql_type}");
         return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error(message));
@@ -63,7 +69,8 @@ pub fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, sql_type: SqlType)
     Ok(value)
 }
 
-/// The shortest digits that read back the same, with an exponent below 0.0001 and from `10^plain_digits` up.
+/// The shortest digits that read back the same, with an exponent below 0.0001 and from
+/// `10^plain_digits` up.
 pub fn write_float<F: ryu::Float + Into<f64> + std::str::FromStr>(
     value: F,
     plain_digits: i32,
@@ -76,7 +83,8 @@ pub fn write_float<F: ryu::Float + Into<f64> + std::str::FromStr>(
     if wide.is_infinite() {
         return out.put_slice(if wide < 0.0 { b"-Infinity" } else { b"Infinity" });
     }
-    // The standard library breaks a tie between two shortest forms the other way, so `ryu` gives all digits.
+    // The standard library breaks a tie between two shortest forms the other way, so `ryu` gives
+    // all digits.
     let mut buffer = ryu::Buffer::new();
     let text = buffer.format_finite(value);
     let text = text.strip_suffix(".0").unwrap_or(text);
@@ -88,8 +96,9 @@ pub fn write_float<F: ryu::Float + Into<f64> + std::str::FromStr>(
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let all = [whole, fraction].concat();
     let zeros = all.len() - all.trim_start_matches('0').len();
-    let exponent =
-        shift.parse::<i32>().expect("an exponent is an integer") + whole.len() as i32 - zeros as i32 - 1;
+    let exponent = shift.parse::<i32>().expect("an exponent is an integer") + whole.len() as i32
+        - zeros as i32
+        - 1;
     if (-4..plain_digits).contains(&exponent) {
         return out.put_slice(text.as_bytes());
     }
@@ -103,10 +112,18 @@ pub fn write_float<F: ryu::Float + Into<f64> + std::str::FromStr>(
     {
         let longer = format!("{:.1$e}", wide.abs(), all.len());
         let (digits, power) = longer.split_once('e').expect("the exponential form has an exponent");
-        (all, exponent) = (digits.replace('.', ""), power.parse().expect("an exponent is an integer"));
+        (all, exponent) =
+            (digits.replace('.', ""), power.parse().expect("an exponent is an integer"));
     }
-    let (sign, (first, rest)) = (if wide < 0.0 { "-" } else { "" }, all.trim_matches('0').split_at(1));
-    put(out, format_args!("{sign}{first}{}{rest}e{exponent:+03}", if rest.is_empty() { "" } else { "." }));
+    let (sign, (first, rest)) =
+        (if wide < 0.0 { "-" } else { "" }, all.trim_matches('0').split_at(1));
+    put(
+        out,
+        format_args!(
+            "{sign}{first}{}{rest}e{exponent:+03}",
+            if rest.is_empty() { "" } else { "." }
+        ),
+    );
 }
 
 pub fn put(out: &mut BytesMut, text: std::fmt::Arguments<'_>) {
@@ -121,9 +138,8 @@ pub fn fit_text(text: &str, sql_type: SqlType, explicit: bool) -> Result<&str> {
         && let Some((end, _)) = text.char_indices().nth(limit as usize)
     {
         if !explicit && text[end..].bytes().any(|byte| byte != b' ') {
-            return Err(
-                SqlState::STRING_DATA_RIGHT_TRUNCATION.error(format!("value too long for type {sql_type}"))
-            );
+            return Err(SqlState::STRING_DATA_RIGHT_TRUNCATION
+                .error(format!("value too long for type {sql_type}")));
         }
         kept = &text[..end];
     }

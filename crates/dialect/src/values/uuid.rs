@@ -8,10 +8,12 @@ pub fn parse(text: &str) -> Result<Vec<u8>> {
     let bare = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
     let is_grouped = bare.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
     let digits = bare.replace('-', "");
-    let is_valid = is_grouped && digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let is_valid =
+        is_grouped && digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     let number = u128::from_str_radix(&digits, 16).ok().filter(|_| is_valid);
     number.map(|number| number.to_be_bytes().to_vec()).ok_or_else(|| {
-        SqlState::INVALID_TEXT_REPRESENTATION.error(format!("invalid input syntax for type uuid: \"{text}\""))
+        SqlState::INVALID_TEXT_REPRESENTATION
+            .error(format!("invalid input syntax for type uuid: \"{text}\""))
     })
 }
 

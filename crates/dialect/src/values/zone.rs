@@ -49,7 +49,9 @@ fn ignoring_case(one: &str, other: &str) -> Ordering {
 }
 
 static PLACES: LazyLock<Vec<NamedZone>> = LazyLock::new(|| {
-    let place = |&name: &&'static str| Some(NamedZone { name, rules: tzdb_data::find_tz(name.as_bytes())? });
+    let place = |&name: &&'static str| {
+        Some(NamedZone { name, rules: tzdb_data::find_tz(name.as_bytes())? })
+    };
     let mut places = Vec::from_iter(tzdb_data::TZ_NAMES.iter().filter_map(place));
     places.sort_by(|one, other| ignoring_case(one.name, other.name));
     places
@@ -72,24 +74,36 @@ static ABBREVIATIONS: LazyLock<Vec<Abbreviation>> = LazyLock::new(|| {
         };
         let rules = PLACES[usize::from(place)].rules;
         let meanings: Vec<_> = (rules.transitions().iter())
-            .map(|change| (change.unix_leap_time(), rules.local_time_types()[change.local_time_type_index()]))
+            .map(|change| {
+                (change.unix_leap_time(), rules.local_time_types()[change.local_time_type_index()])
+            })
             .filter(|(_, time)| time.time_zone_designation() == name)
             .map(|(since, time)| (since * SECOND, time.ut_offset()))
             .collect();
-        let rule =
-            if meanings.is_empty() { Rule::NamedZone(place) } else { Rule::Abbreviation(position as u16) };
+        let rule = if meanings.is_empty() {
+            Rule::NamedZone(place)
+        } else {
+            Rule::Abbreviation(position as u16)
+        };
         Abbreviation { name, zone: TimeZone(rule), meanings }
     };
-    include_str!("../../catalog/zone_abbreviations.txt").lines().enumerate().map(abbreviation).collect()
+    include_str!("../../catalog/zone_abbreviations.txt")
+        .lines()
+        .enumerate()
+        .map(abbreviation)
+        .collect()
 });
 
 fn place_named(name: &str) -> Option<u16> {
-    PLACES.binary_search_by(|place| ignoring_case(place.name, name)).ok().map(|position| position as u16)
+    PLACES
+        .binary_search_by(|place| ignoring_case(place.name, name))
+        .ok()
+        .map(|position| position as u16)
 }
 
 impl TimeZone {
-    /// As `SET TIME ZONE` reads it: a name such as `Europe/Paris`, a number of hours east, or a POSIX
-    /// offset such as `UTC+3` or `+03:00`, which counts west. `22023` if it is none of these.
+    /// As `SET TIME ZONE` reads it: a name such as `Europe/Paris`, a number of hours east, or a
+    /// POSIX offset such as `UTC+3` or `+03:00`, which counts west. `22023` if it is none of these.
     pub fn parse(name: &str) -> Result<TimeZone> {
         match name.parse::<f64>() {
             Ok(hours) if hours.abs() <= MAX_OFFSET_HOURS.into() => {
@@ -119,7 +133,8 @@ impl TimeZone {
         } else if let Some(place) = place_named(name) {
             return Ok(Some(TimeZone(Rule::NamedZone(place))));
         }
-        let is_offset = |character: char| character.is_ascii_digit() || matches!(character, '+' | '-' | ',');
+        let is_offset =
+            |character: char| character.is_ascii_digit() || matches!(character, '+' | '-' | ',');
         let (label, offset) = match name.strip_prefix('<').and_then(|rest| rest.split_once('>')) {
             Some(parts) => parts,
             None => name.split_at(name.find(is_offset).unwrap_or(name.len())),
@@ -176,7 +191,9 @@ impl TimeZone {
             Rule::NamedZone(place) => PLACES[usize::from(place)].at(instant).ut_offset(),
             Rule::Abbreviation(position) => {
                 let meanings = &ABBREVIATIONS[usize::from(position)].meanings;
-                meanings[meanings.partition_point(|&(since, _)| since <= instant.0).saturating_sub(1)].1
+                meanings
+                    [meanings.partition_point(|&(since, _)| since <= instant.0).saturating_sub(1)]
+                .1
             }
         };
         i64::from(seconds) * SECOND
@@ -184,7 +201,9 @@ impl TimeZone {
 
     pub(crate) fn abbreviation_at(self, instant: Instant) -> String {
         match self.0 {
-            Rule::Fixed(_, label) => String::from_utf8_lossy(&label).trim_end_matches('\0').to_owned(),
+            Rule::Fixed(_, label) => {
+                String::from_utf8_lossy(&label).trim_end_matches('\0').to_owned()
+            }
             Rule::NamedZone(place) => {
                 PLACES[usize::from(place)].at(instant).time_zone_designation().to_owned()
             }
@@ -194,10 +213,15 @@ impl TimeZone {
 
     pub(crate) fn local(self, instant: Instant) -> Timestamp {
         let finite = Timestamp(instant.0).is_finite();
-        Timestamp(if finite { instant.0.saturating_add(self.offset_at(instant)) } else { instant.0 })
+        Timestamp(if finite {
+            instant.0.saturating_add(self.offset_at(instant))
+        } else {
+            instant.0
+        })
     }
 
-    /// A local time that happened twice is taken as the later; one that was skipped, by the offset before.
+    /// A local time that happened twice is taken as the later; one that was skipped, by the offset
+    /// before.
     pub(crate) fn instant(self, local: Timestamp) -> Instant {
         if !local.is_finite() {
             return Instant(local.0);
@@ -212,7 +236,8 @@ impl TimeZone {
 
     /// An hour ahead of this zone, if its offset is fixed.
     pub(super) fn in_summer(self) -> Option<TimeZone> {
-        self.is_fixed().then(|| TimeZone::fixed(((self.offset_at(Instant(0)) + HOUR) / SECOND) as i32))
+        self.is_fixed()
+            .then(|| TimeZone::fixed(((self.offset_at(Instant(0)) + HOUR) / SECOND) as i32))
     }
 }
 
@@ -233,10 +258,17 @@ impl fmt::Display for TimeZone {
         match self.0 {
             Rule::Utc => formatter.write_str("UTC"),
             Rule::Fixed(offset, _) => {
-                write!(formatter, "<{}>{}", self.abbreviation_at(Instant(0)), signed_clock(-offset, '-'))
+                write!(
+                    formatter,
+                    "<{}>{}",
+                    self.abbreviation_at(Instant(0)),
+                    signed_clock(-offset, '-')
+                )
             }
             Rule::NamedZone(place) => formatter.write_str(PLACES[usize::from(place)].name),
-            Rule::Abbreviation(position) => formatter.write_str(ABBREVIATIONS[usize::from(position)].name),
+            Rule::Abbreviation(position) => {
+                formatter.write_str(ABBREVIATIONS[usize::from(position)].name)
+            }
         }
     }
 }

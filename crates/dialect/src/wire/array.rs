@@ -1,4 +1,5 @@
-//! The framing of one-dimensional arrays: `{a,"b c",NULL}` as text, and a header and fields in binary.
+//! The framing of one-dimensional arrays: `{a,"b c",NULL}` as text, and a header and fields in
+//! binary.
 
 use std::ops::Range;
 
@@ -23,7 +24,8 @@ pub fn write_text(elements: &ColumnEncoder, range: Range<usize>, out: &mut Bytes
         text.clear();
         elements.write(index, &mut text);
         let special = |byte: &u8| byte.is_ascii_whitespace() || b"{},\"\\".contains(byte);
-        let quoted = text.is_empty() || text.eq_ignore_ascii_case(b"null") || text.iter().any(special);
+        let quoted =
+            text.is_empty() || text.eq_ignore_ascii_case(b"null") || text.iter().any(special);
         out.put_bytes(b'"', quoted.into());
         for &byte in &text {
             out.put_bytes(b'\\', matches!(byte, b'"' | b'\\').into());
@@ -49,7 +51,12 @@ pub fn split_vector(text: &[u8]) -> Result<Elements> {
         .collect()
 }
 
-pub fn write_binary(elements: &ColumnEncoder, element: SqlType, range: Range<usize>, out: &mut BytesMut) {
+pub fn write_binary(
+    elements: &ColumnEncoder,
+    element: SqlType,
+    range: Range<usize>,
+    out: &mut BytesMut,
+) {
     out.put_i32(i32::from(!range.is_empty()));
     out.put_i32(range.clone().any(|index| elements.is_null(index)).into());
     out.put_u32(element.oid());
@@ -108,9 +115,11 @@ pub fn split_text(text: &[u8]) -> Result<Elements> {
 }
 
 pub fn split_binary(mut bytes: &[u8]) -> Result<Elements> {
-    let malformed = || SqlState::INVALID_BINARY_REPRESENTATION.error("incorrect binary data format in array");
+    let malformed =
+        || SqlState::INVALID_BINARY_REPRESENTATION.error("incorrect binary data format in array");
     let word = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed());
-    let (dimensions, _has_nulls, _element_oid) = (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
+    let (dimensions, _has_nulls, _element_oid) =
+        (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
     let (count, _lower_bound) = match dimensions {
         0 => (0, 1),
         1 => (word(&mut bytes)?, word(&mut bytes)?),

@@ -1,14 +1,17 @@
-//! From the client to Arrow columns. The type is looked at once for each column, not for each value.
+//! From the client to Arrow columns. The type is looked at once for each column, not for each
+//! value.
 
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, BinaryViewBuilder, BooleanBuilder, ListArray, PrimitiveBuilder, StringViewBuilder,
+    Array, ArrayRef, BinaryViewBuilder, BooleanBuilder, ListArray, PrimitiveBuilder,
+    StringViewBuilder,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{
-    ArrowPrimitiveType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    ArrowPrimitiveType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int16Type,
+    Int32Type, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
 use bytes::Buf;
 use datafusion::common::ScalarValue;
@@ -16,16 +19,20 @@ use understudy_rows::Value;
 
 use super::{Format, array};
 use crate::values::calendar::{DAY, Date, Timestamp, WIRE_EPOCH_DAYS};
-use crate::values::calendar_text::{checked_time, parse_date, parse_instant, parse_time, parse_timestamp};
+use crate::values::calendar_text::{
+    checked_time, parse_date, parse_instant, parse_time, parse_timestamp,
+};
 use crate::values::decimal::Shape;
 use crate::values::interval::Interval;
 use crate::values::interval_input::Fields;
-use crate::values::primitive::{fit_text, parse_bool, parse_bytea, parse_float, parse_integer, utf8};
+use crate::values::primitive::{
+    fit_text, parse_bool, parse_bytea, parse_float, parse_integer, utf8,
+};
 use crate::values::{json, uuid};
 use crate::{Context, Numeric, Result, SqlState, SqlType};
 
-/// Builds a column of `sql_type.arrow()` from values as a client sends them, rounding and checking lengths
-/// as an assignment does.
+/// Builds a column of `sql_type.arrow()` from values as a client sends them, rounding and checking
+/// lengths as an assignment does.
 pub struct ColumnDecoder(Box<dyn Builder>);
 
 impl ColumnDecoder {
@@ -44,7 +51,12 @@ impl ColumnDecoder {
     }
 }
 
-fn decode_one(bytes: Option<&[u8]>, sql_type: SqlType, format: Format, context: Context) -> Result<ArrayRef> {
+fn decode_one(
+    bytes: Option<&[u8]>,
+    sql_type: SqlType,
+    format: Format,
+    context: Context,
+) -> Result<ArrayRef> {
     let mut decoder = ColumnDecoder::new(sql_type, format, context);
     decoder.push(bytes)?;
     Ok(decoder.finish())
@@ -57,7 +69,8 @@ pub fn decode(
     format: Format,
     context: Context,
 ) -> Result<ScalarValue> {
-    // A statement may have thousands of these, and a column for each would cost more than running it.
+    // A statement may have thousands of these, and a column for each would cost more than running
+    // it.
     Ok(match (sql_type, format, bytes) {
         (SqlType::Int4, Format::Binary, Some(bytes)) => i32::from_be_bytes(exactly(bytes)?).into(),
         (SqlType::Int8, Format::Binary, Some(bytes)) => i64::from_be_bytes(exactly(bytes)?).into(),
@@ -140,13 +153,21 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             BooleanBuilder::with_capacity(0),
             move |values: &mut BooleanBuilder, bytes: Option<&[u8]>| {
                 let read = |bytes| {
-                    if format == Text { parse_bool(utf8(bytes)?) } else { Ok(exactly(bytes)? != [0]) }
+                    if format == Text {
+                        parse_bool(utf8(bytes)?)
+                    } else {
+                        Ok(exactly(bytes)? != [0])
+                    }
                 };
                 bytes.map(read).transpose().map(|value| values.append_option(value))
             },
         )),
-        (SqlType::Int2, Text) => each::<Int16Type>(sql_type, |bytes| parse_integer(bytes, SqlType::Int2)),
-        (SqlType::Int4, Text) => each::<Int32Type>(sql_type, |bytes| parse_integer(bytes, SqlType::Int4)),
+        (SqlType::Int2, Text) => {
+            each::<Int16Type>(sql_type, |bytes| parse_integer(bytes, SqlType::Int2))
+        }
+        (SqlType::Int4, Text) => {
+            each::<Int32Type>(sql_type, |bytes| parse_integer(bytes, SqlType::Int4))
+        }
         (
             SqlType::Int8
             | SqlType::Oid
@@ -166,7 +187,11 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             each::<Int64Type>(sql_type, |bytes| exactly(bytes).map(i64::from_be_bytes))
         }
         (
-            SqlType::Oid | SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole,
+            SqlType::Oid
+            | SqlType::RegClass
+            | SqlType::RegType
+            | SqlType::RegNamespace
+            | SqlType::RegRole,
             Binary,
         ) => each::<Int64Type>(sql_type, |bytes| Ok(u32::from_be_bytes(exactly(bytes)?).into())),
         (SqlType::Float4, Text) => {
@@ -176,18 +201,26 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             each::<Float64Type>(sql_type, |bytes| parse_float(utf8(bytes)?, SqlType::Float8))
         }
         (SqlType::Float4, Binary) => each::<Float32Type>(sql_type, |bytes| {
-            exactly(bytes).map(f32::from_be_bytes).map(|value| if value.is_nan() { f32::NAN } else { value })
+            exactly(bytes)
+                .map(f32::from_be_bytes)
+                .map(|value| if value.is_nan() { f32::NAN } else { value })
         }),
         (SqlType::Float8, Binary) => each::<Float64Type>(sql_type, |bytes| {
-            exactly(bytes).map(f64::from_be_bytes).map(|value| if value.is_nan() { f64::NAN } else { value })
+            exactly(bytes)
+                .map(f64::from_be_bytes)
+                .map(|value| if value.is_nan() { f64::NAN } else { value })
         }),
         (SqlType::Decimal { precision, scale }, Text) => {
             each::<Decimal128Type>(sql_type, move |bytes| Shape { precision, scale }.parse(bytes))
         }
-        (SqlType::Decimal { precision, scale }, Binary) => each::<Decimal128Type>(sql_type, move |bytes| {
-            Shape { precision, scale }.fit(&Numeric::from_wire(bytes)?)
-        }),
-        (SqlType::Numeric, Text) => each_bytes(|bytes| Ok(Numeric::parse(utf8(bytes)?)?.to_bytes())),
+        (SqlType::Decimal { precision, scale }, Binary) => {
+            each::<Decimal128Type>(sql_type, move |bytes| {
+                Shape { precision, scale }.fit(&Numeric::from_wire(bytes)?)
+            })
+        }
+        (SqlType::Numeric, Text) => {
+            each_bytes(|bytes| Ok(Numeric::parse(utf8(bytes)?)?.to_bytes()))
+        }
         (SqlType::Numeric, Binary) => each_bytes(|bytes| Ok(Numeric::from_wire(bytes)?.to_bytes())),
         (SqlType::Bytea, Text) => each_bytes(|bytes| parse_bytea(utf8(bytes)?)),
         (SqlType::Uuid, Text) => each_bytes(|bytes| uuid::parse(utf8(bytes)?)),
@@ -213,11 +246,16 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             each_text(|bytes| json::checked(utf8(bytes)?).and(utf8(bytes).map(str::to_owned)))
         }
         (SqlType::Jsonb, Text) => each_text(|bytes| json::normalized(utf8(bytes)?)),
-        (SqlType::Jsonb, Binary) => each_text(|bytes| match bytes {
-            [super::JSONB_VERSION, text @ ..] => json::normalized(utf8(text)?),
-            _ => Err(SqlState::INVALID_BINARY_REPRESENTATION.error("unsupported jsonb version number")),
-        }),
-        (SqlType::Date, Text) => each::<Date32Type>(sql_type, move |bytes| Ok(parse_date(bytes, context)?.0)),
+        (SqlType::Jsonb, Binary) => {
+            each_text(|bytes| match bytes {
+                [super::JSONB_VERSION, text @ ..] => json::normalized(utf8(text)?),
+                _ => Err(SqlState::INVALID_BINARY_REPRESENTATION
+                    .error("unsupported jsonb version number")),
+            })
+        }
+        (SqlType::Date, Text) => {
+            each::<Date32Type>(sql_type, move |bytes| Ok(parse_date(bytes, context)?.0))
+        }
         (SqlType::Date, Binary) => each::<Date32Type>(sql_type, |bytes| {
             Ok(Date(i32::from_be_bytes(exactly(bytes)?)).plus(WIRE_EPOCH_DAYS.into())?.0)
         }),
@@ -227,12 +265,12 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         (SqlType::Time, Binary) => each::<Time64MicrosecondType>(sql_type, |bytes| {
             Ok(checked_time(i64::from_be_bytes(exactly(bytes)?))?.0)
         }),
-        (SqlType::Timestamp, Text) => {
-            each::<TimestampMicrosecondType>(sql_type, move |bytes| Ok(parse_timestamp(bytes, context)?.0))
-        }
-        (SqlType::TimestampTz, Text) => {
-            each::<TimestampMicrosecondType>(sql_type, move |bytes| Ok(parse_instant(bytes, context)?.0))
-        }
+        (SqlType::Timestamp, Text) => each::<TimestampMicrosecondType>(sql_type, move |bytes| {
+            Ok(parse_timestamp(bytes, context)?.0)
+        }),
+        (SqlType::TimestampTz, Text) => each::<TimestampMicrosecondType>(sql_type, move |bytes| {
+            Ok(parse_instant(bytes, context)?.0)
+        }),
         (SqlType::Timestamp | SqlType::TimestampTz, Binary) => {
             each::<TimestampMicrosecondType>(sql_type, |bytes| {
                 let epoch = i64::from(WIRE_EPOCH_DAYS) * DAY;
@@ -289,10 +327,13 @@ impl Builder for Lists {
     fn finish(&mut self) -> ArrayRef {
         let lists = std::mem::take(&mut self.lists);
         let empty = arrow::array::new_empty_array(&self.element.arrow());
-        let parts: Vec<&dyn Array> = lists.iter().flatten().chain([&empty]).map(AsRef::as_ref).collect();
+        let parts: Vec<&dyn Array> =
+            lists.iter().flatten().chain([&empty]).map(AsRef::as_ref).collect();
         Arc::new(ListArray::new(
             Arc::new(Field::new_list_field(self.element.arrow(), true)),
-            OffsetBuffer::from_lengths(lists.iter().map(|list| list.as_ref().map_or(0, |list| list.len()))),
+            OffsetBuffer::from_lengths(
+                lists.iter().map(|list| list.as_ref().map_or(0, |list| list.len())),
+            ),
             arrow::compute::concat(&parts).expect("the parts are of one type"),
             Some(lists.iter().map(Option::is_some).collect()),
         ))

@@ -1,12 +1,14 @@
-//! From Arrow columns to the client. The type is looked at once for each column, not for each value.
+//! From Arrow columns to the client. The type is looked at once for each column, not for each
+//! value.
 
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type,
+    Int32Type, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
 use bytes::{BufMut, BytesMut};
 use understudy_rows::Value;
@@ -34,7 +36,8 @@ impl ColumnEncoder {
         format: Format,
         time_zone: TimeZone,
     ) -> Result<ColumnEncoder> {
-        // A client knows one numeric type, so either way of holding it may arrive under either name.
+        // A client knows one numeric type, so either way of holding it may arrive under either
+        // name.
         let sql_type = match (sql_type.unconstrained(), array.data_type()) {
             (SqlType::Numeric, &DataType::Decimal128(precision, scale)) => {
                 SqlType::Decimal { precision, scale }
@@ -58,7 +61,8 @@ impl ColumnEncoder {
         (self.writer)(row, out);
     }
 
-    /// Appends the value after its 32-bit length, or -1 for null, as in a `DataRow` or binary `COPY`.
+    /// Appends the value after its 32-bit length, or -1 for null, as in a `DataRow` or binary
+    /// `COPY`.
     pub fn write_field(&self, row: usize, out: &mut BytesMut) {
         out.put_i32(-1);
         if !self.is_null(row) {
@@ -78,7 +82,11 @@ pub fn display_value(value: &Value, sql_type: SqlType, time_zone: TimeZone) -> S
         ColumnEncoder::new(&array, sql_type, Format::Text, time_zone)?.write(0, &mut text);
         Ok(String::from_utf8_lossy(&text).into_owned())
     };
-    if value.is_null() { "null".to_owned() } else { shown().unwrap_or_else(|_| format!("{value:?}")) }
+    if value.is_null() {
+        "null".to_owned()
+    } else {
+        shown().unwrap_or_else(|_| format!("{value:?}"))
+    }
 }
 
 fn each<T: ArrowPrimitiveType>(
@@ -102,7 +110,8 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
     use Format::{Binary, Text};
     Ok(match (sql_type, format) {
         (SqlType::Bool, _) => {
-            let (values, forms) = (array.as_boolean().clone(), if format == Text { *b"ft" } else { [0, 1] });
+            let (values, forms) =
+                (array.as_boolean().clone(), if format == Text { *b"ft" } else { [0, 1] });
             Box::new(move |row, out| out.put_u8(forms[usize::from(values.value(row))]))
         }
         (SqlType::Int2, Text) => each::<Int16Type>(array, digits),
@@ -116,14 +125,22 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             }
         }),
         (
-            SqlType::Int8 | SqlType::Oid | SqlType::RegClass | SqlType::RegNamespace | SqlType::RegRole,
+            SqlType::Int8
+            | SqlType::Oid
+            | SqlType::RegClass
+            | SqlType::RegNamespace
+            | SqlType::RegRole,
             Text,
         ) => each::<Int64Type>(array, digits),
         (SqlType::Int2, Binary) => each::<Int16Type>(array, |value, out| out.put_i16(value)),
         (SqlType::Int4, Binary) => each::<Int32Type>(array, |value, out| out.put_i32(value)),
         (SqlType::Int8, Binary) => each::<Int64Type>(array, |value, out| out.put_i64(value)),
         (
-            SqlType::Oid | SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole,
+            SqlType::Oid
+            | SqlType::RegClass
+            | SqlType::RegType
+            | SqlType::RegNamespace
+            | SqlType::RegRole,
             Binary,
         ) => each::<Int64Type>(array, |value, out| out.put_u32(value as u32)),
         (SqlType::Float4, Text) => {
@@ -138,7 +155,9 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             each::<Decimal128Type>(array, move |value, out| decimal::write(value, scale, out))
         }
         (SqlType::Decimal { scale, .. }, Binary) => {
-            each::<Decimal128Type>(array, move |value, out| Numeric::new(value, scale as u32).write_wire(out))
+            each::<Decimal128Type>(array, move |value, out| {
+                Numeric::new(value, scale as u32).write_wire(out)
+            })
         }
         (SqlType::Numeric, Text) => each_bytes(array, |bytes, out| {
             primitive::put(out, format_args!("{}", Numeric::from_bytes(bytes)))
@@ -146,11 +165,15 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
         (SqlType::Numeric, Binary) => {
             each_bytes(array, |bytes, out| Numeric::from_bytes(bytes).write_wire(out))
         }
-        (SqlType::Bytea, Text) => {
-            each_bytes(array, |bytes, out| primitive::put(out, format_args!("\\x{}", primitive::hex(bytes))))
+        (SqlType::Bytea, Text) => each_bytes(array, |bytes, out| {
+            primitive::put(out, format_args!("\\x{}", primitive::hex(bytes)))
+        }),
+        (SqlType::Uuid, Text) => {
+            each_bytes(array, |bytes, out| out.put_slice(uuid::text(bytes).as_bytes()))
         }
-        (SqlType::Uuid, Text) => each_bytes(array, |bytes, out| out.put_slice(uuid::text(bytes).as_bytes())),
-        (SqlType::Bytea | SqlType::Uuid, Binary) => each_bytes(array, |bytes, out| out.put_slice(bytes)),
+        (SqlType::Bytea | SqlType::Uuid, Binary) => {
+            each_bytes(array, |bytes, out| out.put_slice(bytes))
+        }
         (SqlType::Jsonb, Binary) => {
             let values = array.as_string_view().clone();
             Box::new(move |row, out| {
@@ -188,13 +211,17 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
         (SqlType::Time, Text) => {
             each::<Time64MicrosecondType>(array, |value, out| write_time(Time(value), out))
         }
-        (SqlType::Time, Binary) => each::<Time64MicrosecondType>(array, |value, out| out.put_i64(value)),
-        (SqlType::Timestamp, Text) => {
-            each::<TimestampMicrosecondType>(array, |value, out| write_timestamp(Timestamp(value), out))
+        (SqlType::Time, Binary) => {
+            each::<Time64MicrosecondType>(array, |value, out| out.put_i64(value))
         }
-        (SqlType::TimestampTz, Text) => each::<TimestampMicrosecondType>(array, move |value, out| {
-            write_instant(Instant(value), zone, out)
+        (SqlType::Timestamp, Text) => each::<TimestampMicrosecondType>(array, |value, out| {
+            write_timestamp(Timestamp(value), out)
         }),
+        (SqlType::TimestampTz, Text) => {
+            each::<TimestampMicrosecondType>(array, move |value, out| {
+                write_instant(Instant(value), zone, out)
+            })
+        }
         (SqlType::Timestamp | SqlType::TimestampTz, Binary) => {
             each::<TimestampMicrosecondType>(array, |value, out| {
                 out.put_i64(if Timestamp(value).is_finite() {
@@ -217,14 +244,17 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             let list = array.as_list::<i32>();
             let (elements, offsets) =
                 (ColumnEncoder::new(list.values(), element, format, zone)?, list.offsets().clone());
-            let range =
-                move |row: usize| -> Range<usize> { offsets[row] as usize..offsets[row + 1] as usize };
+            let range = move |row: usize| -> Range<usize> {
+                offsets[row] as usize..offsets[row + 1] as usize
+            };
             match format {
                 Text if sql_type == SqlType::Int2Vector => {
                     Box::new(move |row, out| array::write_vector(&elements, range(row), out))
                 }
                 Text => Box::new(move |row, out| array::write_text(&elements, range(row), out)),
-                Binary => Box::new(move |row, out| array::write_binary(&elements, element, range(row), out)),
+                Binary => Box::new(move |row, out| {
+                    array::write_binary(&elements, element, range(row), out)
+                }),
             }
         }
     })

@@ -23,14 +23,16 @@ pub(crate) async fn admit<M: Machine>(
 ) -> Option<Admission> {
     let (node, slice) = (&copy.node, copy.slice.id);
     node.heard_of(joiner);
-    // The joiner may hold entries that are not yet durable here, and only durable ones can be replayed.
+    // The joiner may hold entries that are not yet durable here, and only durable ones can be
+    // replayed.
     let record = copy.state.lock().last_record();
     node.log.sync(record).await;
 
     let session = Session(node.host.random());
     let (roles, joined_at, snapshot, record) = {
         let state = &mut *copy.state.lock();
-        let primary = state.primary.as_mut().filter(|it| it.phase == Phase::Normal && it.is_established())?;
+        let primary =
+            state.primary.as_mut().filter(|it| it.phase == Phase::Normal && it.is_established())?;
         if state.roles.standby.is_some() || node.health.borrow().fault(joiner).is_some() {
             return None;
         }
@@ -39,7 +41,12 @@ pub(crate) async fn admit<M: Machine>(
         {
             primary.admit(joiner, session, primary.replicated.index);
             let backlog = Backlog::MissedChanges { bytes };
-            return Some(Admission { session, roles: state.roles, joined_at: primary.replicated, backlog });
+            return Some(Admission {
+                session,
+                roles: state.roles,
+                joined_at: primary.replicated,
+                backlog,
+            });
         }
         primary.admit(joiner, session, state.last.index);
         (state.roles, state.last, state.machine.snapshot(), state.last_record())
@@ -56,7 +63,8 @@ pub(crate) async fn admit<M: Machine>(
 pub(crate) fn take_report<M: Machine>(copy: &SliceCopy<M>, session: Session, ready: bool) -> bool {
     let state = &mut *copy.state.lock();
     let follower = state.primary.as_mut().and_then(|primary| primary.follower.as_mut());
-    let Some((_, stage)) = follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session)
+    let Some((_, stage)) =
+        follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session)
     else {
         return false;
     };
@@ -86,7 +94,12 @@ pub(crate) async fn retained_files<M: Machine>(
 /// Reads the entries that follow `after` from one file of the log. They belong to this worker's
 /// copy of the slice, or to the record that it stores as a third worker. The result is empty if the
 /// log does not continue from `after`.
-pub(crate) async fn missed_changes(node: &Node, slice: SliceId, after: Position, upto: u64) -> Vec<Entry> {
+pub(crate) async fn missed_changes(
+    node: &Node,
+    slice: SliceId,
+    after: Position,
+    upto: u64,
+) -> Vec<Entry> {
     let disk = node.host.disk.clone();
     let files = node.log.files.with_entries_after(slice, after.index);
     // The log may still hold earlier records of the slice, with tails that were overwritten.
@@ -95,7 +108,8 @@ pub(crate) async fn missed_changes(node: &Node, slice: SliceId, after: Position,
         position.index <= upto && span.as_ref().is_none_or(|span| span.contains(position))
     };
     let read = move || {
-        let mut stretches = files.into_iter().map(|file| entries_in(&*disk, file, slice, after, &is_wanted));
+        let mut stretches =
+            files.into_iter().map(|file| entries_in(&*disk, file, slice, after, &is_wanted));
         stretches.find(|entries| !entries.is_empty()).unwrap_or_default()
     };
     node.host.compute(read).await
@@ -111,7 +125,9 @@ fn entries_in(
     let contents = disk.read(&file.path()).ok().flatten().unwrap_or_default();
     let mut entries = Vec::new();
     for (_, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
-        let Some((_, found)) = record.entries().filter(|(slice, _)| *slice == wanted) else { continue };
+        let Some((_, found)) = record.entries().filter(|(slice, _)| *slice == wanted) else {
+            continue;
+        };
         for entry in found {
             if entry.follows(last) && is_wanted(entry.position) {
                 last = entry.position;

@@ -127,7 +127,8 @@ async fn catch_up<M: Machine>(
         admission = node.ask(copy.peer, copy.slice.id, join) => admission?,
         () = async { _ = health.wait_for(has_stalled).await } => None,
     };
-    let Admission { session, roles, joined_at, backlog } = admission.ok_or(CatchUpError::NotAdmitted)?;
+    let Admission { session, roles, joined_at, backlog } =
+        admission.ok_or(CatchUpError::NotAdmitted)?;
     copy.adopt_roles(roles);
     match backlog {
         _ if node.host.planted(Bug::ServeBeforeCatchUp) => copy.state.lock().last = joined_at,
@@ -184,7 +185,10 @@ async fn restore<M: Machine>(
 
 /// Reports to the primary for as long as it keeps the session. The first report starts the live
 /// log, and the later ones only check that the session is still open.
-async fn keep_reporting<M: Machine>(copy: &SliceCopy<M>, session: Session) -> Result<(), CatchUpError> {
+async fn keep_reporting<M: Machine>(
+    copy: &SliceCopy<M>,
+    session: Session,
+) -> Result<(), CatchUpError> {
     loop {
         send_report(copy, session, false).await?;
         sleep(copy.node.settings.heartbeat_timeout / 4).await;
@@ -196,11 +200,15 @@ async fn send_report<M: Machine>(
     session: Session,
     ready: bool,
 ) -> Result<(), CatchUpError> {
-    let stands = copy.node.ask(copy.peer, copy.slice.id, Request::Report { session, ready }).await?;
+    let stands =
+        copy.node.ask(copy.peer, copy.slice.id, Request::Report { session, ready }).await?;
     if stands { Ok(()) } else { Err(CatchUpError::Dropped) }
 }
 
-async fn become_ready<M: Machine>(copy: &SliceCopy<M>, session: Session) -> Result<(), CatchUpError> {
+async fn become_ready<M: Machine>(
+    copy: &SliceCopy<M>,
+    session: Session,
+) -> Result<(), CatchUpError> {
     while let Some(lacking) = lacking_or_ready(copy) {
         let sizes = Request::Sizes(lacking.clone());
         let sizes: Vec<u64> = copy.node.ask(copy.peer, copy.slice.id, sizes).await?;

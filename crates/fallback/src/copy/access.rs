@@ -41,9 +41,11 @@ impl<M: Machine> SliceCopy<M> {
     /// is over. A request may know of a failover before the worker does. In the usual case this
     /// returns at once.
     pub async fn wait_for_epoch(&self, epoch: Epoch) {
-        let reached = |published: &PublishedState| published.epoch >= epoch && !published.handing_back;
+        let reached =
+            |published: &PublishedState| published.epoch >= epoch && !published.handing_back;
         if !reached(&self.published.borrow()) {
-            _ = timeout(self.node.settings.tick(), self.published.subscribe().wait_for(reached)).await;
+            _ = timeout(self.node.settings.tick(), self.published.subscribe().wait_for(reached))
+                .await;
         }
     }
 
@@ -59,7 +61,9 @@ impl<M: Machine> SliceCopy<M> {
     pub fn primary(&self, epoch: Epoch) -> Result<Primary<'_, M>, NotPrimary> {
         let state = self.state.lock();
         self.node.stall_detector.note_work();
-        if state.roles.epoch >= epoch && state.primary.as_ref().is_some_and(PrimaryState::takes_entries) {
+        if state.roles.epoch >= epoch
+            && state.primary.as_ref().is_some_and(PrimaryState::takes_entries)
+        {
             Ok(Primary { copy: self, state })
         } else {
             Err(NotPrimary(self.slice.id))
@@ -97,12 +101,19 @@ impl<M: Machine> SliceCopy<M> {
         let waiting = {
             let state = &mut *self.state.lock();
             let is_alone = state.roles.standby.is_none();
-            let primary =
-                state.primary.as_mut().filter(|it| it.noop.epoch == ticket.primary_since).ok_or(deposed)?;
-            let watermark =
-                if awaited == Awaited::Received { &mut primary.received } else { &mut primary.committed };
+            let primary = state
+                .primary
+                .as_mut()
+                .filter(|it| it.noop.epoch == ticket.primary_since)
+                .ok_or(deposed)?;
+            let watermark = if awaited == Awaited::Received {
+                &mut primary.received
+            } else {
+                &mut primary.committed
+            };
             let Some(waiting) = watermark.wait_for(ticket.index) else { return Ok(()) };
-            let needs_sync = awaited == Awaited::Committed || (awaited == Awaited::Received && is_alone);
+            let needs_sync =
+                awaited == Awaited::Committed || (awaited == Awaited::Received && is_alone);
             if needs_sync && primary.sync_upto < ticket.index {
                 self.request_sync(state);
                 self.propagate(state);
@@ -127,7 +138,10 @@ impl<M: Machine> SliceCopy<M> {
     pub fn waits_only_for_disks(&self) -> bool {
         let (roles, is_open) = {
             let state = self.state.lock();
-            (state.roles, state.primary.as_ref().is_some_and(|primary| primary.phase == Phase::Normal))
+            (
+                state.roles,
+                state.primary.as_ref().is_some_and(|primary| primary.phase == Phase::Normal),
+            )
         };
         let is_well = |member| self.node.health.borrow().fault(member).is_none();
         let witness_is_well = match roles.witness {

@@ -26,15 +26,22 @@ impl Candidates {
         let mut in_cluster: Vec<_> =
             members.iter().copied().filter(|member| !holders.contains(member)).collect();
         let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
-        let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
+        let apart =
+            |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
         // Prefer a worker on a third machine. Among those, take the next member after the fallback,
         // which spreads the work evenly.
-        in_cluster.sort_by_key(|candidate| (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0)));
+        in_cluster.sort_by_key(|candidate| {
+            (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0))
+        });
 
         if in_cluster.is_empty() {
-            // One machine of every cluster may be lost in a power cut, and a pair's outside witness could be among
-            // them. Only the council is sure to be left.
-            return Candidates { in_cluster, outside_cluster: Vec::new(), on_own_machine: Vec::new() };
+            // One machine of every cluster may be lost in a power cut, and a pair's outside witness
+            // could be among them. Only the council is sure to be left.
+            return Candidates {
+                in_cluster,
+                outside_cluster: Vec::new(),
+                on_own_machine: Vec::new(),
+            };
         }
 
         let count = layout.worker_count() as u32;
@@ -45,7 +52,8 @@ impl Candidates {
         if outside_cluster.is_empty() {
             outside_cluster = outside.take(MAX_OUTSIDE_CANDIDATES).collect();
         }
-        let mut on_own_machine: Vec<_> = in_cluster.iter().chain(&outside_cluster).copied().collect();
+        let mut on_own_machine: Vec<_> =
+            in_cluster.iter().chain(&outside_cluster).copied().collect();
         // If every candidate shares this machine, none is worse than another.
         let has_choice = on_own_machine.iter().any(|worker| machine(worker) != machine(&me));
         on_own_machine.retain(|worker| has_choice && machine(worker) == machine(&me));
@@ -67,7 +75,10 @@ impl Candidates {
     /// The best healthy candidate, or else the council. The witness of a copy that is `alone` is
     /// also its third worker, so it should be on another machine.
     pub fn best(&self, health: &Health, except: Option<WorkerId>, alone: bool) -> Witness {
-        let fit = self.all().filter(|worker| Some(*worker) != except).filter_map(|worker| health.fit(worker));
+        let fit = self
+            .all()
+            .filter(|worker| Some(*worker) != except)
+            .filter_map(|worker| health.fit(worker));
         fit.map(Witness::Worker)
             .min_by_key(|witness| self.distance(*witness, alone))
             .unwrap_or(Witness::Council)

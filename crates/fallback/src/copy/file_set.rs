@@ -88,8 +88,8 @@ impl Drop for Pinned {
 }
 
 impl<M: Machine> SliceCopy<M> {
-    /// Keeps files from being deleted. Pin a file before creating it, and until an entry has named it, unless
-    /// [`Machine::files_in_use`] covers that time.
+    /// Keeps files from being deleted. Pin a file before creating it, and until an entry has named
+    /// it, unless [`Machine::files_in_use`] covers that time.
     pub fn pin(&self, files: Vec<FilePath>) -> Pinned {
         let pins = &mut self.files.lock().pins;
         files.iter().for_each(|file| *pins.entry(file.clone()).or_default() += 1);

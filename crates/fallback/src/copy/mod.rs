@@ -191,7 +191,11 @@ impl<M: Machine> SliceCopy<M> {
         };
         let before = std::mem::replace(&mut state.roles, roles);
         let was = std::mem::replace(&mut state.role, role);
-        if was != Role::Stale && before.standby.is_some() && role == Role::Acting && roles.standby.is_none() {
+        if was != Role::Stale
+            && before.standby.is_some()
+            && role == Role::Acting
+            && roles.standby.is_none()
+        {
             self.node.failovers.fetch_add(1, Relaxed);
         }
         roles.copies().for_each(|member| self.node.heard_of(member));
@@ -212,8 +216,12 @@ impl<M: Machine> SliceCopy<M> {
                 // A standby that takes over leaves the floor as it was, and any other new primary
                 // sets it.
                 let committed = if was == Role::Standby { state.durable } else { roles.floor };
-                let primary =
-                    state.primary.insert(PrimaryState::begin(&roles, state.last, state.durable, committed));
+                let primary = state.primary.insert(PrimaryState::begin(
+                    &roles,
+                    state.last,
+                    state.durable,
+                    committed,
+                ));
                 primary.may_be_taken_over = !self.candidates.is_empty();
                 self.append(state, Body::Noop);
                 self.request_sync(state);
@@ -237,11 +245,14 @@ impl<M: Machine> SliceCopy<M> {
     fn redundancy(&self, state: &State<M>) -> Redundancy {
         let may_write_to_one_disk =
             state.primary.as_ref().is_some_and(|primary| primary.may_write_to_one_disk);
-        let is_abandoned = state.primary.as_ref().is_some_and(|primary| primary.third_copy_abandoned);
+        let is_abandoned =
+            state.primary.as_ref().is_some_and(|primary| primary.third_copy_abandoned);
         match (state.missed.base().filter(|_| !is_abandoned), state.roles.witness) {
             _ if state.roles.standby.is_some() => Redundancy::Standby,
             (Some(base), Witness::Worker(_)) => Redundancy::ThirdCopy { base },
-            (Some(_), Witness::Council) if !self.candidates.is_empty() && !may_write_to_one_disk => {
+            (Some(_), Witness::Council)
+                if !self.candidates.is_empty() && !may_write_to_one_disk =>
+            {
                 Redundancy::Awaited
             }
             _ => Redundancy::None,
@@ -252,8 +263,11 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) fn log(&self, state: &mut State<M>, entry: Entry) {
         assert!(entry.follows(state.last), "{:?} does not follow {:?}", entry.position, state.last);
         state.last = entry.position;
-        let record =
-            self.node.log.append(&Record::Entry { slice: self.slice.id, entry, missed: state.missed });
+        let record = self.node.log.append(&Record::Entry {
+            slice: self.slice.id,
+            entry,
+            missed: state.missed,
+        });
         state.unsynced.push_back((record, state.last));
     }
 
@@ -281,7 +295,8 @@ impl<M: Machine> SliceCopy<M> {
     /// Called when the worker's write-ahead log has become durable up to this record.
     pub(crate) fn log_synced(&self, record: u64) {
         let state = &mut *self.state.lock();
-        while let Some((_, position)) = state.unsynced.pop_front_if(|(number, _)| *number <= record) {
+        while let Some((_, position)) = state.unsynced.pop_front_if(|(number, _)| *number <= record)
+        {
             state.durable = position;
         }
         self.propagate(state);
@@ -292,7 +307,8 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) fn propagate(&self, state: &mut State<M>) {
         assert_eq!(state.primary.is_some(), state.role == Role::Acting);
         let node = &self.node;
-        let mut published = PublishedState { epoch: state.roles.epoch, ..PublishedState::default() };
+        let mut published =
+            PublishedState { epoch: state.roles.epoch, ..PublishedState::default() };
         let redundancy = self.redundancy(state);
         if let Some(primary) = &mut state.primary {
             primary.redundancy = redundancy;
@@ -311,7 +327,8 @@ impl<M: Machine> SliceCopy<M> {
                 node.outbox_filled.notify_one();
             }
             let joining = primary.follower.as_ref().and_then(|follower| follower.joining);
-            if primary.phase == Phase::HandingBack || matches!(joining, Some((_, Stage::Ready(_)))) {
+            if primary.phase == Phase::HandingBack || matches!(joining, Some((_, Stage::Ready(_))))
+            {
                 node.review_roles.notify_one();
             }
             published.handing_back = !primary.takes_entries();
@@ -326,7 +343,8 @@ impl<M: Machine> SliceCopy<M> {
             };
             published.awaits_third_worker = redundancy == Redundancy::Awaited;
         }
-        if published.on_one_disk && !state.last_published.on_one_disk && !self.candidates.is_empty() {
+        if published.on_one_disk && !state.last_published.on_one_disk && !self.candidates.is_empty()
+        {
             probe!("commits are acknowledged from one disk");
             tracing::warn!(slice = %self.slice.id, "new commits are on this disk only");
         }

@@ -151,12 +151,20 @@ impl PrimaryState {
     /// Starts the state of a new primary, which must append its no-op next. Any standby that
     /// `roles` name has the same log as this copy, durably. Whatever earlier primaries committed is
     /// at or below `committed`.
-    pub fn begin(roles: &Roles, last: Position, durable: Position, committed: Position) -> PrimaryState {
+    pub fn begin(
+        roles: &Roles,
+        last: Position,
+        durable: Position,
+        committed: Position,
+    ) -> PrimaryState {
         // Attempts are numbered from the epoch, so that an ack from an earlier time as the primary
         // is never mistaken for a new one.
         let attempts = roles.epoch.0 << 32;
-        let standby =
-            |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
+        let standby = |member| Follower {
+            member,
+            joining: None,
+            stream: Stream::after(last.index, attempts),
+        };
         PrimaryState {
             noop: Position { epoch: roles.epoch, index: last.index + 1 },
             phase: Phase::Normal,
@@ -166,7 +174,11 @@ impl PrimaryState {
             replicated: durable,
             committed: Watermark::default(),
             committed_position: committed,
-            redundancy: if roles.standby.is_some() { Redundancy::Standby } else { Redundancy::Awaited },
+            redundancy: if roles.standby.is_some() {
+                Redundancy::Standby
+            } else {
+                Redundancy::Awaited
+            },
             may_be_taken_over: false,
             may_write_to_one_disk: false,
             third_copy_abandoned: false,
@@ -193,7 +205,11 @@ impl PrimaryState {
             follower.joining.take_if(|_| roles.standby == Some(follower.member));
             follower.stream.rewind(attempt);
         }
-        assert_eq!(self.standby().map(|standby| standby.member), roles.standby, "only the primary promotes");
+        assert_eq!(
+            self.standby().map(|standby| standby.member),
+            roles.standby,
+            "only the primary promotes"
+        );
     }
 
     fn new_attempt(&mut self) -> u64 {
@@ -241,7 +257,8 @@ impl PrimaryState {
         self.committed.index == self.last.index
     }
 
-    /// No copy will ask again for an entry up to here, or for a file because such an entry names it.
+    /// No copy will ask again for an entry up to here, or for a file because such an entry names
+    /// it.
     pub fn released(&self) -> u64 {
         // That an entry has been committed shows that the third worker, if there is one, has it
         // too.
@@ -313,8 +330,9 @@ impl PrimaryState {
         })
     }
 
-    /// A copy must be able to complete its log from the witness, which keeps no files. So the witness gets an
-    /// entry that names some only once the standby has taken it, and so has shown that it holds them.
+    /// A copy must be able to complete its log from the witness, which keeps no files. So the
+    /// witness gets an entry that names some only once the standby has taken it, and so has shown
+    /// that it holds them.
     fn may_send_entries_to(&self, witness: Witness) -> bool {
         witness != Witness::Council
             && (self.standby().is_none() || self.received.index >= self.files_named_at)
@@ -336,14 +354,20 @@ impl PrimaryState {
         self.owes_follower() || self.owes_witness(roles.witness)
     }
 
-    pub fn next_append(&mut self, slice: SliceId, roles: Roles) -> Option<(Member, Append, SentMessage)> {
+    pub fn next_append(
+        &mut self,
+        slice: SliceId,
+        roles: Roles,
+    ) -> Option<(Member, Append, SentMessage)> {
         let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
         let entries = self.entries_after(sent);
         let upto = entries.last().map_or(self.last, |entry| entry.position);
         (self.announced, self.announcement_due) = (self.replicated.index, false);
         let Follower { member, joining, stream } = self.follower.as_mut()?;
-        let (session, sync) = (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
-        let append = Append { slice, roles, session, entries, upto, replicated: self.replicated, sync };
+        let (session, sync) =
+            (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
+        let append =
+            Append { slice, roles, session, entries, upto, replicated: self.replicated, sync };
         Some((*member, append, stream.record_sent(upto.index, sync)))
     }
 
@@ -359,24 +383,36 @@ impl PrimaryState {
         let (epoch, survivor) = (roles.epoch, roles.acting);
         if let Redundancy::ThirdCopy { base } = self.redundancy {
             // A third worker needs every entry. It backfills those that are no longer in memory.
-            let entries = self.entries_after(self.witness.sent.max(self.last.index - self.tail.len() as u64));
+            let entries =
+                self.entries_after(self.witness.sent.max(self.last.index - self.tail.len() as u64));
             let upto = entries.last().map_or(self.last, |entry| entry.position);
-            let note =
-                Note { slice, epoch, replicated: self.replicated.min(upto), entries, upto: upto.index };
+            let note = Note {
+                slice,
+                epoch,
+                replicated: self.replicated.min(upto),
+                entries,
+                upto: upto.index,
+            };
             let record = RecordRequest { survivor, base, upto };
             return Some((note, Some(record), self.witness.record_sent(upto.index, true)));
         }
         let known = self.witness.sent.max(self.replicated.index);
-        let entries =
-            if self.may_send_entries_to(roles.witness) { self.entries_after(known) } else { Vec::new() };
+        let entries = if self.may_send_entries_to(roles.witness) {
+            self.entries_after(known)
+        } else {
+            Vec::new()
+        };
         let upto = entries.last().map_or(known, |entry| entry.position.index);
         let note = Note { slice, epoch, replicated: self.replicated, entries, upto };
         Some((note, None, self.witness.record_sent(upto, true)))
     }
 
     pub fn take_ack(&mut self, message: SentMessage, ack: Ack) {
-        let streams =
-            self.follower.iter_mut().map(|follower| &mut follower.stream).chain([&mut self.witness]);
+        let streams = self
+            .follower
+            .iter_mut()
+            .map(|follower| &mut follower.stream)
+            .chain([&mut self.witness]);
         let Some(stream) = streams.into_iter().find(|stream| stream.owns(message)) else { return };
         match ack {
             Ok(()) => stream.acknowledge(message),
@@ -402,7 +438,8 @@ impl PrimaryState {
             let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
             stream.tick(if in_backlog { congested } else { stream.durable < self.sync_upto });
         }
-        self.witness.tick(established && self.witness.durable < self.sync_upto.min(self.replicated.index));
+        self.witness
+            .tick(established && self.witness.durable < self.sync_upto.min(self.replicated.index));
     }
 }
 
@@ -417,8 +454,13 @@ mod tests {
     fn the_witness_gets_no_entry_whose_files_the_standby_may_lack() {
         let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
         let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
-        let roles =
-            Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
+        let roles = Roles {
+            epoch: Epoch(1),
+            acting: member(0),
+            standby: Some(member(1)),
+            witness,
+            floor: start,
+        };
         let mut primary = PrimaryState::begin(&roles, start, start, start);
         let append = |primary: &mut PrimaryState| {
             primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));

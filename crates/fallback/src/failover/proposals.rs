@@ -44,8 +44,12 @@ impl Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Reason::TakeOver(peer, fault) => write!(formatter, "taking over from {peer}, which {fault}"),
-            Reason::Evict(peer, fault) => write!(formatter, "writing without {peer}, which {fault}"),
+            Reason::TakeOver(peer, fault) => {
+                write!(formatter, "taking over from {peer}, which {fault}")
+            }
+            Reason::Evict(peer, fault) => {
+                write!(formatter, "writing without {peer}, which {fault}")
+            }
             Reason::ReplaceWitness(old, fault) => write!(formatter, "the witness, {old}, {fault}"),
             Reason::BetterWitness => write!(formatter, "a nearer witness is available"),
             Reason::Promote(peer) => write!(formatter, "{peer} has caught up"),
@@ -80,7 +84,8 @@ impl LocalView<'_> {
     pub fn as_acting(&self, primary: &mut PrimaryState) -> Option<Proposal> {
         let asked = matches!(primary.phase, Phase::AwaitingEpoch | Phase::AwaitingHandback);
         let follower = primary.follower.as_ref();
-        let faulty = follower.and_then(|it| Some((it.member.worker, self.fault(it.member, &it.stream)?)));
+        let faulty =
+            follower.and_then(|it| Some((it.member.worker, self.fault(it.member, &it.stream)?)));
         if faulty.is_some() && !asked {
             primary.phase = Phase::Normal;
             primary.follower.take_if(|follower| follower.joining.is_some());
@@ -93,8 +98,12 @@ impl LocalView<'_> {
             // The new witness knows nothing, so the floor must cover all that was committed under
             // the old one.
             primary.phase = if asked { primary.phase } else { Phase::AwaitingEpoch };
-            let roles =
-                Roles { standby, witness, floor: primary.floor().max(self.roles.floor), ..self.roles };
+            let roles = Roles {
+                standby,
+                witness,
+                floor: primary.floor().max(self.roles.floor),
+                ..self.roles
+            };
             return Some(Proposal { roles, reason: eviction.unwrap_or(reason) });
         }
         if let Some(reason) = eviction.or(asked.then_some(Reason::Withdraw)) {
@@ -120,8 +129,8 @@ impl LocalView<'_> {
             ));
         }
         let best = self.candidates.best(self.health, None, alone);
-        let nearer =
-            self.candidates.distance(best, alone) < self.candidates.distance(self.roles.witness, alone);
+        let nearer = self.candidates.distance(best, alone)
+            < self.candidates.distance(self.roles.witness, alone);
         (nearer && (alone || primary.is_established())).then_some((best, Reason::BetterWitness))
     }
 
@@ -143,7 +152,8 @@ impl LocalView<'_> {
         let home = self.roles.standby.filter(|standby| standby.worker == self.slice.primary)?;
         let drained = primary.has_drained();
         primary.phase = if drained { Phase::AwaitingHandback } else { Phase::HandingBack };
-        let roles = Roles { acting: home, standby: Some(self.me), floor: primary.replicated, ..self.roles };
+        let roles =
+            Roles { acting: home, standby: Some(self.me), floor: primary.replicated, ..self.roles };
         drained.then_some(Proposal { roles, reason: Reason::HandBack(home.worker) })
     }
 }

@@ -79,7 +79,8 @@ async fn submit_proposals<M: Machine>(
     suspicion: Option<Suspicion>,
     proposals: Vec<(SliceId, Proposal)>,
 ) -> BTreeSet<SliceId> {
-    let change = |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
+    let change =
+        |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
     let changes = proposals.iter().map(change).collect();
     let verdicts = local.node.council.reconfigure(local.node.me, changes, suspicion).await;
     let mut moved = 0;
@@ -110,7 +111,9 @@ fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) 
         Reason::Withdraw => probe!("a request to the council is withdrawn"),
     }
     match reason {
-        Reason::TakeOver(..) | Reason::Evict(..) => tracing::warn!(%slice, %epoch, "failover: {reason}"),
+        Reason::TakeOver(..) | Reason::Evict(..) => {
+            tracing::warn!(%slice, %epoch, "failover: {reason}")
+        }
         _ => tracing::info!(%slice, %epoch, "new roles: {reason}"),
     }
 }
@@ -129,15 +132,18 @@ fn count_tick<M: Machine>(copy: &SliceCopy<M>) {
 pub(crate) async fn confirm_lack_of_third_worker<M: Machine>(copy: Arc<SliceCopy<M>>) {
     let (node, mut published) = (&copy.node, copy.published.subscribe());
     loop {
-        let awaited = published.wait_for(|published| published.awaits_third_worker).await.map(|it| it.epoch);
+        let awaited =
+            published.wait_for(|published| published.awaits_third_worker).await.map(|it| it.epoch);
         let Ok(epoch) = awaited else { return };
         copy.candidates.all().for_each(|candidate| node.watch(candidate));
         let is_down = |worker| node.council.cannot_reach(worker, node.settings.tick());
         let is_unusable = |worker| async move {
             let (is_fit, has_said_why) = {
                 let health = node.health.borrow();
-                let is_heard =
-                    health.0.get(&worker).is_some_and(|it| it.incarnation != Incarnation::default());
+                let is_heard = health
+                    .0
+                    .get(&worker)
+                    .is_some_and(|it| it.incarnation != Incarnation::default());
                 (health.fit(worker).is_some(), is_heard && !health.is_unreachable(worker))
             };
             !is_fit && (has_said_why || is_down(worker).await)
@@ -191,8 +197,14 @@ fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal>
 /// Starts heartbeats to the candidates outside the cluster, but only once the cluster is short of a
 /// good witness.
 pub(crate) fn watch_outside_candidates_if_needed<M: Machine>(copy: &SliceCopy<M>, health: &Health) {
-    let has_fault = |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());
-    if copy.candidates.in_cluster.iter().all(|it| has_fault(it) || copy.candidates.shares_own_machine(*it)) {
+    let has_fault =
+        |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());
+    if copy
+        .candidates
+        .in_cluster
+        .iter()
+        .all(|it| has_fault(it) || copy.candidates.shares_own_machine(*it))
+    {
         copy.candidates.outside_cluster.iter().for_each(|candidate| copy.node.watch(*candidate));
     }
 }

@@ -59,7 +59,12 @@ pub async fn compare<M: Machine>(copy: &SliceCopy<M>) -> Result<Comparison, Comp
     let theirs = theirs.unwrap_or_else(|error| Err(error.to_string()));
     let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
     let acting_digest = ours.map_err(unreadable(copy.node.me.worker))?;
-    Ok(Comparison { slice, position, acting_digest, standby_digest: theirs.map_err(unreadable(copy.peer))? })
+    Ok(Comparison {
+        slice,
+        position,
+        acting_digest,
+        standby_digest: theirs.map_err(unreadable(copy.peer))?,
+    })
 }
 
 fn save<M: Machine>(copy: &SliceCopy<M>, machine: &M, position: Position) -> SavedSnapshot<M> {
@@ -72,7 +77,11 @@ fn save<M: Machine>(copy: &SliceCopy<M>, machine: &M, position: Position) -> Sav
     }
 }
 
-pub(crate) fn save_for_comparison<M: Machine>(copy: &SliceCopy<M>, state: &mut State<M>, position: Position) {
+pub(crate) fn save_for_comparison<M: Machine>(
+    copy: &SliceCopy<M>,
+    state: &mut State<M>,
+    position: Position,
+) {
     if state.saved_snapshots.len() == MAX_SAVED_SNAPSHOTS {
         state.saved_snapshots.pop_front();
     }
@@ -80,10 +89,16 @@ pub(crate) fn save_for_comparison<M: Machine>(copy: &SliceCopy<M>, state: &mut S
 }
 
 pub(crate) fn forget_old_comparisons<M: Machine>(copy: &SliceCopy<M>) {
-    copy.state.lock().saved_snapshots.retain(|saved| saved.since.elapsed() < SAVED_SNAPSHOT_LIFETIME);
+    copy.state
+        .lock()
+        .saved_snapshots
+        .retain(|saved| saved.since.elapsed() < SAVED_SNAPSHOT_LIFETIME);
 }
 
-pub(crate) async fn digest_saved<M: Machine>(copy: &SliceCopy<M>, position: Position) -> Result<u64, String> {
+pub(crate) async fn digest_saved<M: Machine>(
+    copy: &SliceCopy<M>,
+    position: Position,
+) -> Result<u64, String> {
     let saved = {
         let all = &mut copy.state.lock().saved_snapshots;
         all.iter().position(|saved| saved.position == position).and_then(|found| all.remove(found))
@@ -103,17 +118,24 @@ async fn digest_of<M: Machine>(
 }
 
 /// Damage is an error even once it is repaired, because the operator should hear of a failing disk.
-async fn repair_damaged<M: Machine>(copy: &SliceCopy<M>, files: Vec<FilePath>) -> Result<(), String> {
+async fn repair_damaged<M: Machine>(
+    copy: &SliceCopy<M>,
+    files: Vec<FilePath>,
+) -> Result<(), String> {
     let mut damaged = Vec::new();
     for file in files {
         if !transfer::is_intact(copy, &file).await {
             probe!("a comparison finds a damaged file");
-            transfer::repair(copy, &file).await.map_err(|error| format!("{file} is damaged: {error}"))?;
+            transfer::repair(copy, &file)
+                .await
+                .map_err(|error| format!("{file} is damaged: {error}"))?;
             damaged.push(file);
         }
     }
     match damaged.is_empty() {
         true => Ok(()),
-        false => Err(format!("damaged, and now replaced from {}: {}", copy.peer, damaged.join(", "))),
+        false => {
+            Err(format!("damaged, and now replaced from {}: {}", copy.peer, damaged.join(", ")))
+        }
     }
 }

@@ -19,7 +19,10 @@ pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
             let files = M::files_of_snapshot(&copy.inspect().snapshot());
             for file in files {
                 let bytes = scrub(copy, file).await;
-                sleep(Duration::from_secs_f64(bytes as f64 / settings.scrub_bytes_per_second as f64)).await;
+                sleep(Duration::from_secs_f64(
+                    bytes as f64 / settings.scrub_bytes_per_second as f64,
+                ))
+                .await;
             }
         }
     }

@@ -41,7 +41,8 @@ pub(crate) async fn sweep<M: Machine>(copy: &SliceCopy<M>) {
     // Files that the snapshot names are left out too, so that there is usually nothing to check
     // under the lock.
     let list = move || {
-        let listed = disk.list(&directory).ok()?.iter().map(|name| format!("{directory}/{name}")).collect();
+        let listed =
+            disk.list(&directory).ok()?.iter().map(|name| format!("{directory}/{name}")).collect();
         Some(without(listed, || M::files_of_snapshot(&snapshot)))
     };
     let listed = copy.node.host.compute_over(copy.file_count(), list).await;
@@ -67,8 +68,10 @@ pub(crate) async fn sweep<M: Machine>(copy: &SliceCopy<M>) {
 fn is_due_for_sweep<M: Machine>(copy: &SliceCopy<M>) -> bool {
     let state = copy.state.lock();
     let files = copy.files.lock();
-    let released =
-        state.primary.as_ref().map_or(state.durable.index.min(state.permanent), |primary| primary.released());
+    let released = state
+        .primary
+        .as_ref()
+        .map_or(state.durable.index.min(state.permanent), |primary| primary.released());
     let rest = Duration::from_secs((files.complete.len() / FILES_PER_SECOND_OF_REST) as u64);
     let is_due = |(position, when): (Position, Instant)| match files.marked.is_empty() {
         _ if when.elapsed() < rest => false,
@@ -86,7 +89,8 @@ fn mark_and_collect<M: Machine>(copy: &SliceCopy<M>, listed: Vec<FilePath>) -> V
     let now = Instant::now();
     files.leases.retain(|_, expiry| *expiry > now);
     let unwanted = unused.into_iter().filter(|file| !files.is_held(file));
-    let (deletable, marked): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.marked.contains(file));
+    let (deletable, marked): (Vec<_>, Vec<_>) =
+        unwanted.partition(|file| files.marked.contains(file));
     (files.marked, files.swept) = (marked.into_iter().collect(), Some((state.last, now)));
     for file in &deletable {
         files.complete.remove(file);

@@ -52,7 +52,10 @@ pub async fn room_for<M: Machine>(copy: &SliceCopy<M>, bytes: u64) -> Result<(),
     }
     let has_standby = follower_of(copy).is_some_and(|(_, is_standby)| is_standby);
     if has_standby
-        && matches!(copy.node.ask(copy.peer, copy.slice.id, Request::HasRoom(bytes)).await, Ok(false))
+        && matches!(
+            copy.node.ask(copy.peer, copy.slice.id, Request::HasRoom(bytes)).await,
+            Ok(false)
+        )
     {
         return Err(DiskFull(copy.peer));
     }
@@ -65,10 +68,16 @@ pub async fn ship<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result
     if files.is_empty() {
         return Ok(());
     }
-    assert!(files.iter().all(|file| owns(copy, file)), "{files:?} are not all in the slice's directory");
+    assert!(
+        files.iter().all(|file| owns(copy, file)),
+        "{files:?} are not all in the slice's directory"
+    );
     copy.files.lock().complete.extend(files.iter().cloned());
-    let (here, there, ()) =
-        futures::join!(sync_files(copy, files), offer(copy, files), offer_to_third_worker(copy, files));
+    let (here, there, ()) = futures::join!(
+        sync_files(copy, files),
+        offer(copy, files),
+        offer_to_third_worker(copy, files)
+    );
     here.and(there)
 }
 
@@ -92,7 +101,10 @@ fn peer_error<M: Machine>(copy: &SliceCopy<M>, path: &str, reason: impl ToString
     source_error(copy.peer, path, reason)
 }
 
-pub(crate) async fn sync_files<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<(), FileError> {
+pub(crate) async fn sync_files<M: Machine>(
+    copy: &SliceCopy<M>,
+    files: &[FilePath],
+) -> Result<(), FileError> {
     let (host, directory) = (&copy.node.host, directory_of(copy.slice.id));
     let sync = async |path: &FilePath| {
         let file = host.disk.open(path).map_err(|error| disk_error(&copy.node, path, error))?;
@@ -151,7 +163,8 @@ async fn offer_to_third_worker<M: Machine>(copy: &SliceCopy<M>, files: &[FilePat
         matches!(redundancy, Some(Redundancy::ThirdCopy { .. })).then_some(state.roles)
     };
     let Some(roles @ Roles { witness: Witness::Worker(third), .. }) = roles else { return };
-    let request = Request::Store { survivor: copy.node.me, epoch: roles.epoch, files: files.to_vec() };
+    let request =
+        Request::Store { survivor: copy.node.me, epoch: roles.epoch, files: files.to_vec() };
     let mut published = copy.published.subscribe();
     tokio::select! {
         biased;
@@ -161,7 +174,10 @@ async fn offer_to_third_worker<M: Machine>(copy: &SliceCopy<M>, files: &[FilePat
 }
 
 /// Fetches files that an entry is about to name.
-pub(crate) async fn pull<M: Machine>(copy: &SliceCopy<M>, files: Vec<FilePath>) -> Result<(), PullFailure> {
+pub(crate) async fn pull<M: Machine>(
+    copy: &SliceCopy<M>,
+    files: Vec<FilePath>,
+) -> Result<(), PullFailure> {
     files.iter().for_each(|file| copy.files.lock().lease(file));
     let fetch = |file: FilePath| async move { obtain(copy, &file, false).await };
     let mut fetching = stream::iter(files).map(fetch).buffer_unordered(MAX_CONCURRENT_CHUNKS);
@@ -216,11 +232,16 @@ pub(crate) async fn obtain_from<M: Machine>(
 
 /// Keeps a file that is on the disk although the recovered state did not name it, if its checksum
 /// matches the peer's.
-async fn adopt<M: Machine>(copy: &SliceCopy<M>, file: &str, catching_up: bool) -> Result<bool, FileError> {
+async fn adopt<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+    catching_up: bool,
+) -> Result<bool, FileError> {
     let Ok(Ok(bytes)) = copy.node.host.disk.open(file).map(|found| found.size()) else {
         return Ok(false);
     };
-    let theirs = copy.node.ask::<Option<u32>>(copy.peer, copy.slice.id, Request::Checksum(file.to_owned()));
+    let theirs =
+        copy.node.ask::<Option<u32>>(copy.peer, copy.slice.id, Request::Checksum(file.to_owned()));
     let (theirs, ours) = futures::join!(theirs, checksum(copy, file.to_owned()));
     if ours.is_none() || theirs.map_err(|error| peer_error(copy, file, error))? != ours {
         return Ok(false);
@@ -302,7 +323,9 @@ pub(crate) async fn sizes_by_name<M: Machine>(
 ) -> BTreeMap<FilePath, u64> {
     files.retain(|file| copy.is_complete(file));
     let disk = copy.node.host.disk.clone();
-    let sized = move |file: FilePath| disk.open(&file).and_then(|it| it.size()).ok().map(|size| (file, size));
+    let sized = move |file: FilePath| {
+        disk.open(&file).and_then(|it| it.size()).ok().map(|size| (file, size))
+    };
     copy.node.host.compute(move || files.into_iter().filter_map(sized).collect()).await
 }
 
@@ -326,8 +349,8 @@ pub(crate) async fn download(
     };
     let first = read(0).await?;
     let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
-    let mut chunks =
-        stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(MAX_CONCURRENT_CHUNKS));
+    let mut chunks = stream::iter([Ok(first)])
+        .chain(stream::iter(offsets).map(read).buffered(MAX_CONCURRENT_CHUNKS));
 
     let target = host.disk.create(target).map_err(failed)?;
     while let Some(chunk) = chunks.next().await {
@@ -353,9 +376,15 @@ pub(crate) async fn publish(node: &Node, partial: &str, path: &str) -> Result<()
 }
 
 /// Without a `path`, the worker does not have the file that was asked for.
-pub(crate) async fn read_chunk(node: &Node, path: Option<String>, offset: u64) -> Result<Chunk, String> {
+pub(crate) async fn read_chunk(
+    node: &Node,
+    path: Option<String>,
+    offset: u64,
+) -> Result<Chunk, String> {
     let (disk, path) = (node.host.disk.clone(), path.ok_or("it has no such file")?);
-    node.host.compute(move || chunk_of(&*disk, &path, offset).map_err(|error| error.to_string())).await
+    node.host
+        .compute(move || chunk_of(&*disk, &path, offset).map_err(|error| error.to_string()))
+        .await
 }
 
 pub(crate) fn disk_error(node: &Node, path: &str, source: io::Error) -> FileError {
@@ -381,7 +410,8 @@ fn source_error(source: WorkerId, path: &str, reason: impl ToString) -> FileErro
 fn chunk_of(disk: &dyn Disk, path: &str, offset: u64) -> io::Result<Chunk> {
     let file = disk.open(path)?;
     let file_bytes = file.size()?;
-    let bytes = file.read_at(offset, file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize)?;
+    let bytes =
+        file.read_at(offset, file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize)?;
     Ok(Chunk { file_bytes, bytes })
 }
 

@@ -26,7 +26,11 @@ pub(crate) async fn ask_peer_to_equalize<M: Machine>(
     upto: Position,
 ) -> Option<CopyReport> {
     let request = Request::Equalize { from: copy.node.me, roles, upto };
-    match timeout(copy.node.settings.stall_timeout(), copy.node.ask(copy.peer, copy.slice.id, request)).await
+    match timeout(
+        copy.node.settings.stall_timeout(),
+        copy.node.ask(copy.peer, copy.slice.id, request),
+    )
+    .await
     {
         Ok(Ok(PeerLogReport::Restarted(copy_report))) => Some(copy_report),
         _ => None,
@@ -60,7 +64,8 @@ async fn take_next_entries<M: Machine>(
     // Files first: this copy may yet be the last, and must never name one that it lacks.
     let files: Vec<_> = entries.iter().flat_map(Entry::files::<M>).collect();
     for file in &files {
-        // It was shipped before the entry was written, and the peer's state may have dropped it since.
+        // It was shipped before the entry was written, and the peer's state may have dropped it
+        // since.
         if !copy.is_complete(file) && transfer::is_intact(copy, file).await {
             transfer::sync_files(copy, std::slice::from_ref(file)).await.ok()?;
             copy.files.lock().complete.insert(file.clone());

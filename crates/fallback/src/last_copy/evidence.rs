@@ -48,7 +48,10 @@ pub(crate) async fn submit<M: Machine>(
 }
 
 /// Gets the witness's log report. A worker fences the epoch when it gives one.
-pub(crate) async fn ask_witness<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) -> Option<WitnessLogReport> {
+pub(crate) async fn ask_witness<M: Machine>(
+    copy: &SliceCopy<M>,
+    roles: &Roles,
+) -> Option<WitnessLogReport> {
     let (node, slice) = (&copy.node, copy.slice.id);
     let mut log = WitnessedLog::default();
     match roles.witness {
@@ -68,7 +71,11 @@ pub(crate) async fn ask_witness<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) 
 
 /// Takes the entries that reached the witness but not this disk. Nobody can tell whether they were
 /// committed, so they must be kept.
-pub(crate) async fn complete_from<M: Machine>(copy: &SliceCopy<M>, log: &WitnessedLog, epoch: Epoch) {
+pub(crate) async fn complete_from<M: Machine>(
+    copy: &SliceCopy<M>,
+    log: &WitnessedLog,
+    epoch: Epoch,
+) {
     // Their files were synced here before any entry named them, although this disk's log does not
     // name them yet.
     let mut files: Vec<_> = log.tail.iter().flat_map(Entry::files::<M>).collect();
@@ -91,19 +98,26 @@ pub(crate) fn copy_report<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) -> Opt
     let named = roles.copies().find(|member| member.worker == copy.node.me.worker);
     let (snapshot, last) = {
         let state = copy.state.lock();
-        if state.roles.epoch != roles.epoch || state.role != Role::Stale || state.durable != state.last {
+        if state.roles.epoch != roles.epoch
+            || state.role != Role::Stale
+            || state.durable != state.last
+        {
             return None;
         }
         (state.machine.snapshot(), state.last)
     };
     let has_all_files = copy.files.lock().lacking(M::files_of_snapshot(&snapshot)).is_empty();
-    let vouched =
-        named.is_some_and(|named| copy.node.witness_state.lock().vouches_as_copy(named.incarnation));
+    let vouched = named
+        .is_some_and(|named| copy.node.witness_state.lock().vouches_as_copy(named.incarnation));
     Some(CopyReport { member: copy.node.me, last, has_all_files, vouched })
 }
 
 /// Answers a peer that has restarted and wants to know how far this copy's log reaches.
-pub(crate) fn report_log<M: Machine>(copy: &SliceCopy<M>, from: Member, roles: Roles) -> PeerLogReport {
+pub(crate) fn report_log<M: Machine>(
+    copy: &SliceCopy<M>,
+    from: Member,
+    roles: Roles,
+) -> PeerLogReport {
     copy.node.heard_of(from);
     copy.adopt_roles(roles);
     match copy_report(copy, &roles) {

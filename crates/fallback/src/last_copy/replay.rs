@@ -31,7 +31,8 @@ pub(crate) async fn follow_third_copies<M: Machine>(
     };
     let others = copy.candidates.all().filter(|worker| Some(*worker) != witness);
     for third in witness.into_iter().chain(others) {
-        let is_short = copy.state.lock().last < goal.unwrap_or(roles.floor) || !adopt_named_files(copy).await;
+        let is_short =
+            copy.state.lock().last < goal.unwrap_or(roles.floor) || !adopt_named_files(copy).await;
         let is_wanted = is_short || (goal.is_none() && Some(third) == witness);
         if is_wanted && !copy.node.health.borrow().is_unreachable(third) {
             follow_third_copy(copy, third, roles.epoch).await;
@@ -42,9 +43,14 @@ pub(crate) async fn follow_third_copies<M: Machine>(
     copy.node.log.sync(record).await;
 }
 
-async fn follow_third_copy<M: Machine>(copy: &SliceCopy<M>, third: WorkerId, epoch: Epoch) -> Option<()> {
+async fn follow_third_copy<M: Machine>(
+    copy: &SliceCopy<M>,
+    third: WorkerId,
+    epoch: Epoch,
+) -> Option<()> {
     let (node, slice) = (&copy.node, copy.slice.id);
-    let asked = timeout(node.settings.heartbeat_timeout, node.ask(third, slice, Request::ThirdCopy)).await;
+    let asked =
+        timeout(node.settings.heartbeat_timeout, node.ask(third, slice, Request::ThirdCopy)).await;
     let span: Option<Span> = asked.ok()?.ok()?;
     let span = span?;
     // From here on its silence is noticed, and ends any wait for it.
@@ -99,14 +105,24 @@ async fn adopt_named_files<M: Machine>(copy: &SliceCopy<M>) -> bool {
 }
 
 /// Fetches those of the files that this disk lacks and that the third worker has.
-async fn fetch_stored<M: Machine>(copy: &SliceCopy<M>, third: WorkerId, files: Vec<FilePath>) -> Option<()> {
+async fn fetch_stored<M: Machine>(
+    copy: &SliceCopy<M>,
+    third: WorkerId,
+    files: Vec<FilePath>,
+) -> Option<()> {
     let lacking = copy.files.lock().lacking(files);
     if lacking.is_empty() {
         return Some(());
     }
-    let stored: Vec<FilePath> = copy.node.ask(third, copy.slice.id, Request::Stored(lacking)).await.ok()?;
+    let stored: Vec<FilePath> =
+        copy.node.ask(third, copy.slice.id, Request::Stored(lacking)).await.ok()?;
     let fetch = |file: FilePath| async move { transfer::obtain_from(copy, third, &file).await };
-    let fetched: Result<(), FileError> =
-        stream::iter(stored).map(fetch).buffer_unordered(MAX_CONCURRENT_DOWNLOADS).try_collect().await;
-    fetched.inspect_err(|error| tracing::info!(slice = %copy.slice.id, %error, "cannot take over yet")).ok()
+    let fetched: Result<(), FileError> = stream::iter(stored)
+        .map(fetch)
+        .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
+        .try_collect()
+        .await;
+    fetched
+        .inspect_err(|error| tracing::info!(slice = %copy.slice.id, %error, "cannot take over yet"))
+        .ok()
 }

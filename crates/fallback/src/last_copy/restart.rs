@@ -48,7 +48,9 @@ fn decide(
 ) -> Conclusion {
     // Of two equal copies, the one that cannot vouch for its disk asks the council, because the
     // other can then vouch to it.
-    let rank = |it: CopyReport| (it.last, it.has_all_files, !it.vouched, it.member.worker == slice.primary);
+    let rank = |it: CopyReport| {
+        (it.last, it.has_all_files, !it.vouched, it.member.worker == slice.primary)
+    };
     if own.last < floor || witness.is_some_and(|witness| own.last < witness.log.last()) {
         return Conclusion::OldDisk;
     }
@@ -59,7 +61,9 @@ fn decide(
         return Conclusion::Unconfirmed;
     }
     match peer {
-        Some(peer) if peer.last == own.last && peer.has_all_files => Conclusion::Together(peer.member),
+        Some(peer) if peer.last == own.last && peer.has_all_files => {
+            Conclusion::Together(peer.member)
+        }
         _ => Conclusion::Alone,
     }
 }
@@ -72,8 +76,8 @@ pub(crate) async fn recover_last_copy<M: Machine>(
 ) -> Result<(), &'static str> {
     let (node, slice) = (&copy.node, copy.slice.id);
     let is_new = roles.epoch == Epoch::default();
-    let startup_wait =
-        node.settings.heartbeat_timeout * if is_new { LONG_STARTUP_TIMEOUTS } else { STARTUP_TIMEOUTS };
+    let startup_wait = node.settings.heartbeat_timeout
+        * if is_new { LONG_STARTUP_TIMEOUTS } else { STARTUP_TIMEOUTS };
     let is_starting_up = node.started.elapsed() < startup_wait;
 
     let peer_is_named = roles.copies().any(|member| member.worker == copy.peer);
@@ -105,12 +109,14 @@ pub(crate) async fn recover_last_copy<M: Machine>(
         evidence::complete_from(copy, &witness.log, roles.epoch).await;
     }
     let Some(own) = evidence::copy_report(copy, &roles) else { return Ok(()) };
-    let committed = witness.as_ref().filter(|it| it.vouched).map(|it| roles.floor.max(it.log.last()));
+    let committed =
+        witness.as_ref().filter(|it| it.vouched).map(|it| roles.floor.max(it.log.last()));
     if node.operator_vouches.load(Relaxed) {
         witness.get_or_insert_default().vouched = true;
     }
     let conclusion = |peer| decide(&copy.slice, roles.floor, own, peer, witness.as_ref());
-    if conclusion(peer) == Conclusion::Alone && peer.is_some_and(|peer| peer.vouched && peer.last < own.last)
+    if conclusion(peer) == Conclusion::Alone
+        && peer.is_some_and(|peer| peer.vouched && peer.last < own.last)
     {
         peer = equalize::ask_peer_to_equalize(copy, roles, own.last).await.or(peer);
         if evidence::copy_report(copy, &roles) != Some(own) {
@@ -118,7 +124,9 @@ pub(crate) async fn recover_last_copy<M: Machine>(
         }
     }
     let (acting, standby) = match conclusion(peer) {
-        Conclusion::Unconfirmed => return Err("neither its peer nor its witness can confirm its disk"),
+        Conclusion::Unconfirmed => {
+            return Err("neither its peer nor its witness can confirm its disk");
+        }
         Conclusion::OldDisk => {
             probe!("an old disk is not believed");
             return Err("its disk is older than what has been committed");
@@ -132,8 +140,11 @@ pub(crate) async fn recover_last_copy<M: Machine>(
     assert!(own.last >= roles.floor.max(reported), "a copy with an old disk asks for the slice");
     // If the slice has had one copy for a while, the present witness stores its missed-change
     // record.
-    let appointed =
-        if standby.is_none() { copy.candidates.keep_or_replace(roles.witness, &health) } else { appointed };
+    let appointed = if standby.is_none() {
+        copy.candidates.keep_or_replace(roles.witness, &health)
+    } else {
+        appointed
+    };
     let floor = match committed.filter(|_| standby.is_none()) {
         Some(committed) => evidence::lowest_floor(copy, committed, own.last).await,
         None => own.last,
@@ -142,12 +153,16 @@ pub(crate) async fn recover_last_copy<M: Machine>(
     evidence::submit(copy, proposed, (peer_is_named && peer.is_none()).then_some(copy.peer)).await
 }
 
-/// A peer that is still reading its disk is worth waiting for, or the slice would begin with one copy.
+/// A peer that is still reading its disk is worth waiting for, or the slice would begin with one
+/// copy.
 async fn peer_is_about_to_start<M: Machine>(copy: &SliceCopy<M>) -> bool {
     let (node, heartbeat_timeout) = (&copy.node, copy.node.settings.heartbeat_timeout);
     let ping = || node.host.network.call(copy.peer.into(), Service::Ping, Bytes::new());
     node.started.elapsed() < heartbeat_timeout * LONG_STARTUP_TIMEOUTS
-        && matches!(timeout(heartbeat_timeout, ping()).await, Ok(Ok(_) | Err(NetworkError::Starting(_))))
+        && matches!(
+            timeout(heartbeat_timeout, ping()).await,
+            Ok(Ok(_) | Err(NetworkError::Starting(_)))
+        )
 }
 
 #[cfg(test)]
@@ -166,7 +181,11 @@ mod tests {
         CopyReport { member, last: at(index), has_all_files: true, vouched }
     }
 
-    fn conclusion(own: CopyReport, peer: Option<CopyReport>, witness: Option<(u64, bool)>) -> Conclusion {
+    fn conclusion(
+        own: CopyReport,
+        peer: Option<CopyReport>,
+        witness: Option<(u64, bool)>,
+    ) -> Conclusion {
         let witness = witness.map(|(index, vouched)| {
             let mut log = WitnessedLog::default();
             log.replicated = at(index);
@@ -199,10 +218,14 @@ mod tests {
     #[test]
     fn of_two_equal_copies_exactly_one_recovers_for_both() {
         for (first_vouches, second_vouches) in [(true, true), (true, false), (false, true)] {
-            let (first, second) = (copy_report(0, 7, first_vouches), copy_report(1, 7, second_vouches));
-            let conclusions = [conclusion(first, Some(second), None), conclusion(second, Some(first), None)];
+            let (first, second) =
+                (copy_report(0, 7, first_vouches), copy_report(1, 7, second_vouches));
+            let conclusions =
+                [conclusion(first, Some(second), None), conclusion(second, Some(first), None)];
             assert!(conclusions.contains(&Conclusion::PeerRecovers));
-            assert!(conclusions.iter().any(|conclusion| matches!(conclusion, Conclusion::Together(_))));
+            assert!(
+                conclusions.iter().any(|conclusion| matches!(conclusion, Conclusion::Together(_)))
+            );
         }
     }
 }

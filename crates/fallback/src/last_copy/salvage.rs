@@ -36,7 +36,11 @@ impl Assessment {
     /// How many entries the copy is known to lack. A tail that was overwritten makes this an
     /// underestimate.
     pub fn missing_entries(&self) -> u64 {
-        if self.last >= self.known { 0 } else { self.known.index.saturating_sub(self.last.index).max(1) }
+        if self.last >= self.known {
+            0
+        } else {
+            self.known.index.saturating_sub(self.last.index).max(1)
+        }
     }
 }
 
@@ -49,7 +53,10 @@ pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, Salva
 
 /// Makes this copy the only current one, whatever it lacks, provided that it is still as
 /// `agreed`.
-pub async fn salvage<M: Machine>(copy: &SliceCopy<M>, agreed: Assessment) -> Result<(), SalvageError> {
+pub async fn salvage<M: Machine>(
+    copy: &SliceCopy<M>,
+    agreed: Assessment,
+) -> Result<(), SalvageError> {
     let _recovering = copy.recovering.lock().await;
     let (roles, found) = assess_in_place(copy).await?;
     if found != agreed {
@@ -66,7 +73,9 @@ pub async fn salvage<M: Machine>(copy: &SliceCopy<M>, agreed: Assessment) -> Res
     Ok(())
 }
 
-async fn assess_in_place<M: Machine>(copy: &SliceCopy<M>) -> Result<(Roles, Assessment), SalvageError> {
+async fn assess_in_place<M: Machine>(
+    copy: &SliceCopy<M>,
+) -> Result<(Roles, Assessment), SalvageError> {
     let (slice, roles) = (copy.slice.id, copy.state.lock().roles);
     let witnessed = copy.node.council.witnessed(slice).await?;
     let witness = evidence::ask_witness(copy, &roles).await.unwrap_or_default();

@@ -66,7 +66,12 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
 /// restarted on an old disk would agree with this copy, which is old too. One bad disk must
 /// never give a wrong answer, so such a witness is believed only once the bad disk is known to
 /// be the survivor's.
-async fn survivor_has_lost<M: Machine>(copy: &SliceCopy<M>, roles: Roles, synced: Position) -> bool {
-    let asked = copy.node.ask(copy.peer, copy.slice.id, Request::AskPeer { from: copy.node.me, roles });
+async fn survivor_has_lost<M: Machine>(
+    copy: &SliceCopy<M>,
+    roles: Roles,
+    synced: Position,
+) -> bool {
+    let asked =
+        copy.node.ask(copy.peer, copy.slice.id, Request::AskPeer { from: copy.node.me, roles });
     matches!(asked.await, Ok(PeerLogReport::Restarted(survivor)) if survivor.last < synced)
 }

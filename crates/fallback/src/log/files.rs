@@ -1,9 +1,9 @@
 //! The files of the physical log, and what each holds.
 //!
-//! Syncing bytes that overwrite others is several times cheaper than syncing bytes that grow a file, so a spare
-//! is filled with zeros ahead of need, and trimmed files become spares again. Files start tiny and grow only
-//! while they fill quickly, so an idle worker costs no disk. The writer never waits for a spare: without one
-//! it grows the file that it has.
+//! Syncing bytes that overwrite others is several times cheaper than syncing bytes that grow a
+//! file, so a spare is filled with zeros ahead of need, and trimmed files become spares again.
+//! Files start tiny and grow only while they fill quickly, so an idle worker costs no disk. The
+//! writer never waits for a spare: without one it grows the file that it has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -72,10 +72,12 @@ struct Writable {
 pub struct LogFiles {
     host: Host,
     max_file_bytes: u64,
-    /// Only files that this incarnation made are reused: a crash may have left an older one with two names.
+    /// Only files that this incarnation made are reused: a crash may have left an older one with
+    /// two names.
     first_own: u64,
     state: Mutex<State>,
-    /// The next file's number. Held while a spare is made, so that spares queue in the order of their numbers.
+    /// The next file's number. Held while a spare is made, so that spares queue in the order of
+    /// their numbers.
     numbering: tokio::sync::Mutex<u64>,
     spare_wanted: Notify,
 }
@@ -90,7 +92,12 @@ struct State {
 
 impl LogFiles {
     /// Starts file `number` after the `sealed` ones: nothing is ever written behind a torn batch.
-    pub async fn open(host: Host, log_bytes: u64, sealed: Vec<LogFile>, number: u64) -> io::Result<LogFiles> {
+    pub async fn open(
+        host: Host,
+        log_bytes: u64,
+        sealed: Vec<LogFile>,
+        number: u64,
+    ) -> io::Result<LogFiles> {
         let max_file_bytes = log_bytes / FILES_PER_LOG;
         let active = prewrite(&host, number, MIN_FILE_BYTES.min(max_file_bytes)).await?;
         let (sealed, spares) = (sealed.into(), VecDeque::new());
@@ -98,14 +105,24 @@ impl LogFiles {
             host,
             max_file_bytes,
             first_own: number,
-            state: Mutex::new(State { sealed, active, written: 0, active_since: Instant::now(), spares }),
+            state: Mutex::new(State {
+                sealed,
+                active,
+                written: 0,
+                active_since: Instant::now(),
+                spares,
+            }),
             numbering: tokio::sync::Mutex::new(number + 1),
             spare_wanted: Notify::new(),
         })
     }
 
     /// Where the next batch goes.
-    pub(super) fn allocate(&self, bytes: u64, contents: &Contents) -> (FileName, Arc<dyn File>, u64) {
+    pub(super) fn allocate(
+        &self,
+        bytes: u64,
+        contents: &Contents,
+    ) -> (FileName, Arc<dyn File>, u64) {
         let state = &mut *self.state.lock();
         if state.written + bytes > state.active.described.bytes
             && let Some(spare) = state.spares.pop_front()
@@ -116,7 +133,10 @@ impl LogFiles {
         let (offset, active) = (state.written, &mut state.active.described);
         state.written += bytes;
         active.bytes = active.bytes.max(state.written);
-        contents.0.iter().for_each(|(slice, (lsn, index))| active.contents.extend_to(*slice, *lsn, *index));
+        contents
+            .0
+            .iter()
+            .for_each(|(slice, (lsn, index))| active.contents.extend_to(*slice, *lsn, *index));
         if state.written > active.bytes / 2 && state.spares.is_empty() {
             self.spare_wanted.notify_one();
         }
@@ -157,7 +177,10 @@ impl LogFiles {
     pub fn with_entries_after(&self, slice: SliceId, index: u64) -> Vec<FileName> {
         let state = self.state.lock();
         let files = state.sealed.iter().chain([&state.active.described]);
-        files.filter(|file| file.contents.has_entry_after(slice, index)).map(|file| file.name).collect()
+        files
+            .filter(|file| file.contents.has_entry_after(slice, index))
+            .map(|file| file.name)
+            .collect()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -178,7 +201,10 @@ impl LogFiles {
         };
         let mut reused = Vec::new();
         for old in trimmed {
-            if old.name.number >= self.first_own && old.bytes == self.max_file_bytes && reused.len() < room {
+            if old.name.number >= self.first_own
+                && old.bytes == self.max_file_bytes
+                && reused.len() < room
+            {
                 probe!("a log file is reused");
                 let name = new_name(&self.host, *number);
                 *number += 1;

@@ -1,8 +1,8 @@
 //! The bytes of a log file: batches of records, one batch for each sync.
 //!
-//! Files are prewritten and reused, so whatever follows the last batch is zeros or the batches of an earlier
-//! use. Every batch therefore starts with a marker that is random for each use and is part of the file's name.
-//! The marker also lets a reader find the next batch after a damaged one.
+//! Files are prewritten and reused, so whatever follows the last batch is zeros or the batches of
+//! an earlier use. Every batch therefore starts with a marker that is random for each use and is
+//! part of the file's name. The marker also lets a reader find the next batch after a damaged one.
 
 use std::collections::BTreeMap;
 
@@ -89,13 +89,17 @@ impl FileName {
 
     pub fn parse(name: &str) -> Option<FileName> {
         let (number, marker) = name.split_once('-')?;
-        Some(FileName { number: number.parse().ok()?, marker: u64::from_str_radix(marker, 16).ok()? })
+        Some(FileName {
+            number: number.parse().ok()?,
+            marker: u64::from_str_radix(marker, 16).ok()?,
+        })
     }
 }
 
 /// Fills in the header of `batch`, which is room for one and then the records.
 pub fn frame(mut batch: Vec<u8>, file: FileName, first: Lsn) -> Bytes {
-    let length = u32::try_from(batch.len() - HEADER_BYTES).expect("back pressure keeps a batch small");
+    let length =
+        u32::try_from(batch.len() - HEADER_BYTES).expect("back pressure keeps a batch small");
     batch[..8].copy_from_slice(&file.marker.to_le_bytes());
     batch[12..16].copy_from_slice(&length.to_le_bytes());
     batch[16..24].copy_from_slice(&first.incarnation.0.to_le_bytes());
@@ -105,7 +109,8 @@ pub fn frame(mut batch: Vec<u8>, file: FileName, first: Lsn) -> Bytes {
     batch.into()
 }
 
-/// Covers the marker too, or a write that tore just after it would bring back a batch of the file's earlier use.
+/// Covers the marker too, or a write that tore just after it would bring back a batch of the file's
+/// earlier use.
 fn checksum_of(batch: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&batch[..8]);
@@ -123,8 +128,10 @@ pub struct Batch<'f> {
 impl<'f> Batch<'f> {
     fn at(contents: &'f [u8], offset: usize) -> Option<Batch<'f>> {
         let header = contents.get(offset..offset + HEADER_BYTES)?;
-        let half = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
-        let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("eight bytes"));
+        let half =
+            |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
+        let word =
+            |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("eight bytes"));
         let framed = contents.get(offset..offset + HEADER_BYTES + half(12) as usize)?;
         let first = Lsn { incarnation: Incarnation(word(16)), number: word(24) };
         (checksum_of(framed) == half(8)).then_some(Batch { offset, first, framed })
@@ -164,7 +171,8 @@ mod tests {
     const FILE: FileName = FileName { number: 7, marker: 0x0123_4567_89ab_cdef };
 
     fn three_batches(file: FileName) -> Vec<u8> {
-        let batch = |number| frame(vec![9; HEADER_BYTES + 20], file, Lsn { number, ..Lsn::default() });
+        let batch =
+            |number| frame(vec![9; HEADER_BYTES + 20], file, Lsn { number, ..Lsn::default() });
         [batch(1), batch(2), batch(3)].concat()
     }
 

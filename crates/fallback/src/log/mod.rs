@@ -56,7 +56,12 @@ struct Buffer {
 
 impl Buffer {
     fn starting_at(first: Lsn) -> Buffer {
-        Buffer { bytes: vec![0; format::HEADER_BYTES], contents: Contents::default(), first, next: first }
+        Buffer {
+            bytes: vec![0; format::HEADER_BYTES],
+            contents: Contents::default(),
+            first,
+            next: first,
+        }
     }
 }
 
@@ -136,15 +141,21 @@ impl Log {
         self.sync_times.lock().slowest_within(SLOW_SYNC_REPORT_TIME)
     }
 
-    /// Runs for the life of the process. Each slice with entries in a batch is told the number of the batch's
-    /// last record before anyone who waits in [`Log::sync`] is.
+    /// Runs for the life of the process. Each slice with entries in a batch is told the number of
+    /// the batch's last record before anyone who waits in [`Log::sync`] is.
     pub async fn write_batches(&self, synced: impl Fn(SliceId, u64)) {
         loop {
             self.sync_requested.notified().await;
             let Some(batch) = self.take_batch() else { continue };
-            assert_eq!(batch.first.number, *self.durable.borrow() + 1, "an earlier batch is unsynced");
-            let (name, file, offset) = self.files.allocate(batch.bytes.len() as u64, &batch.contents);
-            self.timed(self.write(&*file, offset, format::frame(batch.bytes, name, batch.first))).await;
+            assert_eq!(
+                batch.first.number,
+                *self.durable.borrow() + 1,
+                "an earlier batch is unsynced"
+            );
+            let (name, file, offset) =
+                self.files.allocate(batch.bytes.len() as u64, &batch.contents);
+            self.timed(self.write(&*file, offset, format::frame(batch.bytes, name, batch.first)))
+                .await;
             let last = batch.next.number - 1;
             batch.contents.slices().for_each(|slice| synced(slice, last));
             self.durable.send_replace(last);
@@ -153,7 +164,8 @@ impl Log {
 
     fn take_batch(&self) -> Option<Buffer> {
         let buffer = &mut *self.buffer.lock();
-        (buffer.next > buffer.first).then(|| std::mem::replace(buffer, Buffer::starting_at(buffer.next)))
+        (buffer.next > buffer.first)
+            .then(|| std::mem::replace(buffer, Buffer::starting_at(buffer.next)))
     }
 
     async fn write(&self, file: &dyn understudy_host::File, offset: u64, batch: Bytes) {
@@ -161,8 +173,8 @@ impl Log {
             if !is_full(&error) {
                 return self.host.halt(format!("cannot sync the log: {error}")).await;
             }
-            // The whole batch is written again, so this does not lean on a sync that failed. Meanwhile the
-            // disk looks slow, and the peers carry on without it.
+            // The whole batch is written again, so this does not lean on a sync that failed.
+            // Meanwhile the disk looks slow, and the peers carry on without it.
             probe!("the log waits for disk space");
             sleep(FULL_DISK_RETRY).await;
         }

@@ -100,11 +100,17 @@ impl Health {
     }
 
     pub fn is_unreachable(&self, worker: WorkerId) -> bool {
-        self.0.get(&worker).and_then(|condition| condition.fault).is_some_and(Fault::needs_corroboration)
+        self.0
+            .get(&worker)
+            .and_then(|condition| condition.fault)
+            .is_some_and(Fault::needs_corroboration)
     }
 
     pub fn suspicion(&self, suspect: WorkerId) -> Suspicion {
-        Suspicion { suspect, episode: self.0.get(&suspect).map_or(0, |condition| condition.recoveries) }
+        Suspicion {
+            suspect,
+            episode: self.0.get(&suspect).map_or(0, |condition| condition.recoveries),
+        }
     }
 
     pub fn is_busy(&self, worker: WorkerId) -> bool {

@@ -72,19 +72,27 @@ impl Node {
             // A failed call to one incarnation says nothing about its successor.
             let suspect = |fault| {
                 let blamed = |known| WorkerHealth { fault: Some(fault), ..known };
-                self.revise(worker, |known| if known.incarnation == called { blamed(known) } else { known });
+                self.revise(worker, |known| {
+                    if known.incarnation == called { blamed(known) } else { known }
+                });
             };
             let linger = match has_answered {
-                true if self.is_idle() => self.settings.heartbeat_timeout * IDLE_LINGER_QUARTERS / 4,
+                true if self.is_idle() => {
+                    self.settings.heartbeat_timeout * IDLE_LINGER_QUARTERS / 4
+                }
                 true => usual,
                 false => Duration::ZERO,
             };
             let heartbeat = Heartbeat { from: self.me, linger };
-            let mut call =
-                Box::pin(self.host.call::<_, HeartbeatReply>(worker.into(), Service::Ping, &heartbeat));
+            let mut call = Box::pin(self.host.call::<_, HeartbeatReply>(
+                worker.into(),
+                Service::Ping,
+                &heartbeat,
+            ));
             let mut waits = 0;
             let answer = loop {
-                let wait = self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
+                let wait =
+                    self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
                 let grace = if waits == 0 { linger.saturating_sub(usual) } else { Duration::ZERO };
                 match timeout(wait + grace, &mut call).await {
                     Ok(answer) => break answer,
@@ -109,8 +117,11 @@ impl Node {
                 Err(_) => {
                     suspect(Fault::Dead);
                     let pause = (Duration::from_millis(10) * failures).min(self.settings.tick());
-                    _ = timeout(pause, health.wait_for(|health| health.0[&worker].incarnation != called))
-                        .await;
+                    _ = timeout(
+                        pause,
+                        health.wait_for(|health| health.0[&worker].incarnation != called),
+                    )
+                    .await;
                 }
             }
             failures = failures.saturating_add(1);
@@ -118,15 +129,19 @@ impl Node {
     }
 
     fn take_heartbeat_reply(&self, worker: WorkerId, reply: HeartbeatReply) {
-        let HeartbeatReply { incarnation, sync_latency, stuck_for, busy, disk_space, leaving } = reply;
-        // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
+        let HeartbeatReply { incarnation, sync_latency, stuck_for, busy, disk_space, leaving } =
+            reply;
+        // A commit waits for several syncs in a row, so a disk far slower than this one is given up
+        // sooner.
         let own = self.log.sync_latency().max(self.stall_detector.max_recent_delay());
         let is_outpaced = sync_latency > self.settings.stall_timeout() / 2
             && own < sync_latency / 8
             && !self.is_disk_full();
-        let is_slow = is_outpaced || (sync_latency > self.settings.stall_timeout() && self.is_responsive());
+        let is_slow =
+            is_outpaced || (sync_latency > self.settings.stall_timeout() && self.is_responsive());
         let is_stuck = stuck_for > self.settings.stall_timeout() && self.is_responsive();
-        // Two workers in quarantine are no better than each other, and two copies are better than one.
+        // Two workers in quarantine are no better than each other, and two copies are better than
+        // one.
         let is_quarantined =
             self.council.is_quarantined(worker) && !self.council.is_quarantined(self.me.worker);
         let known_fault = self.health.borrow().0.get(&worker).and_then(|known| known.fault);
@@ -146,8 +161,8 @@ impl Node {
         });
     }
 
-    /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When all are
-    /// saturated or full, evicting a copy helps nobody.
+    /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When
+    /// all are saturated or full, evicting a copy helps nobody.
     pub fn is_responsive(&self) -> bool {
         self.log.sync_latency().max(self.stall_detector.max_recent_delay())
             < self.settings.stall_timeout() / 4

@@ -61,7 +61,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// Asks another worker about a slice. Fails rather than waits if that worker seems dead or silent.
+    /// Asks another worker about a slice. Fails rather than waits if that worker seems dead or
+    /// silent.
     pub async fn ask<Reply: DeserializeOwned>(
         &self,
         worker: WorkerId,
@@ -69,7 +70,8 @@ impl Node {
         request: Request,
     ) -> Result<Reply, NetworkError> {
         let unreachable = health::unreachable(&self.health, worker);
-        let call = async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await };
+        let call =
+            async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await };
         tokio::select! {
             biased;
             () = unreachable => Err(NetworkError::Broken(worker.into())),
@@ -90,11 +92,13 @@ impl Node {
         self.leaving.load(Relaxed)
     }
 
-    /// A large write must leave a second reserve, so that it is refused while small ones still have room.
+    /// A large write must leave a second reserve, so that it is refused while small ones still have
+    /// room.
     pub fn has_room_for(&self, bytes: u64) -> bool {
         /// Other slices' writes are under way too, and other workers may share the disk.
         const WRITES_AT_ONCE: u64 = 8;
-        let needed = self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes);
+        let needed =
+            self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes);
         !self.host.disk.free_bytes().is_ok_and(|free| free < needed)
     }
 

@@ -25,7 +25,8 @@ impl AlignedTimers {
     /// Ends on the first multiple of `period` that is more than `min_wait` away.
     pub fn sleep_aligned(&self, period: Duration, min_wait: Duration) -> Sleep {
         let earliest = Instant::now() + min_wait;
-        let past = Duration::from_nanos(((earliest - self.origin).as_nanos() % period.as_nanos()) as u64);
+        let past =
+            Duration::from_nanos(((earliest - self.origin).as_nanos() % period.as_nanos()) as u64);
         sleep_until(earliest + period - past)
     }
 

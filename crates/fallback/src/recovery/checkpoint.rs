@@ -45,7 +45,10 @@ pub fn path_of(slice: SliceId) -> String {
 
 /// Writes a checkpoint. Returns false if it was put off because the last entries may yet be
 /// overwritten, which never happens with `force`.
-pub(crate) async fn checkpoint<M: Machine>(copy: &SliceCopy<M>, force: bool) -> Result<bool, FileError> {
+pub(crate) async fn checkpoint<M: Machine>(
+    copy: &SliceCopy<M>,
+    force: bool,
+) -> Result<bool, FileError> {
     let mut checkpointed = copy.checkpointed.lock().await;
     let (snapshot, position, replay_from) = {
         let state = copy.state.lock();
@@ -104,7 +107,8 @@ async fn write_checkpoint<M: Machine>(
     encode: impl FnOnce() -> Bytes + Send + 'static,
 ) -> Result<(), FileError> {
     let (host, slice) = (&copy.node.host, copy.slice.id);
-    let seal = move || codec::seal(&Checkpoint { slice, position, replay_from, snapshot: encode() });
+    let seal =
+        move || codec::seal(&Checkpoint { slice, position, replay_from, snapshot: encode() });
     let sealed = host.compute(seal).await;
     let path = path_of(slice);
     let partial = format!("{path}.partial");

@@ -58,9 +58,10 @@ pub async fn recover<M: Machine>(
     context: Arc<M::Context>,
 ) -> Result<Recovered<M>, StartError> {
     let disk = host.disk.clone();
-    let mut recovered = host.compute(move || Recovered::read(&*disk, me, slices, &*context)).await?;
-    // What was read may be in the page cache only. The last batch is written again and not just synced,
-    // because it may be one whose sync failed.
+    let mut recovered =
+        host.compute(move || Recovered::read(&*disk, me, slices, &*context)).await?;
+    // What was read may be in the page cache only. The last batch is written again and not just
+    // synced, because it may be one whose sync failed.
     if let Some((file, offset, batch)) = recovered.last_batch.take() {
         host.disk.open(&file.path())?.write_and_sync(offset, batch).await?;
     }
@@ -128,8 +129,9 @@ impl<M: Machine> Recovered<M> {
     ) -> Result<(), StartError> {
         let path = checkpoint::path_of(slice.id);
         let restore = |found: Checkpoint| {
-            let machine =
-                M::restore(context, slice.id, found.snapshot).ok().filter(|_| found.slice == slice.id)?;
+            let machine = M::restore(context, slice.id, found.snapshot)
+                .ok()
+                .filter(|_| found.slice == slice.id)?;
             Some((machine, found.position, found.replay_from))
         };
         let restored = match disk.read(&path)?.map(|sealed| codec::unseal(&sealed)) {
@@ -143,10 +145,11 @@ impl<M: Machine> Recovered<M> {
                 None
             }),
         };
-        let (machine, last, checkpointed) =
-            restored.unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Lsn::default()));
+        let (machine, last, checkpointed) = restored
+            .unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Lsn::default()));
         let (missed, files) = (MissedChanges::nothing_after(last), BTreeSet::new());
-        self.copies.insert(slice.id, RecoveredCopy { slice, machine, last, missed, checkpointed, files });
+        self.copies
+            .insert(slice.id, RecoveredCopy { slice, machine, last, missed, checkpointed, files });
         Ok(())
     }
 
@@ -161,7 +164,8 @@ impl<M: Machine> Recovered<M> {
         }
         match last {
             Some(batch) => {
-                self.last_batch = Some((name, batch.offset as u64, Bytes::copy_from_slice(batch.framed)));
+                self.last_batch =
+                    Some((name, batch.offset as u64, Bytes::copy_from_slice(batch.framed)));
                 self.log_files.push(LogFile { name, bytes: bytes.len() as u64, contents });
             }
             None => disk.remove(&name.path())?,
@@ -192,12 +196,16 @@ impl<M: Machine> Recovered<M> {
                 Record::Summary(summary) => self.read_summary(summary)?,
                 Record::Note(note) => _ = self.witness_state.take(&note, lsn.incarnation),
                 Record::ThirdCopyReset { slice, after } => self.third_copies.reset(slice, after),
-                Record::ThirdCopyEntries { slice, entries } => self.third_copies.extend(slice, &entries),
+                Record::ThirdCopyEntries { slice, entries } => {
+                    self.third_copies.extend(slice, &entries)
+                }
                 Record::ThirdCopyNote(note) => {
                     self.third_copies.extend(note.slice, &note.entries);
                     self.witness_state.take(&note, lsn.incarnation);
                 }
-                Record::Entry { slice, entry, missed } => self.read_entry(lsn, slice, entry, missed)?,
+                Record::Entry { slice, entry, missed } => {
+                    self.read_entry(lsn, slice, entry, missed)?
+                }
             }
         }
         Ok(())
@@ -209,7 +217,8 @@ impl<M: Machine> Recovered<M> {
         } else if summary.worker != self.me.worker {
             format!("it belongs to {}, not to {}", summary.worker, self.me.worker)
         } else if summary.witness_state.latest_incarnation() >= self.me.incarnation {
-            "it has seen more starts than the council has, so it belongs to another system".to_owned()
+            "it has seen more starts than the council has, so it belongs to another system"
+                .to_owned()
         } else {
             (self.witness_state, self.first_file) = (summary.witness_state, summary.first_file);
             self.third_copies.records = summary.third_copies;
@@ -226,10 +235,12 @@ impl<M: Machine> Recovered<M> {
         missed: MissedChanges,
     ) -> Result<(), StartError> {
         let foreign = |what| StartError::Foreign(format!("its log has {what} of {slice}"));
-        let copy = self.copies.get_mut(&slice).ok_or_else(|| foreign("another worker's entries"))?;
+        let copy =
+            self.copies.get_mut(&slice).ok_or_else(|| foreign("another worker's entries"))?;
         if lsn >= copy.checkpointed && entry.follows(copy.last) {
             if let Body::Machine(encoded) = &entry.body {
-                copy.machine.apply(codec::decode(encoded).map_err(|_| foreign("an unintelligible entry"))?);
+                copy.machine
+                    .apply(codec::decode(encoded).map_err(|_| foreign("an unintelligible entry"))?);
             }
             copy.last = entry.position;
         }

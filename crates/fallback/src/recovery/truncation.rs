@@ -49,7 +49,11 @@ fn rebuild<M: Machine>(
         None => (M::new(context, slice), Position::default(), Lsn::default()),
         Some(sealed) => {
             let Checkpoint { position, replay_from, snapshot, .. } = codec::unseal(&sealed).ok()?;
-            (M::restore(context, slice, snapshot).ok().filter(|_| is_kept(position))?, position, replay_from)
+            (
+                M::restore(context, slice, snapshot).ok().filter(|_| is_kept(position))?,
+                position,
+                replay_from,
+            )
         }
     };
     for &file in files {

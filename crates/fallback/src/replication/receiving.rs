@@ -44,7 +44,9 @@ pub(crate) fn serve_replication<M: Machine>(local: &LocalCopies<M>) {
 
 fn take_item<M: Machine>(local: &LocalCopies<M>, item: Item) -> Result<Taken, Refusal> {
     match item {
-        Item::Append(append) => take_append(local.copy(append.slice).ok_or(Refusal::Unwilling)?, append),
+        Item::Append(append) => {
+            take_append(local.copy(append.slice).ok_or(Refusal::Unwilling)?, append)
+        }
         Item::Note { to, note, record } => take_note(local, to, note, record),
     }
 }
@@ -66,8 +68,9 @@ fn take_note<M: Machine>(
         let planted = local.node.host.planted(Bug::AcceptOldEpoch);
         return if planted { Ok(Taken::default()) } else { Err(Refusal::Unwilling) };
     }
-    let stored =
-        record.map(|request| third_worker::store_missed_changes(local, &note, request)).transpose()?;
+    let stored = record
+        .map(|request| third_worker::store_missed_changes(local, &note, request))
+        .transpose()?;
     let complete = witness_state.take(&note, to);
     let record = stored.unwrap_or_else(|| local.node.log.append(&Record::Note(note)));
     if complete { Ok(Taken { record, valid_in: None }) } else { Err(Refusal::Gap) }
@@ -89,11 +92,14 @@ fn take_append<M: Machine>(copy: &Arc<SliceCopy<M>>, append: Append) -> Result<T
     }
     let needs_files = match (state.role, state.following) {
         (Role::Standby, _) => true,
-        (Role::Stale, Some(following)) if append.session == Some(following.session) => following.ready,
+        (Role::Stale, Some(following)) if append.session == Some(following.session) => {
+            following.ready
+        }
         _ => return Err(Refusal::Unwilling),
     };
     state.missed.clear(append.replicated, &copy.node.missed_change_budget);
-    let is_contiguous = append.entries.first().is_some_and(|it| it.position.index <= state.last.index + 1);
+    let is_contiguous =
+        append.entries.first().is_some_and(|it| it.position.index <= state.last.index + 1);
     if let Err(lacking) = follow(copy, state, append.entries, needs_files) {
         probe!("an entry arrives before its files");
         transfer::fetch_soon(copy, lacking);
@@ -125,7 +131,8 @@ pub(crate) fn follow<M: Machine>(
         }
         match &entry.body {
             Body::Machine(encoded) => {
-                let change = codec::decode(encoded).expect("an entry is checksummed on every journey");
+                let change =
+                    codec::decode(encoded).expect("an entry is checksummed on every journey");
                 let named = M::files_of_entry(&change);
                 let lacking = if named.is_empty() { named } else { copy.files.lock().name(named) };
                 if needs_files && !lacking.is_empty() {
@@ -145,7 +152,11 @@ pub(crate) fn follow<M: Machine>(
 
 /// Logs, applies and syncs entries, whether or not their files are here. If `epoch` is given, it
 /// stops when that epoch ends.
-pub(crate) async fn apply_backlog<M: Machine>(copy: &SliceCopy<M>, entries: &[Entry], epoch: Option<Epoch>) {
+pub(crate) async fn apply_backlog<M: Machine>(
+    copy: &SliceCopy<M>,
+    entries: &[Entry],
+    epoch: Option<Epoch>,
+) {
     let mut record = 0;
     for entries in entries.chunks(MAX_ENTRIES_PER_LOCK) {
         {

@@ -57,13 +57,20 @@ fn empty_outbox<M: Machine>(local: &LocalCopies<M>) -> Vec<Call> {
         while let Some((note, record, message)) = primary.next_note(slice, &state.roles) {
             match state.roles.witness {
                 Witness::Worker(to) => {
-                    add(true, to.worker, Item::Note { to: to.incarnation, note, record }, (slice, message));
+                    add(
+                        true,
+                        to.worker,
+                        Item::Note { to: to.incarnation, note, record },
+                        (slice, message),
+                    );
                 }
                 Witness::Council => calls.push(tell_council(local, note, message)),
             }
         }
     }
-    calls.extend(requests.into_iter().map(|((_, to), (items, sent))| send_request(local, to, &items, sent)));
+    calls.extend(
+        requests.into_iter().map(|((_, to), (items, sent))| send_request(local, to, &items, sent)),
+    );
     calls
 }
 

@@ -44,8 +44,9 @@ impl<M: Machine> Clone for Fallback<M> {
 }
 
 impl<M: Machine> Fallback<M> {
-    /// Recovers every copy from the disk, and serves `Ping`, `Replication` and `Transfer`. The copies are
-    /// stale on return, and become current by themselves. `incarnation` is what the council's `register` gave.
+    /// Recovers every copy from the disk, and serves `Ping`, `Replication` and `Transfer`. The
+    /// copies are stale on return, and become current by themselves. `incarnation` is what the
+    /// council's `register` gave.
     pub async fn start(
         host: Host,
         council: Client,
@@ -68,7 +69,8 @@ impl<M: Machine> Fallback<M> {
             ..
         } = recover::<M>(&host, me, slices, context.clone()).await?;
         witness_state.begin(incarnation);
-        let log_files = LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
+        let log_files =
+            LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
         let missed = copies.values().map(|copy| copy.missed);
         let node = Arc::new(Node {
             log: Log::new(host.clone(), incarnation, log_files),
@@ -93,7 +95,8 @@ impl<M: Machine> Fallback<M> {
             failovers: Default::default(),
         });
         let copies = copies.into_iter().map(|(slice, recovered)| {
-            let candidates = Candidates::of(&layout, &recovered.slice, worker, &node.settings.machines);
+            let candidates =
+                Candidates::of(&layout, &recovered.slice, worker, &node.settings.machines);
             (slice, Arc::new(SliceCopy::new(node.clone(), context.clone(), candidates, recovered)))
         });
         let local = LocalCopies { copies: Arc::new(copies.collect()), node: node.clone() };
@@ -102,7 +105,8 @@ impl<M: Machine> Fallback<M> {
         // Nobody may rely on this incarnation before the disk can show that it ran.
         node.log_summary(first_file).await;
         node.measure_disk();
-        let peers = layout.members(layout.cluster_of(worker)).iter().filter(|member| **member != worker);
+        let peers =
+            layout.members(layout.cluster_of(worker)).iter().filter(|member| **member != worker);
         peers.for_each(|peer| node.watch(*peer));
         start_replication(&local, damaged.is_some());
         Ok(Fallback { local })
@@ -142,8 +146,8 @@ impl<M: Machine> Fallback<M> {
         drain::drain(&self.local).await
     }
 
-    /// Takes the operator's word that this process started on its worker's latest disk. It is for
-    /// a last copy whose witness is lost for good, and does not help a disk that is known to be old.
+    /// Takes the operator's word that this process started on its worker's latest disk. It is for a
+    /// last copy whose witness is lost for good, and does not help a disk that is known to be old.
     pub fn vouch_for_disk(&self) {
         self.local.node.operator_vouches.store(true, Relaxed);
     }
@@ -152,7 +156,8 @@ impl<M: Machine> Fallback<M> {
 fn start_log<M: Machine>(local: &LocalCopies<M>) {
     let LocalCopies { node, copies } = local.clone();
     local.node.host.spawn(async move {
-        let synced = |slice, record| copies.get(&slice).into_iter().for_each(|copy| copy.log_synced(record));
+        let synced =
+            |slice, record| copies.get(&slice).into_iter().for_each(|copy| copy.log_synced(record));
         node.log.write_batches(synced).await;
     });
     let node = local.node.clone();

@@ -45,7 +45,9 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         Request::Store { survivor, epoch, files } => {
             encode(&third_worker::store_files(&local, slice, survivor, epoch, files).await)
         }
-        Request::Retained { epoch, files } => encode(&backlog::retained_files(copy?, epoch, files).await),
+        Request::Retained { epoch, files } => {
+            encode(&backlog::retained_files(copy?, epoch, files).await)
+        }
         Request::AskPeer { from, roles } => encode(&evidence::report_log(copy?, from, roles)),
         Request::Equalize { from, roles, upto } => {
             encode(&equalize::equalize_with(copy?, from, roles, upto).await)
@@ -56,12 +58,20 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         }
         Request::Report { session, ready } => encode(&backlog::take_report(copy?, session, ready)),
         Request::Sizes(files) => encode(&transfer::file_sizes(copy?, files).await),
-        Request::Checksum(file) if copy?.is_complete(&file) => encode(&transfer::checksum(copy?, file).await),
+        Request::Checksum(file) if copy?.is_complete(&file) => {
+            encode(&transfer::checksum(copy?, file).await)
+        }
         Request::Checksum(_) => encode(&None::<u32>),
         Request::Read { file, offset } => {
             let path = match copy {
                 Some(copy) => copy.is_complete(&file).then_some(file),
-                None => local.node.third_copies.lock().files.contains_key(&file).then(|| stored_path(&file)),
+                None => local
+                    .node
+                    .third_copies
+                    .lock()
+                    .files
+                    .contains_key(&file)
+                    .then(|| stored_path(&file)),
             };
             encode(&transfer::read_chunk(&local.node, path, offset).await)
         }
@@ -88,7 +98,11 @@ fn report_witnessed_log<M: Machine>(
 
 /// Returns an evicted copy the witness's log report. That fences the survivor's epoch, so it is
 /// done only if the survivor seems lost from here too.
-fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> Option<WitnessLogReport> {
+fn fence<M: Machine>(
+    local: &LocalCopies<M>,
+    slice: SliceId,
+    roles: Roles,
+) -> Option<WitnessLogReport> {
     let Witness::Worker(appointed) = roles.witness else { return None };
     local.node.watch(roles.acting.worker);
     local.node.heard_of(roles.acting);

@@ -49,7 +49,8 @@ pub struct Progress {
 impl<M: Machine> Fallback<M> {
     /// Describes the worker. It takes no slice's lock, so it answers even if one is stuck.
     pub fn status(&self) -> Status {
-        let copies: Vec<_> = self.copies().map(|copy| (*copy.role.borrow(), *copy.progress.lock())).collect();
+        let copies: Vec<_> =
+            self.copies().map(|copy| (*copy.role.borrow(), *copy.progress.lock())).collect();
         let count = |role| copies.iter().filter(|(held, _)| *held == role).count();
         let serving = count(Role::Stale) == 0;
         Status {
@@ -72,7 +73,8 @@ impl<M: Machine> Fallback<M> {
 }
 
 fn progress(copies: &[(Role, ProgressMeter)]) -> Progress {
-    let stale = || copies.iter().filter(|(role, _)| *role == Role::Stale).map(|(_, progress)| progress);
+    let stale =
+        || copies.iter().filter(|(role, _)| *role == Role::Stale).map(|(_, progress)| progress);
     let copied_bytes: u64 = copies.iter().map(|(_, progress)| progress.copied_bytes).sum();
     let bytes_left: u64 = stale().map(|progress| progress.bytes_left).sum();
     let elapsed = stale().map(ProgressMeter::elapsed).max().unwrap_or_default();

@@ -125,7 +125,11 @@ impl WitnessState {
     pub fn take(&mut self, note: &Note, taken_by: Incarnation) -> bool {
         let log = self.logs.entry(note.slice).or_default();
         if note.epoch > log.epoch {
-            *log = WitnessedLog { epoch: note.epoch, replicated: note.replicated, ..WitnessedLog::default() };
+            *log = WitnessedLog {
+                epoch: note.epoch,
+                replicated: note.replicated,
+                ..WitnessedLog::default()
+            };
         }
         log.replicated = log.replicated.max(note.replicated);
         while log.tail.front().is_some_and(|entry| entry.position.index <= log.replicated.index) {
@@ -173,7 +177,10 @@ mod tests {
         let mut witness_state = WitnessState::default();
         assert!(witness_state.take(&note(1, 4, 5..=7), ME));
         assert!(witness_state.take(&note(1, 6, 8..=9), ME));
-        assert!(!witness_state.take(&note(1, 6, 12..=12), ME), "entries 10 and 11 were lost on the way");
+        assert!(
+            !witness_state.take(&note(1, 6, 12..=12), ME),
+            "entries 10 and 11 were lost on the way"
+        );
         let log = witness_state.report_log(SLICE, Epoch(1));
         assert_eq!((log.replicated.index, log.tail.len(), log.last().index), (6, 3, 9));
     }

@@ -107,7 +107,8 @@ impl ThirdCopies {
         let before = self.records.remove(&slice);
         if let Some(after) = after {
             let epoch = before.map_or(after.epoch, |before| before.epoch.max(after.epoch));
-            self.records.insert(slice, StoredRecord { span: Span::empty(after), epoch, entry_bytes: 0 });
+            self.records
+                .insert(slice, StoredRecord { span: Span::empty(after), epoch, entry_bytes: 0 });
         }
     }
 
@@ -145,14 +146,18 @@ mod tests {
     /// Epoch 2 ends at entry 7, and epoch 4 goes on to entry 9.
     fn span() -> Span {
         let mut span = Span::empty(at(2, 5));
-        [at(2, 6), at(2, 7), at(4, 8), at(4, 9)].into_iter().for_each(|position| span.push(position));
+        [at(2, 6), at(2, 7), at(4, 8), at(4, 9)]
+            .into_iter()
+            .for_each(|position| span.push(position));
         span
     }
 
     #[test]
     fn a_span_excludes_what_a_deposed_primary_went_on_writing() {
         assert!([at(2, 6), at(2, 7), at(4, 8), at(4, 9)].into_iter().all(|it| span().contains(it)));
-        assert!(![at(2, 5), at(2, 8), at(3, 8), at(4, 10)].into_iter().any(|it| span().contains(it)));
+        assert!(
+            ![at(2, 5), at(2, 8), at(3, 8), at(4, 10)].into_iter().any(|it| span().contains(it))
+        );
     }
 
     #[test]

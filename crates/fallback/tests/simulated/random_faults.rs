@@ -1,6 +1,8 @@
-//! Seeded storms of faults. Nothing that was committed may ever be lost, and the system must heal afterwards.
+//! Seeded storms of faults. Nothing that was committed may ever be lost, and the system must heal
+//! afterwards.
 //!
-//! `FALLBACK_SEEDS=500..600` runs other seeds, and `RUST_LOG=understudy_fallback=debug` tells the story.
+//! `FALLBACK_SEEDS=500..600` runs other seeds, and `RUST_LOG=understudy_fallback=debug` tells the
+//! story.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +23,8 @@ const FAULTS_PER_ROUND: usize = 12;
 struct Storm {
     system: System,
     images: BTreeMap<WorkerId, DiskImage>,
-    /// Two lost disks can lose data for good, so only one is lost between one recovery and the next.
+    /// Two lost disks can lose data for good, so only one is lost between one recovery and the
+    /// next.
     may_lose_disk: bool,
     lost_disk: Option<WorkerId>,
 }
@@ -40,7 +43,8 @@ impl Storm {
     }
 
     fn boot_the_dead(&self) {
-        let dead = self.system.nodes().into_iter().filter(|node| !self.system.world.is_running(*node));
+        let dead =
+            self.system.nodes().into_iter().filter(|node| !self.system.world.is_running(*node));
         dead.for_each(|node| self.system.boot(node));
     }
 
@@ -62,29 +66,42 @@ impl Storm {
             11 => world.heal(),
             12 => {
                 self.system.layout.workers().for_each(|worker| world.cut_power(worker));
-                self.system.layout.workers().filter(|it| *it != worker).for_each(|it| self.system.boot(it));
+                self.system
+                    .layout
+                    .workers()
+                    .filter(|it| *it != worker)
+                    .for_each(|it| self.system.boot(it));
             }
-            13 => disk_faults(DiskFaults { sync_ms: 50..=world.roll(50..=6_000), ..DiskFaults::default() }),
+            13 => disk_faults(DiskFaults {
+                sync_ms: 50..=world.roll(50..=6_000),
+                ..DiskFaults::default()
+            }),
             14 => disk_faults(DiskFaults { syncs_fail: true, ..DiskFaults::default() }),
-            15 => {
-                disk_faults(DiskFaults { capacity_bytes: world.roll(0..=200_000), ..DiskFaults::default() })
-            }
+            15 => disk_faults(DiskFaults {
+                capacity_bytes: world.roll(0..=200_000),
+                ..DiskFaults::default()
+            }),
             16 => _ = self.images.insert(worker, world.disk(worker).image()),
-            17 => {
-                self.system.layout.workers().for_each(|it| world.disk(it).set_faults(DiskFaults::default()))
-            }
+            17 => self
+                .system
+                .layout
+                .workers()
+                .for_each(|it| world.disk(it).set_faults(DiskFaults::default())),
             _ if std::mem::take(&mut self.may_lose_disk) => self.lose_disk(worker).await,
             _ => self.boot_the_dead(),
         }
     }
 
-    /// Only a worker whose every slice has a current copy elsewhere can lose its disk without losing data.
+    /// Only a worker whose every slice has a current copy elsewhere can lose its disk without
+    /// losing data.
     async fn lose_disk(&mut self, worker: WorkerId) {
         let (system, disk) = (&self.system, self.system.world.disk(worker));
         let Ok(Ok(map)) = timeout(seconds(1), system.council().refresh_map()).await else { return };
         let is_covered = system.layout.slices_on(worker).all(|slice| {
             let peer = system.worker(slice.peer_of(worker));
-            peer.is_some_and(|peer| peer.copy(slice.id).unwrap().current(map.roles(slice.id).epoch).is_ok())
+            peer.is_some_and(|peer| {
+                peer.copy(slice.id).unwrap().current(map.roles(slice.id).epoch).is_ok()
+            })
         });
         if !is_covered {
             return;
@@ -96,7 +113,8 @@ impl Storm {
             1 => disk.restore(self.images.get(&worker).cloned().unwrap_or_default()),
             _ => {
                 let image = disk.image().0;
-                let files: Vec<_> = image.iter().filter(|(path, _)| !path.starts_with("slice-")).collect();
+                let files: Vec<_> =
+                    image.iter().filter(|(path, _)| !path.starts_with("slice-")).collect();
                 let (path, bytes) = self.pick(&files);
                 disk.flip_bit(path, system.world.roll(0..=bytes.len() as u64) as usize);
             }
@@ -104,7 +122,8 @@ impl Storm {
         system.boot(worker);
     }
 
-    /// A last copy that restarted before its wiped witness was replaced rightly waits for an operator.
+    /// A last copy that restarted before its wiped witness was replaced rightly waits for an
+    /// operator.
     async fn vouch_in_place_of(&self, wiped: WorkerId) {
         let map = self.system.council().refresh_map().await.unwrap();
         for roles in self.system.slices().map(|slice| map.roles(slice)) {
@@ -142,10 +161,14 @@ fn storm(seed: u64, planted: Option<Bug>) {
     simulated::run(seed, async |world| {
         let (workers, cluster_size) = SHAPES[seed as usize % SHAPES.len()];
         planted.inspect(|bug| world.plant(*bug));
-        let system =
-            System::new(world.clone(), Layout::even(workers, cluster_size).unwrap(), small_settings());
+        let system = System::new(
+            world.clone(),
+            Layout::even(workers, cluster_size).unwrap(),
+            small_settings(),
+        );
         system.start().await;
-        let mut storm = Storm { system, images: BTreeMap::new(), may_lose_disk: false, lost_disk: None };
+        let mut storm =
+            Storm { system, images: BTreeMap::new(), may_lose_disk: false, lost_disk: None };
         for _ in 0..ROUNDS {
             world.set_latency_ms(0..=storm.pick(&[1, 2, 30]));
             storm.may_lose_disk = true;
@@ -171,8 +194,11 @@ fn seeds() -> Range<u64> {
 #[test]
 fn nothing_that_counted_is_lost_and_the_system_heals() {
     let (seeds, mut failed) = (Mutex::new(seeds()), Vec::new());
-    let share =
-        || std::iter::from_fn(|| seeds.lock().next()).filter(|seed| fails(*seed, None)).collect::<Vec<_>>();
+    let share = || {
+        std::iter::from_fn(|| seeds.lock().next())
+            .filter(|seed| fails(*seed, None))
+            .collect::<Vec<_>>()
+    };
     std::thread::scope(|scope| {
         let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(share)).collect();
         failed.extend(threads.into_iter().flat_map(|thread| thread.join().unwrap()));

@@ -14,7 +14,8 @@ const A: WorkerId = WorkerId(0);
 const B: WorkerId = WorkerId(1);
 const C: WorkerId = WorkerId(2);
 
-/// Workers, and the size of their clusters. The witness is in the cluster, outside it while that has one down, or the council.
+/// Workers, and the size of their clusters. The witness is in the cluster, outside it while that
+/// has one down, or the council.
 const SHAPES: [(usize, usize); 4] = [(4, 4), (6, 3), (4, 2), (2, 2)];
 
 fn in_every_shape<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
@@ -29,7 +30,9 @@ fn no_third_copy() -> Settings {
     Settings { missed_change_budget: 0, ..small_settings() }
 }
 
-fn in_every_shape_with_no_third_copy<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
+fn in_every_shape_with_no_third_copy<Scenario: Future<Output = ()>>(
+    scenario: impl Fn(System) -> Scenario,
+) {
     for (seed, (workers, cluster_size)) in (0..).zip(SHAPES.repeat(2)) {
         run_with(seed, Layout::even(workers, cluster_size).unwrap(), no_third_copy(), &scenario);
     }
@@ -119,7 +122,11 @@ fn with_two_down_only_the_slices_on_both_stop() {
 fn everything_loses_power_and_one_worker_never_returns() {
     in_every_shape(async |system| {
         system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
-        system.nodes().into_iter().filter(|node| *node != A.into()).for_each(|node| system.boot(node));
+        system
+            .nodes()
+            .into_iter()
+            .filter(|node| *node != A.into())
+            .for_each(|node| system.boot(node));
         sleep(seconds(8)).await;
         assert_all_slices_work(&system).await;
         system.world.disk(A).restore(DiskImage::default());
@@ -137,8 +144,9 @@ fn everything_loses_power_twice_and_one_worker_of_every_cluster_never_returns() 
             system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
             system.nodes().into_iter().for_each(|node| system.boot(node));
             // The second time is just as the first slice comes back.
-            let is_acting =
-                |slice| system.copies(slice).iter().any(|copy| *copy.role().borrow() == Role::Acting);
+            let is_acting = |slice| {
+                system.copies(slice).iter().any(|copy| *copy.role().borrow() == Role::Acting)
+            };
             while !system.slices().any(is_acting) {
                 sleep(milliseconds(1)).await;
             }
@@ -168,7 +176,11 @@ fn damage_that_was_made_good_does_not_count_against_a_later_start() {
         sleep(milliseconds(200)).await;
         // The damage has yet to be trimmed away, and the witness of a slice of A and B is lost.
         system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
-        system.nodes().into_iter().filter(|node| *node != C.into()).for_each(|node| system.boot(node));
+        system
+            .nodes()
+            .into_iter()
+            .filter(|node| *node != C.into())
+            .for_each(|node| system.boot(node));
         sleep(seconds(8)).await;
         assert_all_slices_work(&system).await;
     };
@@ -276,7 +288,10 @@ fn a_worker_that_is_away_past_the_budget_fails_nothing() {
         for _ in 0..20 {
             assert_all_slices_work(&system).await;
             let status = system.worker(B).unwrap().status();
-            assert!(status.missed_change_bytes <= 48 << 10 && status.log_bytes < 256 << 10, "{status:?}");
+            assert!(
+                status.missed_change_bytes <= 48 << 10 && status.log_bytes < 256 << 10,
+                "{status:?}"
+            );
         }
         system.boot(A);
         system.verify().await;
@@ -298,7 +313,10 @@ fn a_failed_sync_halts_the_worker() {
 #[test]
 fn a_stalled_disk_is_left_behind() {
     in_every_shape(async |system| {
-        system.world.disk(A).set_faults(DiskFaults { sync_ms: 20_000..=20_000, ..DiskFaults::default() });
+        system
+            .world
+            .disk(A)
+            .set_faults(DiskFaults { sync_ms: 20_000..=20_000, ..DiskFaults::default() });
         sleep(seconds(6)).await;
         for _ in 0..20 {
             assert_all_slices_work(&system).await;
@@ -312,9 +330,17 @@ fn a_stalled_disk_is_left_behind() {
 fn nobody_is_evicted_when_all_disks_are_slow() {
     in_every_shape(async |system| {
         let slow = DiskFaults { sync_ms: 1_500..=6_000, ..DiskFaults::default() };
-        system.layout.workers().for_each(|worker| system.world.disk(worker).set_faults(slow.clone()));
+        system
+            .layout
+            .workers()
+            .for_each(|worker| system.world.disk(worker).set_faults(slow.clone()));
         sleep(seconds(120)).await;
-        assert!(system.layout.workers().all(|worker| system.worker(worker).unwrap().status().failovers == 0));
+        assert!(
+            system
+                .layout
+                .workers()
+                .all(|worker| system.worker(worker).unwrap().status().failovers == 0)
+        );
     });
 }
 
@@ -334,14 +360,25 @@ fn a_full_disk_is_left_behind_and_returns_when_it_has_room() {
 fn full_disks_refuse_new_writes_by_name_and_evict_nobody_until_they_have_room() {
     run(1, (4, 4), async |system| {
         let set_all = |faults: DiskFaults| {
-            system.layout.workers().for_each(|worker| system.world.disk(worker).set_faults(faults.clone()));
+            system
+                .layout
+                .workers()
+                .for_each(|worker| system.world.disk(worker).set_faults(faults.clone()));
         };
         set_all(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
         sleep(seconds(30)).await;
         let primary = system.copies(SliceId(0))[0].clone();
         assert_eq!(primary.wait_for_room().await, Err(DiskFull(A)));
-        assert_eq!(understudy_fallback::fail_over_from(&primary, DiskFull(A)).await, Err(DiskFull(A)));
-        assert!(system.layout.workers().all(|worker| system.worker(worker).unwrap().status().failovers == 0));
+        assert_eq!(
+            understudy_fallback::fail_over_from(&primary, DiskFull(A)).await,
+            Err(DiskFull(A))
+        );
+        assert!(
+            system
+                .layout
+                .workers()
+                .all(|worker| system.worker(worker).unwrap().status().failovers == 0)
+        );
         set_all(DiskFaults::default());
         sleep(seconds(1)).await;
         system.verify().await;
@@ -371,7 +408,10 @@ fn files_that_nothing_names_are_deleted() {
         sleep(seconds(8)).await;
         for worker in [A, B] {
             let image = system.world.disk(worker).image();
-            assert_eq!(image.0.keys().filter(|path| path.starts_with("slice-")).count(), 2 * FILES_KEPT);
+            assert_eq!(
+                image.0.keys().filter(|path| path.starts_with("slice-")).count(),
+                2 * FILES_KEPT
+            );
         }
     });
 }

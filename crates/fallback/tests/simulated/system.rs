@@ -1,4 +1,5 @@
-//! A council and some workers in a simulated world, with writers on every slice and a record of what was committed.
+//! A council and some workers in a simulated world, with writers on every slice and a record of
+//! what was committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -100,7 +101,10 @@ impl System {
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
-        (0..COUNCIL).map(|id| CouncilId(id).into()).chain(self.layout.workers().map(NodeId::from)).collect()
+        (0..COUNCIL)
+            .map(|id| CouncilId(id).into())
+            .chain(self.layout.workers().map(NodeId::from))
+            .collect()
     }
 
     pub async fn start(&self) {
@@ -133,11 +137,12 @@ impl System {
         };
         let (layout, settings, disk) =
             (self.layout.clone(), self.settings.clone(), Arc::new(host.disk.clone()));
-        let fallback = match Fallback::start(host.clone(), council, incarnation, layout, settings, disk).await
-        {
-            Ok(fallback) => fallback,
-            Err(error) => return host.halt(error).await,
-        };
+        let fallback =
+            match Fallback::start(host.clone(), council, incarnation, layout, settings, disk).await
+            {
+                Ok(fallback) => fallback,
+                Err(error) => return host.halt(error).await,
+            };
         for copy in fallback.copies().chain(fallback.copies()) {
             host.spawn(self.clone().write(host.clone(), copy.clone()));
         }
@@ -157,7 +162,8 @@ impl System {
         copy.wait_for_epoch(Epoch::default()).await;
         copy.wait_for_room().await.ok()?;
         let number = host.random();
-        let file = number.is_multiple_of(8).then(|| format!("{}/{number:x}", directory_of(copy.slice())));
+        let file =
+            number.is_multiple_of(8).then(|| format!("{}/{number:x}", directory_of(copy.slice())));
         let _pinned = copy.pin(file.iter().cloned().collect());
         if let Some(file) = &file {
             host.disk.create(file).ok()?.write_at(0, &contents_of(file)).ok()?;
@@ -167,7 +173,14 @@ impl System {
         let (place, ticket) = {
             let mut primary = copy.primary(Epoch::default()).ok()?;
             let place = primary.numbers.len();
-            (place, if number.is_multiple_of(3) { primary.append_lazily(line) } else { primary.append(line) })
+            (
+                place,
+                if number.is_multiple_of(3) {
+                    primary.append_lazily(line)
+                } else {
+                    primary.append(line)
+                },
+            )
         };
         if number.is_multiple_of(5) {
             copy.received(ticket).await.ok()?;
@@ -177,14 +190,19 @@ impl System {
 
         let mut committed = self.committed.lock();
         let committed = committed.entry(copy.slice()).or_default();
-        assert_eq!(committed.places.insert(place, number), None, "two entries committed in one place");
+        assert_eq!(
+            committed.places.insert(place, number),
+            None,
+            "two entries committed in one place"
+        );
         let previous = committed.latest.replace(Instant::now());
         committed.longest_stall =
             committed.longest_stall.max(previous.map_or(Duration::ZERO, |at| at.elapsed()));
         Some(())
     }
 
-    /// As a gateway would: whatever was committed before the map was read is on every copy that answers under it.
+    /// As a gateway would: whatever was committed before the map was read is on every copy that
+    /// answers under it.
     async fn read(self) {
         loop {
             sleep(milliseconds(self.world.roll(20..=400))).await;
@@ -219,7 +237,11 @@ impl System {
     }
 
     pub fn slices_between(&self, one: WorkerId, other: WorkerId) -> BTreeSet<SliceId> {
-        self.layout.slices_on(one).filter(|slice| slice.peer_of(one) == other).map(|slice| slice.id).collect()
+        self.layout
+            .slices_on(one)
+            .filter(|slice| slice.peer_of(one) == other)
+            .map(|slice| slice.id)
+            .collect()
     }
 
     /// The slices in which nothing commits during the next two seconds.
@@ -227,13 +249,17 @@ impl System {
         let began = Instant::now();
         sleep(seconds(2)).await;
         let committed = self.committed.lock();
-        self.slices().filter(|slice| committed.get(slice).and_then(|it| it.latest) < Some(began)).collect()
+        self.slices()
+            .filter(|slice| committed.get(slice).and_then(|it| it.latest) < Some(began))
+            .collect()
     }
 
-    /// In simulated time, since the last call. It includes up to 150 ms in which the writers are idle.
+    /// In simulated time, since the last call. It includes up to 150 ms in which the writers are
+    /// idle.
     pub fn longest_stall(&self) -> Duration {
-        let stall =
-            |it: &mut Committed| std::mem::take(&mut it.longest_stall).max(it.latest.unwrap().elapsed());
+        let stall = |it: &mut Committed| {
+            std::mem::take(&mut it.longest_stall).max(it.latest.unwrap().elapsed())
+        };
         self.committed.lock().values_mut().map(stall).max().unwrap()
     }
 
@@ -245,18 +271,25 @@ impl System {
 
     /// Every worker is serving and every slice is back with its home primary, and they stay so.
     pub async fn until_serving(&self) {
-        let roles = |slice| self.copies(slice).iter().map(|copy| *copy.role().borrow()).collect::<Vec<_>>();
-        let astray = || self.slices().filter(|slice| roles(*slice) != [Role::Acting, Role::Standby]);
+        let roles =
+            |slice| self.copies(slice).iter().map(|copy| *copy.role().borrow()).collect::<Vec<_>>();
+        let astray =
+            || self.slices().filter(|slice| roles(*slice) != [Role::Acting, Role::Standby]);
         let (began, mut calm) = (Instant::now(), 0);
         while calm < 20 {
             calm = if astray().next().is_none() { calm + 1 } else { 0 };
             let overdue = began.elapsed() > seconds(60);
-            assert!(!overdue, "no convergence: {:?}", astray().map(|it| (it, roles(it))).collect::<Vec<_>>());
+            assert!(
+                !overdue,
+                "no convergence: {:?}",
+                astray().map(|it| (it, roles(it))).collect::<Vec<_>>()
+            );
             sleep(milliseconds(100)).await;
         }
     }
 
-    /// The system heals, its copies are equal and hold all that was committed, and nothing else is left on disk.
+    /// The system heals, its copies are equal and hold all that was committed, and nothing else is
+    /// left on disk.
     pub async fn verify(&self) {
         self.until_serving().await;
         assert_eq!(self.stopped_slices().await, BTreeSet::new());
@@ -296,7 +329,10 @@ impl System {
 struct SimulatedTime(Instant);
 
 impl tracing_subscriber::fmt::time::FormatTime for SimulatedTime {
-    fn format_time(&self, writer: &mut tracing_subscriber::fmt::format::Writer<'_>) -> std::fmt::Result {
+    fn format_time(
+        &self,
+        writer: &mut tracing_subscriber::fmt::format::Writer<'_>,
+    ) -> std::fmt::Result {
         write!(writer, "{:9.3}", self.0.elapsed().as_secs_f64())
     }
 }

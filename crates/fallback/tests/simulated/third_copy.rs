@@ -71,7 +71,8 @@ impl System {
     /// Well within the time for which a gateway waits.
     async fn assert_takes_over(&self, worker: WorkerId) {
         let is_acting = |slice: &SliceId| {
-            self.worker(worker).is_some_and(|it| *it.copy(*slice).unwrap().role().borrow() == Role::Acting)
+            self.worker(worker)
+                .is_some_and(|it| *it.copy(*slice).unwrap().role().borrow() == Role::Acting)
         };
         let began = Instant::now();
         while !self.shared().iter().all(is_acting) {
@@ -87,8 +88,8 @@ impl System {
         running.flat_map(|worker| worker.status().slices_on_one_disk).collect()
     }
 
-    /// Ends every fault. Nothing that was committed is lost, and no third worker stores anything in the
-    /// end.
+    /// Ends every fault. Nothing that was committed is lost, and no third worker stores anything in
+    /// the end.
     async fn recover(&self) {
         self.world.heal();
         self.nodes().into_iter().for_each(|node| self.world.resume(node));
@@ -99,7 +100,14 @@ impl System {
         self.verify().await;
         for worker in self.layout.workers() {
             assert_eq!(self.worker(worker).unwrap().status().third_copy_bytes, 0);
-            assert!(self.world.disk(worker).image().0.keys().all(|path| !path.starts_with("third-copies/")));
+            assert!(
+                self.world
+                    .disk(worker)
+                    .image()
+                    .0
+                    .keys()
+                    .all(|path| !path.starts_with("third-copies/"))
+            );
         }
     }
 }
@@ -149,9 +157,14 @@ fn the_survivor_may_be_destroyed_at_any_moment_after_the_eviction() {
         run_with(seed, Layout::even(4, 4).unwrap(), ample_budget(), async |system| {
             // The third workers hear both copies, but the evicted one cannot defend itself before
             // the council.
-            let council = system.nodes().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
+            let council =
+                system.nodes().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
             council.chain([SURVIVOR.into()]).for_each(|node| system.world.cut(EVICTED, node));
-            system.layout.workers().skip(2).for_each(|other| system.world.cut_one_way(EVICTED, other));
+            system
+                .layout
+                .workers()
+                .skip(2)
+                .for_each(|other| system.world.cut_one_way(EVICTED, other));
             let survivor = system.worker(SURVIVOR).unwrap();
             while survivor.status().failovers == 0 {
                 sleep(milliseconds(1)).await;
@@ -288,19 +301,24 @@ fn a_survivor_that_hears_no_worker_does_not_go_on_alone() {
 #[test]
 fn a_lost_third_worker_is_replaced_and_its_successor_is_given_the_whole_record() {
     for (seed, (workers, cluster_size)) in (0..).zip([(4, 4), (6, 3)].repeat(2)) {
-        run_with(seed, Layout::even(workers, cluster_size).unwrap(), ample_budget(), async |system| {
-            system.world.cut_power(EVICTED);
-            sleep(seconds(15)).await;
-            let slice = *system.shared().first().unwrap();
-            let third = system.third_worker(slice).await;
-            system.world.kill(third);
-            sleep(seconds(1)).await;
-            assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
-            assert!(system.slices_on_one_disk().is_disjoint(&system.shared()));
-            system.destroy(SURVIVOR);
-            system.boot(EVICTED);
-            system.assert_takes_over(EVICTED).await;
-        });
+        run_with(
+            seed,
+            Layout::even(workers, cluster_size).unwrap(),
+            ample_budget(),
+            async |system| {
+                system.world.cut_power(EVICTED);
+                sleep(seconds(15)).await;
+                let slice = *system.shared().first().unwrap();
+                let third = system.third_worker(slice).await;
+                system.world.kill(third);
+                sleep(seconds(1)).await;
+                assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
+                assert!(system.slices_on_one_disk().is_disjoint(&system.shared()));
+                system.destroy(SURVIVOR);
+                system.boot(EVICTED);
+                system.assert_takes_over(EVICTED).await;
+            },
+        );
     }
 }
 
@@ -380,14 +398,19 @@ fn with_no_third_worker_left_writes_go_on_and_are_shown_to_be_on_one_disk() {
 #[test]
 fn past_the_budget_and_in_a_cluster_of_two_commits_are_shown_to_be_on_one_disk() {
     for (workers, cluster_size) in [(4, 4), (4, 2), (2, 2)] {
-        run_with(1, Layout::even(workers, cluster_size).unwrap(), small_settings(), async |system| {
-            system.world.kill(EVICTED);
-            sleep(seconds(30)).await;
-            assert_eq!(system.stopped_slices().await, BTreeSet::new());
-            assert!(system.slices_on_one_disk().is_superset(&system.shared()));
-            system.recover().await;
-            assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
-        });
+        run_with(
+            1,
+            Layout::even(workers, cluster_size).unwrap(),
+            small_settings(),
+            async |system| {
+                system.world.kill(EVICTED);
+                sleep(seconds(30)).await;
+                assert_eq!(system.stopped_slices().await, BTreeSet::new());
+                assert!(system.slices_on_one_disk().is_superset(&system.shared()));
+                system.recover().await;
+                assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
+            },
+        );
     }
 }
 
@@ -460,7 +483,10 @@ fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns(
             for slice in system.shared() {
                 let copy = system.worker(EVICTED).unwrap().copy(slice).unwrap().clone();
                 let assessment = understudy_fallback::assess(&copy).await.unwrap();
-                assert!(assessment.is_witnessed && assessment.missing_entries() > 0, "{assessment:?}");
+                assert!(
+                    assessment.is_witnessed && assessment.missing_entries() > 0,
+                    "{assessment:?}"
+                );
                 let hopeful = Assessment { known: assessment.last, ..assessment };
                 assert!(matches!(
                     understudy_fallback::salvage(&copy, hopeful).await,

@@ -41,15 +41,19 @@ impl Connection<'_> {
     pub async fn parse(&mut self, parse: Parse) -> Result {
         self.current = Excerpt::of(&parse.query);
         let Ok([statement]) = <[_; 1]>::try_from(self.session.parse(&parse.query)?) else {
-            return Err(SqlError::syntax("cannot insert multiple commands into a prepared statement").into());
+            return Err(SqlError::syntax(
+                "cannot insert multiple commands into a prepared statement",
+            )
+            .into());
         };
         let declared = |&oid: &u32| match oid {
             0 | UNKNOWN_OID => Ok(None),
-            _ => SqlType::from_oid(oid)
-                .map(Some)
-                .ok_or_else(|| SqlError::unsupported(format!("a parameter whose type has OID {oid}"))),
+            _ => SqlType::from_oid(oid).map(Some).ok_or_else(|| {
+                SqlError::unsupported(format!("a parameter whose type has OID {oid}"))
+            }),
         };
-        let declared = parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
+        let declared =
+            parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
         let prepared = self.session.prepare(&statement, &declared).await?;
         let name = parse.name.unwrap_or_default();
         self.session.name_statement(&name, prepared)?;
@@ -68,9 +72,12 @@ impl Connection<'_> {
     pub fn bind(&mut self, bind: Bind) -> Result {
         let (name, statement_name) =
             (bind.portal_name.unwrap_or_default(), bind.statement_name.unwrap_or_default());
-        self.current = self.excerpts.get(&self.excerpt_key(&statement_name)).cloned().unwrap_or_default();
+        self.current =
+            self.excerpts.get(&self.excerpt_key(&statement_name)).cloned().unwrap_or_default();
         if !name.is_empty() && self.portals.contains_key(&name) {
-            return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")).into());
+            return Err(SqlState::DUPLICATE_CURSOR
+                .error(format!("portal \"{name}\" already exists"))
+                .into());
         }
         if self.portals.len() >= MAX_PORTALS {
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
@@ -81,7 +88,8 @@ impl Connection<'_> {
         let (types, supplied) = (statement.parameter_types(), bind.parameters.len());
         if supplied != types.len() {
             let complaint = format!(
-                "bind message supplies {supplied} parameters, but prepared statement \"{statement_name}\" requires {}",
+                "bind message supplies {supplied} parameters, but prepared statement \
+                 \"{statement_name}\" requires {}",
                 types.len()
             );
             return Err(SqlState::PROTOCOL_VIOLATION.error(complaint).into());
@@ -89,19 +97,25 @@ impl Connection<'_> {
         self.portals.remove(&name);
         self.session.start_binding(&name, &statement)?;
         let context = self.session.context();
-        let values =
-            (bind.parameters.iter().zip(types).zip(formats(&bind.parameter_format_codes, supplied)?))
-                .map(|((bytes, &sql_type), format)| {
-                    understudy_dialect::reserve(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()))?;
-                    understudy_dialect::decode(bytes.as_deref(), sql_type, format, context)
-                })
-                .collect::<std::result::Result<_, _>>()?;
+        let values = (bind
+            .parameters
+            .iter()
+            .zip(types)
+            .zip(formats(&bind.parameter_format_codes, supplied)?))
+        .map(|((bytes, &sql_type), format)| {
+            understudy_dialect::reserve(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()))?;
+            understudy_dialect::decode(bytes.as_deref(), sql_type, format, context)
+        })
+        .collect::<std::result::Result<_, _>>()?;
         let formats = match statement.columns() {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len())?,
             None => Vec::new(),
         };
         let excerpt = self.current.clone();
-        self.portals.insert(name, Portal { statement, excerpt, formats, progress: Progress::Bound(values) });
+        self.portals.insert(
+            name,
+            Portal { statement, excerpt, formats, progress: Progress::Bound(values) },
+        );
         self.outbox.put(BindComplete::new())
     }
 
@@ -116,9 +130,12 @@ impl Connection<'_> {
                 describe_rows(self.outbox, statement.columns(), &formats)
             }
             TARGET_TYPE_BYTE_PORTAL => match self.portals.get(&name) {
-                Some(portal) => describe_rows(self.outbox, portal.statement.columns(), &portal.formats),
+                Some(portal) => {
+                    describe_rows(self.outbox, portal.statement.columns(), &portal.formats)
+                }
                 None => {
-                    let columns = self.session.cursor_columns(&name).ok_or_else(|| no_portal(&name))?;
+                    let columns =
+                        self.session.cursor_columns(&name).ok_or_else(|| no_portal(&name))?;
                     describe_rows(self.outbox, Some(&columns), &vec![Format::Text; columns.len()])
                 }
             },
@@ -144,8 +161,8 @@ impl Connection<'_> {
                 self.respond(response, portal.formats.clone(), limit).await?
             }
             _ if self.session.status() == TransactionStatus::Failed => {
-                let complaint =
-                    "current transaction is aborted, commands ignored until end of transaction block";
+                let complaint = "current transaction is aborted, commands ignored until end of \
+                                 transaction block";
                 return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(complaint).into());
             }
             Progress::Suspended(unsent) => self.send_rows(unsent, limit).await?,
@@ -182,7 +199,9 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
     let format = |code: &i16| match code {
         0 => Ok(Format::Text),
         1 => Ok(Format::Binary),
-        _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("unsupported format code: {code}"))),
+        _ => {
+            Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("unsupported format code: {code}")))
+        }
     };
     match codes {
         [] => Ok(vec![Format::Text; count]),
@@ -193,13 +212,20 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
     }
 }
 
-/// A table can change between a statement's description and its execution, and the client would then
-/// misread the rows.
+/// A table can change between a statement's description and its execution, and the client would
+/// then misread the rows.
 fn same_types(actual: &[ResultColumn], described: &[ResultColumn]) -> bool {
-    actual.iter().map(|column| column.sql_type.oid()).eq(described.iter().map(|column| column.sql_type.oid()))
+    actual
+        .iter()
+        .map(|column| column.sql_type.oid())
+        .eq(described.iter().map(|column| column.sql_type.oid()))
 }
 
-fn describe_rows(outbox: &mut Outbox, columns: Option<&[ResultColumn]>, formats: &[Format]) -> Result {
+fn describe_rows(
+    outbox: &mut Outbox,
+    columns: Option<&[ResultColumn]>,
+    formats: &[Format],
+) -> Result {
     match columns {
         Some(columns) => outbox.put(row_description(columns, formats)),
         None => outbox.put(NoData::new()),

@@ -55,7 +55,8 @@ pub async fn converse(
     gateway: &Gateway,
     arrival: &Arrival,
 ) -> Result {
-    let (mut inbox, mut outbox, encrypted) = startup::secure(socket, gateway.access.as_ref()).await?;
+    let (mut inbox, mut outbox, encrypted) =
+        startup::secure(socket, gateway.access.as_ref()).await?;
     let conversation = async {
         let address = arrival.address.ip();
         let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, address };
@@ -82,7 +83,8 @@ pub async fn converse(
                 let reason = "terminating connection due to administrator command";
                 Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
             }
-            ended = budget.clone().attach(Box::pin(connection.run(&mut inbox, descriptor))) => ended,
+            ended = budget.clone().attach(Box::pin(connection.run(&mut inbox, descriptor))) =>
+                ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_overdrawn() => Err(Interruption::Fatal(reason.into())),
         };
@@ -103,22 +105,25 @@ impl Connection<'_> {
     async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
         self.ready().await?;
         loop {
-            let message = match self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData)
-            {
-                None => inbox.next_request().await?,
-                Some(limit) => timeout(limit, inbox.next_request()).await.map_err(|_| {
-                    let reason = "terminating connection due to idle-in-transaction timeout";
-                    Interruption::Fatal(SqlState::new("25P03").error(reason))
-                })??,
-            };
+            let message =
+                match self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData)
+                {
+                    None => inbox.next_request().await?,
+                    Some(limit) => timeout(limit, inbox.next_request()).await.map_err(|_| {
+                        let reason = "terminating connection due to idle-in-transaction timeout";
+                        Interruption::Fatal(SqlState::new("25P03").error(reason))
+                    })??,
+                };
             if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
             tokio::select! {
                 biased;
                 handled = AssertUnwindSafe(self.handle(message)).catch_unwind() => {
-                    // After a panic the session's state is unknown, so it ends, and with it its transaction.
-                    handled.map_err(|_| Interruption::Fatal(SqlError::internal("the statement panicked")))??;
+                    // After a panic the session's state is unknown, so it ends, and with it its
+                    // transaction.
+                    handled.map_err(|_| Interruption::Fatal(SqlError::internal("the statement \
+                        panicked")))??;
                 }
                 () = inbox.hung_up(descriptor) => return Ok(()),
             }
@@ -127,9 +132,10 @@ impl Connection<'_> {
 
     async fn handle(&mut self, message: std::result::Result<Message, Oversized>) -> Result {
         let (ends_with_ready, outcome) = match message {
-            Ok(message) => {
-                (matches!(message, Message::Query(_) | Message::Sync(_)), self.dispatch(message).await)
-            }
+            Ok(message) => (
+                matches!(message, Message::Query(_) | Message::Sync(_)),
+                self.dispatch(message).await,
+            ),
             Err(_) if self.expecting == Expecting::Sync => return Ok(()),
             Err(Oversized { is_query, error }) => (is_query, Err(error.into())),
         };
@@ -151,7 +157,9 @@ impl Connection<'_> {
 
     async fn dispatch(&mut self, message: Message) -> Result {
         match (self.expecting, message) {
-            (Expecting::CopyData, Message::CopyData(chunk)) => Ok(self.session.copy_data(chunk.data).await?),
+            (Expecting::CopyData, Message::CopyData(chunk)) => {
+                Ok(self.session.copy_data(chunk.data).await?)
+            }
             (Expecting::CopyData, Message::CopyDone(_)) => self.end_copy().await,
             (Expecting::CopyData, Message::CopyFail(failure)) => Err(SqlState::QUERY_CANCELED
                 .error(format!("COPY from stdin failed: {}", failure.message))
@@ -186,8 +194,8 @@ impl Connection<'_> {
         if self.script.is_some() { self.continue_script().await } else { Ok(()) }
     }
 
-    /// Ends a statement. A simple query commits before its last tag, so that no client sees both a tag and
-    /// a failure to commit.
+    /// Ends a statement. A simple query commits before its last tag, so that no client sees both a
+    /// tag and a failure to commit.
     pub async fn complete(&mut self, tag: String) -> Result {
         if self.script.as_ref().is_some_and(VecDeque::is_empty) {
             self.session.sync().await?;
@@ -218,6 +226,8 @@ impl Connection<'_> {
 
     fn put_notices(&mut self) -> Result {
         let notices = self.session.take_notices();
-        notices.into_iter().try_for_each(|notice| self.outbox.put_notice(notice.severity, notice.report))
+        notices
+            .into_iter()
+            .try_for_each(|notice| self.outbox.put_notice(notice.severity, notice.report))
     }
 }

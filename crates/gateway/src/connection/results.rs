@@ -62,7 +62,11 @@ impl Connection<'_> {
             Response::CopyOut(copy) => self.send_copy(copy).await?,
             Response::CopyIn { format, columns } => {
                 let code = code_of(format);
-                self.outbox.put(CopyInResponse::new(code as i8, columns as i16, vec![code; columns]))?;
+                self.outbox.put(CopyInResponse::new(
+                    code as i8,
+                    columns as i16,
+                    vec![code; columns],
+                ))?;
                 self.expecting = Expecting::CopyData;
                 self.outbox.flush().await?;
             }
@@ -75,20 +79,26 @@ impl Connection<'_> {
         mut unsent: Unsent,
         limit: Option<NonZeroU64>,
     ) -> Result<Option<Unsent>> {
-        let (limit, time_zone) = (limit.map_or(u64::MAX, NonZeroU64::get), self.session.context().time_zone);
-        let padding = unsent.rows.columns().iter().map(|column| column.sql_type.max_padding()).sum();
+        let (limit, time_zone) =
+            (limit.map_or(u64::MAX, NonZeroU64::get), self.session.context().time_zone);
+        let padding =
+            unsent.rows.columns().iter().map(|column| column.sql_type.max_padding()).sum();
         let mut sent = 0;
         while sent < limit {
-            let next =
-                if unsent.remainder.is_some() { unsent.remainder.take() } else { unsent.rows.next().await? };
+            let next = if unsent.remainder.is_some() {
+                unsent.remainder.take()
+            } else {
+                unsent.rows.next().await?
+            };
             let Some(batch) = next else {
                 self.complete(unsent.rows.tag(sent)).await?;
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
-            // A batch of views may stand for far more than it occupies, but only one row at a time is written out.
-            let is_large =
-                batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>() > LARGE_BYTES;
+            // A batch of views may stand for far more than it occupies, but only one row at a time
+            // is written out.
+            let is_large = batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>()
+                > LARGE_BYTES;
             let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))
                 .map(|((array, column), &format)| {
                     ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone)
@@ -97,7 +107,8 @@ impl Connection<'_> {
             for row in 0..count {
                 reserve(padding)?;
                 if is_large {
-                    let bytes: usize = batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
+                    let bytes: usize =
+                        batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
                     reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
                 }
                 self.outbox.put_row(&encoders, row);

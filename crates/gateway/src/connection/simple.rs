@@ -1,4 +1,5 @@
-//! The simple protocol: a string of statements, run in order as one transaction unless they say otherwise.
+//! The simple protocol: a string of statements, run in order as one transaction unless they say
+//! otherwise.
 
 use std::collections::VecDeque;
 

@@ -1,8 +1,9 @@
 //! Keeps bulk writes to a subset of the cores while short requests are being served.
 //!
-//! A low priority is not enough. A batch still fills every core, so a short request never finds an idle one, and it
-//! shares caches and memory with the batch wherever it runs. Every worker of a machine chooses the same cores, so
-//! the kernel does the pacing, and the work of a worker that dies is spread over the same cores.
+//! A low priority is not enough. A batch still fills every core, so a short request never finds an
+//! idle one, and it shares caches and memory with the batch wherever it runs. Every worker of a
+//! machine chooses the same cores, so the kernel does the pacing, and the work of a worker that
+//! dies is spread over the same cores.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,15 +30,20 @@ pub struct BulkCpuSet {
 
 impl BulkCpuSet {
     pub fn new() -> BulkCpuSet {
-        BulkCpuSet { began: Instant::now(), wanted_until_micros: AtomicU64::new(0), turn: Mutex::new(()) }
+        BulkCpuSet {
+            began: Instant::now(),
+            wanted_until_micros: AtomicU64::new(0),
+            turn: Mutex::new(()),
+        }
     }
 
     pub fn note_short_request(&self) {
-        self.wanted_until_micros.store((self.began.elapsed() + QUIET_AFTER).as_micros() as u64, Relaxed);
+        self.wanted_until_micros
+            .store((self.began.elapsed() + QUIET_AFTER).as_micros() as u64, Relaxed);
     }
 
-    /// In the bulk CPU set, steps take turns. Side by side they would all end together, and their files would reach the
-    /// network and the disk at once.
+    /// In the bulk CPU set, steps take turns. Side by side they would all end together, and their
+    /// files would reach the network and the disk at once.
     pub fn run(&self, step: impl FnOnce()) {
         self.make_way();
         let _turn = IS_CORNERED.get().then(|| self.turn.lock());
@@ -46,14 +52,16 @@ impl BulkCpuSet {
 
     /// Moves the calling thread into the bulk CPU set, or out of it.
     pub fn make_way(&self) {
-        let is_wanted = (self.began.elapsed().as_micros() as u64) < self.wanted_until_micros.load(Relaxed);
+        let is_wanted =
+            (self.began.elapsed().as_micros() as u64) < self.wanted_until_micros.load(Relaxed);
         if IS_CORNERED.replace(is_wanted) != is_wanted {
             keep_to_last_cores(if is_wanted { SHARE } else { 1 });
         }
     }
 }
 
-/// For a new thread, which would otherwise stay in the bulk CPU set if the thread that started it was there.
+/// For a new thread, which would otherwise stay in the bulk CPU set if the thread that started it
+/// was there.
 pub fn leave() {
     keep_to_last_cores(1);
 }
@@ -61,7 +69,8 @@ pub fn leave() {
 /// One in `share` of those that the process's first thread may use. A failure costs only time.
 fn keep_to_last_cores(share: usize) {
     let Ok(mut cores) = sched_getaffinity(Pid::this()) else { return };
-    let allowed: Vec<usize> = (0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)).collect();
+    let allowed: Vec<usize> =
+        (0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)).collect();
     for &core in &allowed[..allowed.len() - allowed.len().div_ceil(share)] {
         _ = cores.unset(core);
     }

@@ -1,5 +1,5 @@
-//! The calling end of a connection. It is never repaired: when it fails, so do all its calls, and the next
-//! call opens another.
+//! The calling end of a connection. It is never repaired: when it fails, so do all its calls, and
+//! the next call opens another.
 
 use std::collections::HashMap;
 use std::io;
@@ -54,11 +54,17 @@ impl Drop for Waiting {
 }
 
 impl Connection {
-    /// The connections to one node share `cut_off`. When one times out they all end, so that the rest need not
-    /// each take as long to find out.
-    pub fn open(runtime: &Handle, book: AddressBook, greeting: Greeting, cut_off: Arc<Notify>) -> Connection {
+    /// The connections to one node share `cut_off`. When one times out they all end, so that the
+    /// rest need not each take as long to find out.
+    pub fn open(
+        runtime: &Handle,
+        book: AddressBook,
+        greeting: Greeting,
+        cut_off: Arc<Notify>,
+    ) -> Connection {
         let (queue, mut queued) = mpsc::channel(MAX_QUEUED_CALLS);
-        let (to, calls, called) = (greeting.to, Arc::<Mutex<Calls>>::default(), Arc::<Notify>::default());
+        let (to, calls, called) =
+            (greeting.to, Arc::<Mutex<Calls>>::default(), Arc::<Notify>::default());
         let tests = queue.downgrade();
         let connection = Connection { to, queue, calls: calls.clone(), called: called.clone() };
         runtime.spawn(async move {
@@ -95,7 +101,9 @@ impl Connection {
                 ended
             };
             let failure = match ended.await {
-                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => NetworkError::Refused(to),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    NetworkError::Refused(to)
+                }
                 ended => {
                     tracing::debug!(%to, ?ended, "connection ended");
                     NetworkError::Broken(to)
@@ -147,8 +155,9 @@ impl Connection {
     }
 }
 
-/// TCP notices a dead connection only by sending. Without this, a caller whose reply was lost in a partition would
-/// wait on long after it had healed, since the other end has given the connection up in silence.
+/// TCP notices a dead connection only by sending. Without this, a caller whose reply was lost in a
+/// partition would wait on long after it had healed, since the other end has given the connection
+/// up in silence.
 async fn test_while_waiting(queue: mpsc::WeakSender<Frame>, calls: &Mutex<Calls>, called: &Notify) {
     loop {
         if calls.lock().waiting.is_empty() {
@@ -163,8 +172,13 @@ async fn test_while_waiting(queue: mpsc::WeakSender<Frame>, calls: &Mutex<Calls>
     }
 }
 
-/// The same for heartbeats, which are always waiting. Each puts the test off, so that it wakes nobody.
-async fn test_after_last_call(queue: mpsc::WeakSender<Frame>, calls: &Mutex<Calls>, called: &Notify) {
+/// The same for heartbeats, which are always waiting. Each puts the test off, so that it wakes
+/// nobody.
+async fn test_after_last_call(
+    queue: mpsc::WeakSender<Frame>,
+    calls: &Mutex<Calls>,
+    called: &Notify,
+) {
     loop {
         if timeout(TEST_HEARTBEAT_AFTER, called.notified()).await.is_ok() {
             continue;

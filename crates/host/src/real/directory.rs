@@ -13,8 +13,9 @@ use super::OpenError;
 use crate::codec::{DecodeError, FORMAT_VERSION};
 use crate::{Disk, File};
 
-/// An empty directory is named for the format of the files beside it. It is checked before any of them is opened,
-/// because recovery would take a log of another format for a damaged one, and clear it away.
+/// An empty directory is named for the format of the files beside it. It is checked before any of
+/// them is opened, because recovery would take a log of another format for a damaged one, and clear
+/// it away.
 const FORMAT_MARK: &str = "format-";
 
 pub struct Directory {
@@ -30,14 +31,20 @@ impl Directory {
         let lock = fs::File::open(root).map_err(failed)?;
         match lock.try_lock() {
             Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(OpenError::DirectoryInUse(root.to_owned())),
+            Err(TryLockError::WouldBlock) => {
+                return Err(OpenError::DirectoryInUse(root.to_owned()));
+            }
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
         let directory = Directory { root: root.to_owned(), _lock: Some(lock) };
         let names = directory.list("").map_err(failed)?;
-        let mut formats = names.iter().filter_map(|name| name.strip_prefix(FORMAT_MARK)?.parse().ok());
+        let mut formats =
+            names.iter().filter_map(|name| name.strip_prefix(FORMAT_MARK)?.parse().ok());
         if let Some(other) = formats.find(|&format| format != FORMAT_VERSION) {
-            return Err(OpenError::Format { path: directory.root, source: DecodeError::Version(other) });
+            return Err(OpenError::Format {
+                path: directory.root,
+                source: DecodeError::Version(other),
+            });
         }
         create_durably(&root.join(format!("{FORMAT_MARK}{FORMAT_VERSION}"))).map_err(failed)?;
         Ok(directory)

@@ -1,7 +1,7 @@
 //! What travels on a connection between nodes: a greeting, and then frames.
 //!
-//! A frame is a length, a call's number, a status and a body. Replies carry the number of their request and
-//! may come in any order.
+//! A frame is a length, a call's number, a status and a body. Replies carry the number of their
+//! request and may come in any order.
 
 use std::io;
 use std::time::Duration;
@@ -21,15 +21,17 @@ pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
 const HEADER_BYTES: usize = 4 + 8 + 1;
 
-/// Calls are numbered from 1. A request with this number only tests the connection, and gets no reply.
+/// Calls are numbered from 1. A request with this number only tests the connection, and gets no
+/// reply.
 pub const NO_CALL: u64 = 0;
 
 /// Frames are gathered into one write up to this size, and larger bodies are written in place.
 const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
-/// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and then
-/// stays silent long after it has healed. It is also how long a partial partition lasts before a proxied connection.
+/// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and
+/// then stays silent long after it has healed. It is also how long a partial partition lasts before
+/// a proxied connection.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -51,7 +53,8 @@ pub enum Status {
     Ok = 0,
     Starting = 1,
     Garbled = 2,
-    /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as it is in every format.
+    /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as
+    /// it is in every format.
     Unwelcome = 3,
 }
 
@@ -110,7 +113,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             1 if length == 0 => Status::Starting,
             2 if length == 0 => Status::Garbled,
             3 if length <= limit => Status::Unwelcome,
-            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "not a message from a node")),
+            _ => {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "not a message from a node",
+                ));
+            }
         };
         self.fill(length).await?;
         let body = self.buffer.split_to(length).freeze();

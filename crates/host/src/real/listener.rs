@@ -20,10 +20,12 @@ use super::proxy;
 use super::threads::halt;
 use crate::Service;
 
-/// Past this many unanswered requests the connection is no longer read, and TCP holds the caller back.
+/// Past this many unanswered requests the connection is no longer read, and TCP holds the caller
+/// back.
 const MAX_UNANSWERED: usize = 32_768;
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
-/// A caller that is turned away calls again as soon as the connection ends, and would fill both logs.
+/// A caller that is turned away calls again as soon as the connection ends, and would fill both
+/// logs.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
@@ -51,9 +53,9 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
     frame::tune(&socket)?;
     let (socket, peers) = (Movable::new(socket), network.book.peers());
     let stream: Box<dyn Stream> = match &peers.tls {
-        Some(tls) => {
-            Box::new(timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??)
-        }
+        Some(tls) => Box::new(
+            timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??,
+        ),
         None => Box::new(socket),
     };
     let (source, sink) = tokio::io::split(stream);
@@ -69,13 +71,16 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
     } else if (to == network.node) == to_relay {
         return turn_away(sink, format!("{from} wanted {to}, and this is {}", network.node)).await;
     } else if greeting.seat != peers.seat_of(from) {
-        // Were a machine that has been replaced to come back, the council would have two members with one vote.
+        // Were a machine that has been replaced to come back, the council would have two members
+        // with one vote.
         return turn_away(sink, format!("the topology has {from} at another address")).await;
     }
     let runtime = network.runtimes.of(greeting.service).clone();
     if to_relay {
         let caller = requests.into_source().unsplit(sink);
-        return runtime.spawn(async move { proxy::forward(caller, &peers, &greeting).await }).await?;
+        return runtime
+            .spawn(async move { proxy::forward(caller, &peers, &greeting).await })
+            .await?;
     }
     let serving = async move {
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
@@ -118,7 +123,9 @@ async fn dispatch(
         let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
         let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
             slot.send(match reply.unwrap_or_else(|_| panicked()) {
-                Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status: Status::Ok, body },
+                Some(body) if body.len() <= MAX_BODY_BYTES => {
+                    Frame { call, status: Status::Ok, body }
+                }
                 _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
             });
         });

@@ -44,7 +44,8 @@ pub enum OpenError {
     Threads(io::Error),
 }
 
-/// The host of a node that owns `directory` and listens on `address`. Its tasks run on the caller's runtime.
+/// The host of a node that owns `directory` and listens on `address`. Its tasks run on the caller's
+/// runtime.
 pub async fn open(
     node: NodeId,
     directory: &Path,
@@ -66,14 +67,19 @@ pub async fn open_divided(
     let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
     let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
     let socket = socket.map_err(cannot_listen)?;
-    // Every worker may call at the same moment, and one that finds the queue full takes this node to be cut off.
+    // Every worker may call at the same moment, and one that finds the queue full takes this node
+    // to be cut off.
     listen(&socket, Backlog::MAXALLOWABLE).map_err(|error| cannot_listen(error.into()))?;
     let book: AddressBook = peers.into();
     let threads = Threads::start(node, book.peers().nodes_beside(node))?;
     let network = TcpNetwork::new(node, book, threads.runtimes(streams));
-    // The first ping to a worker often comes just when it is busy. The others have too many callers for one thread.
-    let acceptor =
-        if matches!(node, NodeId::Worker(_)) { threads.heartbeats().clone() } else { Handle::current() };
+    // The first ping to a worker often comes just when it is busy. The others have too many callers
+    // for one thread.
+    let acceptor = if matches!(node, NodeId::Worker(_)) {
+        threads.heartbeats().clone()
+    } else {
+        Handle::current()
+    };
     let socket = {
         let _registers_there = acceptor.enter();
         TcpListener::from_std(socket).map_err(cannot_listen)?

@@ -1,7 +1,7 @@
 //! A socket that wakes the runtime which polls it.
 //!
-//! A connection's service is known only after a handshake, and by then a plain socket is tied to the runtime that
-//! accepted it.
+//! A connection's service is known only after a handshake, and by then a plain socket is tied to
+//! the runtime that accepted it.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -24,7 +24,9 @@ impl Movable {
 
     fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if self.runtime != Handle::current().id() {
-            *self = Movable::new(TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?);
+            *self = Movable::new(TcpStream::from_std(
+                self.socket.as_fd().try_clone_to_owned()?.into(),
+            )?);
         }
         Ok(Pin::new(&mut self.socket))
     }
@@ -41,7 +43,11 @@ impl AsyncRead for Movable {
 }
 
 impl AsyncWrite for Movable {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.get_mut().here()?.poll_write(context, bytes)
     }
 

@@ -1,6 +1,7 @@
 //! The [`Network`] over TCP: one connection for each node and service called, opened on first use.
 //!
-//! A gateway of thousands of workers could use up its file descriptors, so past half of them idle connections are closed.
+//! A gateway of thousands of workers could use up its file descriptors, so past half of them idle
+//! connections are closed.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -73,7 +74,8 @@ impl AddressBook {
     }
 }
 
-/// Mutual authentication. Every node's certificate bears [`Tls::NAME`], so a node can move to a new address.
+/// Mutual authentication. Every node's certificate bears [`Tls::NAME`], so a node can move to a new
+/// address.
 #[derive(Clone)]
 pub struct Tls {
     pub client: Arc<rustls::ClientConfig>,
@@ -105,7 +107,8 @@ impl TcpNetwork {
             book,
             runtimes,
             connections,
-            most_connections: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
+            most_connections: getrlimit(RLIMIT_NOFILE)
+                .map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
             cut_off,
             handlers,
         })
@@ -125,7 +128,8 @@ impl Network for TcpNetwork {
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
         let open = || {
             let (peers, from) = (self.book.peers(), self.node);
-            let greeting = Greeting { system: peers.system, from, seat: peers.seat_of(from), to, service };
+            let greeting =
+                Greeting { system: peers.system, from, seat: peers.seat_of(from), to, service };
             let cut_off = self.cut_off.lock().entry(to).or_default().clone();
             Connection::open(self.runtimes.of(service), self.book.clone(), greeting, cut_off)
         };
@@ -158,7 +162,9 @@ impl Network for TcpNetwork {
     }
 
     fn machine_of(&self, node: NodeId) -> MachineId {
-        MachineId(BuildHasherDefault::<DefaultHasher>::new().hash_one(self.book.peers().machine_of(node)))
+        MachineId(
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(self.book.peers().machine_of(node)),
+        )
     }
 }
 

@@ -1,9 +1,10 @@
 //! How each kind of thread asks Linux to schedule it.
 //!
-//! A commit passes through some twenty threads, and a dashboard through a few on every worker, each for
-//! microseconds. What they need is to run the moment that they wake, and niceness alone does not give that: it
-//! sets shares, and a woken thread still waits for the running one's time slice to end. Since Linux 6.12 a thread
-//! that asks for shorter slices than the running one preempts it. Older kernels ignore the request.
+//! A commit passes through some twenty threads, and a dashboard through a few on every worker, each
+//! for microseconds. What they need is to run the moment that they wake, and niceness alone does
+//! not give that: it sets shares, and a woken thread still waits for the running one's time slice
+//! to end. Since Linux 6.12 a thread that asks for shorter slices than the running one preempts it.
+//! Older kernels ignore the request.
 
 use std::time::Duration;
 
@@ -21,7 +22,8 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// Applies to the calling thread, and to any that it starts. A thread can never raise its priority again.
+    /// Applies to the calling thread, and to any that it starts. A thread can never raise its
+    /// priority again.
     #[allow(unsafe_code)]
     pub fn adopt(self) {
         super::bulk_cpus::leave();
@@ -43,8 +45,8 @@ impl Priority {
             sched_deadline: 0,
             sched_period: 0,
         };
-        // SAFETY: the kernel only reads `attributes`, whose size it is told. Thread 0 is the caller. A failure
-        // leaves the scheduling as it was, which costs only time.
+        // SAFETY: the kernel only reads `attributes`, whose size it is told. Thread 0 is the
+        // caller. A failure leaves the scheduling as it was, which costs only time.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
 }

@@ -1,8 +1,9 @@
-//! Opening a connection to a node: directly, or through a third machine when two cannot reach each other.
+//! Opening a connection to a node: directly, or through a third machine when two cannot reach each
+//! other.
 //!
-//! A proxy only passes bytes along, so to everything above it a proxied connection is a connection like any other. That is how
-//! a partial partition is survived without each protocol having to know of it, even when the only current copy of
-//! a slice lies behind it.
+//! A proxy only passes bytes along, so to everything above it a proxied connection is a connection
+//! like any other. That is how a partial partition is survived without each protocol having to know
+//! of it, even when the only current copy of a slice lies behind it.
 
 use std::io;
 use std::time::Duration;
@@ -34,8 +35,8 @@ pub struct Opened {
 
 /// The greeting has been sent. A refusal is believed only from the node's own machine.
 ///
-/// Once that machine has accepted the socket the way is open, and a slow handshake means only a busy process.
-/// Detours would then multiply the handshakes just when there are too many.
+/// Once that machine has accepted the socket the way is open, and a slow handshake means only a
+/// busy process. Detours would then multiply the handshakes just when there are too many.
 pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
     let direct = async {
         match connect(peers, greeting.to).await {
@@ -73,7 +74,11 @@ pub async fn direct_way_reopens(peers: &Peers, node: NodeId) {
 }
 
 /// On a proxy, for a caller whose greeting is for another node.
-pub async fn forward(mut caller: impl Stream, peers: &Peers, greeting: &Greeting) -> io::Result<()> {
+pub async fn forward(
+    mut caller: impl Stream,
+    peers: &Peers,
+    greeting: &Greeting,
+) -> io::Result<()> {
     let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??;
     caller.write_u8(0).await?;
     caller.flush().await?;

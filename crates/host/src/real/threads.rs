@@ -1,7 +1,8 @@
-//! Tasks on the node's runtime, heavy work on threads that yield to it, and heartbeats on a thread apart.
+//! Tasks on the node's runtime, heavy work on threads that yield to it, and heartbeats on a thread
+//! apart.
 //!
-//! On a saturated machine one turn through the runtime's ready tasks can take seconds. A thread that wants only
-//! microseconds is still run promptly, so a busy node is not taken for a dead one.
+//! On a saturated machine one turn through the runtime's ready tasks can take seconds. A thread
+//! that wants only microseconds is still run promptly, so a busy node is not taken for a dead one.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -21,7 +22,8 @@ const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
 
 pub struct Threads {
     protocol: Handle,
-    /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
+    /// Only its pool of blocking threads is used, which starts them on demand and lets them go when
+    /// idle.
     compute: Option<Runtime>,
     /// Likewise. Its threads are apart because they may be kept to the bulk CPU set.
     bulk: Option<Runtime>,
@@ -40,7 +42,8 @@ impl RuntimeHandles {
     pub fn of(&self, service: Service) -> &Handle {
         match service {
             Service::Ping => &self.heartbeats,
-            // These carry megabytes, which a commit must not wait for, and queries, which must not wait for commits.
+            // These carry megabytes, which a commit must not wait for, and queries, which must not
+            // wait for commits.
             Service::Query | Service::Bulk | Service::Transfer | Service::Admin => &self.streams,
             Service::Raft
             | Service::Council
@@ -65,10 +68,17 @@ impl Threads {
                 .map(Some)
                 .map_err(OpenError::Threads)
         };
-        let (compute, bulk, bulk_cpus) = (pool("compute")?, pool("bulk")?, Arc::new(BulkCpuSet::new()));
-        let apart =
-            || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
-        let heartbeats = (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
+        let (compute, bulk, bulk_cpus) =
+            (pool("compute")?, pool("bulk")?, Arc::new(BulkCpuSet::new()));
+        let apart = || {
+            Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("heartbeats")
+                .enable_all()
+                .build()
+        };
+        let heartbeats =
+            (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
         Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats })
     }
 
@@ -81,7 +91,11 @@ impl Threads {
     }
 
     pub fn runtimes(&self, streams: Handle) -> RuntimeHandles {
-        RuntimeHandles { protocol: self.protocol.clone(), heartbeats: self.heartbeats().clone(), streams }
+        RuntimeHandles {
+            protocol: self.protocol.clone(),
+            heartbeats: self.heartbeats().clone(),
+            streams,
+        }
     }
 
     pub fn heartbeats(&self) -> &Handle {
@@ -126,8 +140,8 @@ fn spawn_or_halt(runtime: &Handle, task: BoxFuture<'static, ()>) -> AbortHandle 
         .abort_handle()
 }
 
-/// A panic in protocol code may have left its state half changed, and a node that limps on with a dead task
-/// is worse than one that its peers can replace.
+/// A panic in protocol code may have left its state half changed, and a node that limps on with a
+/// dead task is worse than one that its peers can replace.
 pub fn halt() -> ! {
     std::process::exit(70)
 }

@@ -87,7 +87,8 @@ impl Contents {
                     for (nth, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
                         let kept = [0, sector.len(), dice.roll(0..=sector.len() as u64) as usize];
                         let kept = &sector[..kept[dice.roll(0..=2) as usize]];
-                        Edit::Write(offset + nth * SECTOR_BYTES, kept.to_vec()).apply(&mut self.durable);
+                        Edit::Write(offset + nth * SECTOR_BYTES, kept.to_vec())
+                            .apply(&mut self.durable);
                     }
                 }
                 _ => crate::probe!("disk: an unsynced write is lost"),
@@ -118,7 +119,8 @@ impl SimulatedDisk {
         let paths: BTreeSet<String> =
             device.names.keys().chain(device.durable_names.keys()).cloned().collect();
         let survivor = |path: String| {
-            let names = if self.dice.roll(0..=1) == 0 { &device.names } else { &device.durable_names };
+            let names =
+                if self.dice.roll(0..=1) == 0 { &device.names } else { &device.durable_names };
             let inode = names.get(&path)?.clone();
             inode.lock().lose_unsynced(&self.dice);
             Some((path, inode))
@@ -134,15 +136,23 @@ impl SimulatedDisk {
     pub fn image(&self) -> DiskImage {
         let device = self.device.lock();
         DiskImage(
-            device.names.iter().map(|(path, inode)| (path.clone(), inode.lock().cached.clone())).collect(),
+            device
+                .names
+                .iter()
+                .map(|(path, inode)| (path.clone(), inode.lock().cached.clone()))
+                .collect(),
         )
     }
 
     /// Swaps in an old or empty disk. The node should be dead.
     pub fn restore(&self, image: DiskImage) {
-        let inode =
-            |bytes: Vec<u8>| Contents { cached: bytes.clone(), durable: bytes, ..Contents::default() };
-        let names = image.0.into_iter().map(|(path, bytes)| (path, Arc::new(Mutex::new(inode(bytes)))));
+        let inode = |bytes: Vec<u8>| Contents {
+            cached: bytes.clone(),
+            durable: bytes,
+            ..Contents::default()
+        };
+        let names =
+            image.0.into_iter().map(|(path, bytes)| (path, Arc::new(Mutex::new(inode(bytes)))));
         let mut device = self.device.lock();
         device.names = names.collect();
         device.durable_names = device.names.clone();
@@ -160,7 +170,8 @@ impl SimulatedDisk {
     }
 }
 
-/// The disk as one process sees it. A dead process's destructors still run here, and must change nothing.
+/// The disk as one process sees it. A dead process's destructors still run here, and must change
+/// nothing.
 #[derive(Clone)]
 struct Mount {
     disk: SimulatedDisk,
@@ -182,7 +193,11 @@ impl Mount {
         if !self.process.is_alive() {
             std::future::pending::<()>().await;
         }
-        if self.device()?.faults.syncs_fail { Err(io::Error::other("the sync failed")) } else { Ok(()) }
+        if self.device()?.faults.syncs_fail {
+            Err(io::Error::other("the sync failed"))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -204,7 +219,8 @@ impl Disk for Mount {
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
         let device = self.device()?;
-        let within = device.names.keys().map(|path| split(path)).filter(|(parent, _)| *parent == directory);
+        let within =
+            device.names.keys().map(|path| split(path)).filter(|(parent, _)| *parent == directory);
         Ok(within.map(|(_, name)| name.to_owned()).collect())
     }
 

@@ -1,7 +1,8 @@
 //! Many hosts in one thread, with every delay and fault drawn from one seed.
 //!
-//! The tasks of all nodes share a tokio runtime whose clock is paused, so time passes only when every task
-//! is waiting, and a minute of a quiet system takes milliseconds. The same seed gives the same run.
+//! The tasks of all nodes share a tokio runtime whose clock is paused, so time passes only when
+//! every task is waiting, and a minute of a quiet system takes milliseconds. The same seed gives
+//! the same run.
 
 mod disk;
 mod network;
@@ -30,14 +31,20 @@ use network::SimulatedNetwork;
 use process::{Panics, Process};
 
 /// Runs `scenario` to its end in a new world. A panic in any task fails the run.
-pub fn run<Scenario: Future>(seed: u64, scenario: impl FnOnce(World) -> Scenario) -> Scenario::Output {
+pub fn run<Scenario: Future>(
+    seed: u64,
+    scenario: impl FnOnce(World) -> Scenario,
+) -> Scenario::Output {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     #[cfg(tokio_unstable)]
     builder
         .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
         .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
-    let runtime =
-        builder.enable_time().start_paused(true).build().expect("a runtime without I/O always builds");
+    let runtime = builder
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .expect("a runtime without I/O always builds");
     let (panics, mut panicked) = mpsc::channel(1);
     let world = World::new(seed, panics);
     let output = runtime.block_on(async {
@@ -47,7 +54,8 @@ pub fn run<Scenario: Future>(seed: u64, scenario: impl FnOnce(World) -> Scenario
             output = AssertUnwindSafe(scenario(world.clone())).catch_unwind() => output,
         }
     });
-    // Handlers hold their hosts and hosts hold the world, so a world whose nodes live is never freed.
+    // Handlers hold their hosts and hosts hold the world, so a world whose nodes live is never
+    // freed.
     let _context = runtime.enter();
     world.running().into_iter().for_each(|node| world.kill(node));
     output.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
@@ -117,8 +125,8 @@ impl World {
         World { state: Arc::new(Mutex::new(state)), dice, panics, cuts: watch::Sender::default() }
     }
 
-    /// Starts a process for `node` on whatever its disk holds, killing any that was running. Start the
-    /// node's code inside [`Host::spawn`], so that it dies and pauses with the process.
+    /// Starts a process for `node` on whatever its disk holds, killing any that was running. Start
+    /// the node's code inside [`Host::spawn`], so that it dies and pauses with the process.
     pub fn boot(&self, node: impl Into<NodeId>) -> Host {
         let node = node.into();
         self.kill(node);
@@ -126,14 +134,16 @@ impl World {
         let process = Process::new(node, self.panics.clone(), scheduling, self.dice.clone());
         let disk = self.disk(node).mount(process.clone());
         let network = SimulatedNetwork::new(self.clone(), node, process.clone());
-        let mut host = Host::new(node, disk, network, Arc::new(process.clone()), self.roll(0..=u64::MAX));
+        let mut host =
+            Host::new(node, disk, network, Arc::new(process.clone()), self.roll(0..=u64::MAX));
         let mut state = self.state.lock();
         host.planted = state.planted;
         state.processes.insert(node, process);
         host
     }
 
-    /// Ends the process. What it wrote without syncing is still in the page cache, and still not durable.
+    /// Ends the process. What it wrote without syncing is still in the page cache, and still not
+    /// durable.
     pub fn kill(&self, node: impl Into<NodeId>) {
         self.process(node.into()).inspect(|process| process.kill());
     }
@@ -160,7 +170,12 @@ impl World {
 
     pub fn running(&self) -> Vec<NodeId> {
         let state = self.state.lock();
-        state.processes.iter().filter(|(_, process)| process.is_alive()).map(|(node, _)| *node).collect()
+        state
+            .processes
+            .iter()
+            .filter(|(_, process)| process.is_alive())
+            .map(|(node, _)| *node)
+            .collect()
     }
 
     /// Stops what `from` sends from reaching `to`.
@@ -255,7 +270,8 @@ impl World {
     fn packet_loss(&self, from: NodeId, to: NodeId) -> Option<tcp::Loss> {
         let (from, to) = (self.machine_of(from), self.machine_of(to));
         let state = self.state.lock();
-        let [sender, receiver] = [from, to].map(|it| state.packet_loss.get(&it).copied().unwrap_or_default());
+        let [sender, receiver] =
+            [from, to].map(|it| state.packet_loss.get(&it).copied().unwrap_or_default());
         let forward_percent = sender.outgoing_percent.max(receiver.incoming_percent);
         let backward_percent = receiver.outgoing_percent.max(sender.incoming_percent);
         (from != to && forward_percent + backward_percent > 0)

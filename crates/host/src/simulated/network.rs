@@ -1,5 +1,5 @@
-//! A network that behaves as the real one does over TCP: each connection keeps its order, a cut holds
-//! messages back until it heals or the connection gives up, and a dead process refuses.
+//! A network that behaves as the real one does over TCP: each connection keeps its order, a cut
+//! holds messages back until it heals or the connection gives up, and a dead process refuses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,14 +63,23 @@ impl Network for SimulatedNetwork {
         let connect = || {
             let (connection, calls) = mpsc::channel(MAX_QUEUED_CALLS);
             // The wire belongs to the world: what a process sent still arrives after it has died.
-            tokio::spawn(reporting(world.panics.clone(), carry(world.clone(), from, to, service, calls)));
+            tokio::spawn(reporting(
+                world.panics.clone(),
+                carry(world.clone(), from, to, service, calls),
+            ));
             Wire { calls: connection, tcp: Arc::default() }
         };
         let Wire { calls, tcp } =
             self.connections.lock().entry((to, service)).or_insert_with(connect).clone();
         let delivery = deliver(&world, &tcp, Direction::Request, from, to);
         let arrival = delivery.unwrap_or_else(|broken_at| broken_at) + world.latency();
-        let call = Call { arrival, is_lost: delivery.is_err(), listener: world.process(to), request, caller };
+        let call = Call {
+            arrival,
+            is_lost: delivery.is_err(),
+            listener: world.process(to),
+            request,
+            caller,
+        };
         let queued = calls.try_send(call).is_ok();
         Box::pin(async move {
             if !queued {
@@ -90,7 +99,14 @@ impl Network for SimulatedNetwork {
     }
 
     fn nodes(&self) -> Vec<NodeId> {
-        self.world.state.lock().processes.keys().copied().filter(|node| *node != NodeId::Operator).collect()
+        self.world
+            .state
+            .lock()
+            .processes
+            .keys()
+            .copied()
+            .filter(|node| *node != NodeId::Operator)
+            .collect()
     }
 
     fn machine_of(&self, node: NodeId) -> MachineId {
@@ -122,7 +138,13 @@ async fn passes(world: &World, from: NodeId, to: NodeId, since: Instant) -> bool
     timeout_at(since + CUT_LIMIT, cuts.wait_for(|cuts| !cuts.contains(&(from, to)))).await.is_ok()
 }
 
-async fn carry(world: World, from: NodeId, to: NodeId, service: Service, mut calls: mpsc::Receiver<Call>) {
+async fn carry(
+    world: World,
+    from: NodeId,
+    to: NodeId,
+    service: Service,
+    mut calls: mpsc::Receiver<Call>,
+) {
     while let Some(Call { arrival, is_lost, listener, request, caller }) = calls.recv().await {
         sleep_until(arrival).await;
         if is_lost || !passes(&world, from, to, arrival).await {

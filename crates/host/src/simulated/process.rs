@@ -22,15 +22,16 @@ use understudy_placement::NodeId;
 use super::Dice;
 use crate::{Handler, Service, Tasks};
 
-/// Where a task's panic goes, to be raised again by the run. The runtime's own way of stopping at a panic
-/// aborts the whole process if a task's destructor then wakes another.
+/// Where a task's panic goes, to be raised again by the run. The runtime's own way of stopping at a
+/// panic aborts the whole process if a task's destructor then wakes another.
 pub type Panics = mpsc::Sender<Box<dyn Any + Send>>;
 
 thread_local! {
     static RUNNING: Cell<Option<NodeId>> = const { Cell::new(None) };
 }
 
-/// The node whose code is running on this thread, so that a log shared by all can say who wrote each line.
+/// The node whose code is running on this thread, so that a log shared by all can say who wrote
+/// each line.
 pub fn current_node() -> Option<NodeId> {
     RUNNING.get()
 }
@@ -43,7 +44,8 @@ pub struct Process {
     dice: Dice,
 }
 
-/// How far a node's tasks stray from running at once and in order, as they would on several busy threads.
+/// How far a node's tasks stray from running at once and in order, as they would on several busy
+/// threads.
 #[derive(Clone, Debug)]
 pub struct Scheduling {
     /// The share of wake-ups in which a task is held back for a moment.
@@ -72,7 +74,12 @@ struct State {
 }
 
 impl Process {
-    pub(super) fn new(node: NodeId, panics: Panics, scheduling: Scheduling, dice: Dice) -> Arc<Process> {
+    pub(super) fn new(
+        node: NodeId,
+        panics: Panics,
+        scheduling: Scheduling,
+        dice: Dice,
+    ) -> Arc<Process> {
         Arc::new(Process { node, state: Mutex::default(), panics, scheduling, dice })
     }
 
@@ -88,7 +95,8 @@ impl Process {
     }
 
     pub fn kill(&self) {
-        let last = std::mem::replace(&mut *self.state.lock(), State { dead: true, ..State::default() });
+        let last =
+            std::mem::replace(&mut *self.state.lock(), State { dead: true, ..State::default() });
         last.tasks.iter().for_each(AbortHandle::abort);
         last.frozen.into_iter().for_each(Waker::wake);
     }
@@ -104,7 +112,10 @@ impl Process {
     }
 
     pub async fn unpaused(&self) {
-        poll_fn(|context| if self.freezes(context.waker()) { Poll::Pending } else { Poll::Ready(()) }).await;
+        poll_fn(
+            |context| if self.freezes(context.waker()) { Poll::Pending } else { Poll::Ready(()) },
+        )
+        .await;
     }
 
     fn lateness(&self) -> Option<Duration> {

@@ -55,7 +55,9 @@ impl Connection {
         let queued_behind = stalled_until.filter(|until| *until > now);
         let mut start = now;
         match (self.breaks_at, direction) {
-            (Some(at), _) if at > now => return queued_behind.filter(|until| *until < at).ok_or(at),
+            (Some(at), _) if at > now => {
+                return queued_behind.filter(|until| *until < at).ok_or(at);
+            }
             (Some(_), Direction::Reply) => return Err(now),
             (Some(_), Direction::Request) => {
                 let opening = time_to_open(dice, loss);
@@ -76,7 +78,8 @@ impl Connection {
 
 /// How long it takes to open a connection, or to fail to.
 fn time_to_open(dice: &Dice, loss: Loss) -> Result<Duration, Duration> {
-    let mut spent = transmit(dice, loss, SYN_TIMEOUT, SYN_LIMIT).acknowledged_after.ok_or(SYN_LIMIT)?;
+    let mut spent =
+        transmit(dice, loss, SYN_TIMEOUT, SYN_LIMIT).acknowledged_after.ok_or(SYN_LIMIT)?;
     for _ in 0..HANDSHAKE_ROUND_TRIPS {
         let round_trip = transmit(dice, loss, DATA_TIMEOUT, DATA_LIMIT).acknowledged_after;
         spent += round_trip.ok_or(spent + DATA_LIMIT)?;

@@ -1,4 +1,5 @@
-//! The catalogs of things that Understudy does not have. Clients ask, and the true answer is no rows.
+//! The catalogs of things that Understudy does not have. Clients ask, and the true answer is no
+//! rows.
 
 use understudy_dialect::SqlType;
 
@@ -7,13 +8,19 @@ use crate::Table;
 
 /// Each table's columns, in groups of one type.
 const ABSENT: &[(&str, &str)] = &[
-    ("pg_default_acl", "oid: oid defaclrole defaclnamespace; \"char\": defaclobjtype; text[]: defaclacl"),
+    (
+        "pg_default_acl",
+        "oid: oid defaclrole defaclnamespace; \"char\": defaclobjtype; text[]: defaclacl",
+    ),
     ("pg_enum", "oid: oid enumtypid; float4: enumsortorder; name: enumlabel"),
     (
         "pg_event_trigger",
         "oid: oid evtowner evtfoid; name: evtname evtevent; \"char\": evtenabled; text[]: evttags",
     ),
-    ("pg_extension", "oid: oid extowner extnamespace; name: extname; bool: extrelocatable; text: extversion"),
+    (
+        "pg_extension",
+        "oid: oid extowner extnamespace; name: extname; bool: extrelocatable; text: extversion",
+    ),
     (
         "pg_foreign_data_wrapper",
         "oid: oid fdwowner fdwhandler fdwvalidator; name: fdwname; text[]: fdwacl fdwoptions",
@@ -85,7 +92,8 @@ const ABSENT: &[(&str, &str)] = &[
 pub fn tables() -> Tables {
     let with_group = |table: Table<()>, group: &str| {
         let (type_name, names) = group.split_once(':').expect("a group starts with its type");
-        table.null(names, SqlType::from_name(type_name.trim()).expect("only known types are listed"))
+        table
+            .null(names, SqlType::from_name(type_name.trim()).expect("only known types are listed"))
     };
     let empty = |&(name, columns): &(_, &str)| {
         columns.split(';').fold(Table::new(name, |_| Vec::new()), with_group).finish()

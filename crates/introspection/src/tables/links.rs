@@ -18,10 +18,15 @@ fn indexes() -> Arc<dyn SystemTable> {
         Kind::Index { table, index } => Some((class.oid, *table, index.clone())),
         _ => None,
     };
-    let vector = |numbers: &[usize]| numbers.iter().map(usize::to_string).collect::<Vec<_>>().join(" ");
+    let vector =
+        |numbers: &[usize]| numbers.iter().map(usize::to_string).collect::<Vec<_>>().join(" ");
     let computed = |it: &Index| {
         Vec::from_iter(
-            it.keys.iter().zip(&it.columns).filter(|(_, column)| **column == 0).map(|(key, _)| &**key),
+            it.keys
+                .iter()
+                .zip(&it.columns)
+                .filter(|(_, column)| **column == 0)
+                .map(|(key, _)| &**key),
         )
         .join(", ")
     };
@@ -37,7 +42,9 @@ fn indexes() -> Arc<dyn SystemTable> {
         .column("indisunique", Bool, |(.., it)| it.is_unique)
         .column("indisprimary", Bool, |(.., it)| it.is_primary)
         .column("indnullsnotdistinct", Bool, |(.., it)| !it.nulls_are_distinct)
-        .column("indexprs", Text, move |(.., it)| Some(computed(it)).filter(|text| !text.is_empty()))
+        .column("indexprs", Text, move |(.., it)| {
+            Some(computed(it)).filter(|text| !text.is_empty())
+        })
         .column("indpred", Text, |(.., it)| it.predicate.clone())
         .fixed("indimmediate indisvalid indisready indislive", Bool, true)
         .fixed("indisexclusion indisclustered indcheckxmin indisreplident", Bool, false)
@@ -47,7 +54,9 @@ fn indexes() -> Arc<dyn SystemTable> {
 fn constraints() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
         let with_index = |it: TableConstraint| match (it.reference(), it.condition()) {
-            (Some(reference), _) => (all.referenced_index(reference).map_or(0, |index| index.oid), it),
+            (Some(reference), _) => {
+                (all.referenced_index(reference).map_or(0, |index| index.oid), it)
+            }
             (None, condition) => (condition.map_or(it.oid(), |_| 0), it),
         };
         TableConstraint::all(all.classes_where(|_| true)).into_iter().map(with_index).collect()
@@ -73,7 +82,9 @@ fn constraints() -> Arc<dyn SystemTable> {
         .column("condeferrable", Bool, |(_, it)| it.is_deferred())
         .column("condeferred", Bool, |(_, it)| it.is_deferred())
         .column("confrelid", Oid, |(_, it)| it.reference().map_or(0, |reference| reference.table))
-        .column("confkey", Int2.array(), |(_, it)| it.reference().map(|reference| reference.columns.clone()))
+        .column("confkey", Int2.array(), |(_, it)| {
+            it.reference().map(|reference| reference.columns.clone())
+        })
         .column("confupdtype", Letter, move |(_, it)| {
             letter(it.reference().map(|reference| reference.on_update))
         })

@@ -1,4 +1,5 @@
-//! The system tables, with the columns that they have in PostgreSQL 15, though not always in its order.
+//! The system tables, with the columns that they have in PostgreSQL 15, though not always in its
+//! order.
 
 mod absent;
 mod links;
@@ -80,11 +81,19 @@ impl TableConstraint {
     }
 
     fn condition(&self) -> Option<String> {
-        if let Rule::Check(condition) = &self.constraint().rule { Some(condition.clone()) } else { None }
+        if let Rule::Check(condition) = &self.constraint().rule {
+            Some(condition.clone())
+        } else {
+            None
+        }
     }
 
     fn reference(&self) -> Option<&crate::Reference> {
-        if let Rule::ForeignKey(reference) = &self.constraint().rule { Some(reference) } else { None }
+        if let Rule::ForeignKey(reference) = &self.constraint().rule {
+            Some(reference)
+        } else {
+            None
+        }
     }
 
     fn is_deferred(&self) -> bool {

@@ -1,5 +1,5 @@
-//! The catalogs of schemas, relations and their parts. Where PostgreSQL keeps an expression's tree, these keep
-//! its text.
+//! The catalogs of schemas, relations and their parts. Where PostgreSQL keeps an expression's tree,
+//! these keep its text.
 
 use std::sync::Arc;
 
@@ -60,7 +60,9 @@ fn classes() -> Arc<dyn SystemTable> {
         .column("relhasrules", Bool, |class| class.uses().is_some())
         // PostgreSQL enforces a foreign key with triggers on both tables, and `psql` looks for
         // foreign keys only on tables that are said to have triggers.
-        .column("relhastriggers", Bool, |class| class.is_referenced || class.references().next().is_some())
+        .column("relhastriggers", Bool, |class| {
+            class.is_referenced || class.references().next().is_some()
+        })
         .column("relispopulated", Bool, |class| {
             !matches!(class.kind, Kind::MaterializedView { is_populated: false, .. })
         })
@@ -69,7 +71,11 @@ fn classes() -> Arc<dyn SystemTable> {
         .column("reltuples", Float4, |class| class.rows.map_or(-1, |rows| rows as i64))
         .fixed("relpages relallvisible", Int4, 0)
         .fixed("reltype reloftype relfilenode reltablespace reltoastrelid relrewrite", Oid, 0)
-        .fixed("relisshared relhassubclass relrowsecurity relforcerowsecurity relispartition", Bool, false)
+        .fixed(
+            "relisshared relhassubclass relrowsecurity relforcerowsecurity relispartition",
+            Bool,
+            false,
+        )
         .null("relacl", Text.array())
         .column("reloptions", Text.array(), |class| match &class.kind {
             Kind::View { options, .. } if !options.is_empty() => Some(options.clone()),
@@ -134,24 +140,26 @@ fn rules() -> Arc<dyn SystemTable> {
         .finish()
 }
 
-/// A view's rule is internal to the view, and depends on the relations that it reads. A sequence depends on its column.
+/// A view's rule is internal to the view, and depends on the relations that it reads. A sequence
+/// depends on its column.
 fn dependencies() -> Arc<dyn SystemTable> {
-    let list =
-        |all: &Arc<Inventory>| {
-            let mut rows = Vec::new();
-            for class in all.classes.values() {
-                let used = class.uses().into_iter().flat_map(|uses| uses.iter().chain([&class.oid]));
-                rows.extend(used.map(|&used| {
-                    (PG_REWRITE, class.oid, (used, 0), if used == class.oid { "i" } else { "n" })
-                }));
-                if let Some((table, number)) = class.sequence().and_then(|sequence| sequence.owner) {
-                    let identity =
-                        all.classes.get(&table).and_then(|table| table.column(number)?.is_always_generated);
-                    rows.push((PG_CLASS, class.oid, (table, number), identity.map_or("a", |_| "i")));
-                }
+    let list = |all: &Arc<Inventory>| {
+        let mut rows = Vec::new();
+        for class in all.classes.values() {
+            let used = class.uses().into_iter().flat_map(|uses| uses.iter().chain([&class.oid]));
+            rows.extend(used.map(|&used| {
+                (PG_REWRITE, class.oid, (used, 0), if used == class.oid { "i" } else { "n" })
+            }));
+            if let Some((table, number)) = class.sequence().and_then(|sequence| sequence.owner) {
+                let identity = all
+                    .classes
+                    .get(&table)
+                    .and_then(|table| table.column(number)?.is_always_generated);
+                rows.push((PG_CLASS, class.oid, (table, number), identity.map_or("a", |_| "i")));
             }
-            rows
-        };
+        }
+        rows
+    };
     Table::new("pg_depend", list)
         .column("classid", Oid, |(catalog, ..)| *catalog)
         .column("objid", Oid, |(_, object, ..)| *object)
@@ -165,10 +173,12 @@ fn dependencies() -> Arc<dyn SystemTable> {
 
 fn comments() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
-        let schemas = all.schemas.values().map(|schema| (schema.oid, PG_NAMESPACE, 0, &schema.comment));
+        let schemas =
+            all.schemas.values().map(|schema| (schema.oid, PG_NAMESPACE, 0, &schema.comment));
         let relations = all.classes.values().flat_map(|class| {
-            let comments =
-                [&class.comment].into_iter().chain(class.columns.iter().map(|column| &column.comment));
+            let comments = [&class.comment]
+                .into_iter()
+                .chain(class.columns.iter().map(|column| &column.comment));
             comments.enumerate().map(|(number, comment)| (class.oid, PG_CLASS, number, comment))
         });
         schemas

@@ -1,4 +1,5 @@
-//! The catalogs that describe the whole system: its one database, its roles and the session's settings.
+//! The catalogs that describe the whole system: its one database, its roles and the session's
+//! settings.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -65,7 +66,8 @@ fn access_methods() -> Arc<dyn SystemTable> {
 /// Each role, with the variables that it has in every database.
 fn configured_roles(access: &Access) -> Vec<(Role, Option<Vec<String>>)> {
     let everywhere = access.variables.iter().filter(|set| !set.in_database);
-    let mut by_role: BTreeMap<_, _> = everywhere.map(|set| (set.role, set.assignments.clone())).collect();
+    let mut by_role: BTreeMap<_, _> =
+        everywhere.map(|set| (set.role, set.assignments.clone())).collect();
     access.roles.iter().map(|role| (role.clone(), by_role.remove(&role.oid))).collect()
 }
 

@@ -1,5 +1,5 @@
-//! `information_schema`. As in PostgreSQL it leaves out indexes, other sessions' temporary relations, and those
-//! on which the user has no privilege.
+//! `information_schema`. As in PostgreSQL it leaves out indexes, other sessions' temporary
+//! relations, and those on which the user has no privilege.
 
 use std::sync::Arc;
 
@@ -26,8 +26,9 @@ pub fn tables() -> Tables {
 }
 
 fn permitted(inventory: &Inventory) -> Vec<Arc<Class>> {
-    inventory
-        .classes_where(|class| !class.privileges.is_empty() && !inventory.is_others_temporary(&class.schema))
+    inventory.classes_where(|class| {
+        !class.privileges.is_empty() && !inventory.is_others_temporary(&class.schema)
+    })
 }
 
 fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
@@ -35,8 +36,13 @@ fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
 }
 
 /// Starts a table whose rows each carry the database's name, as all of these must.
-fn listing<T: Send + 'static>(name: &'static str, list: fn(&Inventory) -> Vec<T>) -> Table<(String, T)> {
-    Table::new(name, move |all| list(all).into_iter().map(|row| (all.database.clone(), row)).collect())
+fn listing<T: Send + 'static>(
+    name: &'static str,
+    list: fn(&Inventory) -> Vec<T>,
+) -> Table<(String, T)> {
+    Table::new(name, move |all| {
+        list(all).into_iter().map(|row| (all.database.clone(), row)).collect()
+    })
 }
 
 impl<T: Send + 'static> Table<(String, T)> {
@@ -71,7 +77,10 @@ fn schemata() -> Arc<dyn SystemTable> {
     .database("catalog_name")
     .column("schema_name", Name, |(_, (name, _))| name.clone())
     .column("schema_owner", Name, |(_, (_, owner))| owner.clone())
-    .null("default_character_set_catalog default_character_set_schema default_character_set_name", Name)
+    .null(
+        "default_character_set_catalog default_character_set_schema default_character_set_name",
+        Name,
+    )
     .null("sql_path", Text)
     .finish()
 }
@@ -107,8 +116,9 @@ fn views() -> Arc<dyn SystemTable> {
 }
 
 fn columns() -> Arc<dyn SystemTable> {
-    let of_type =
-        |read: fn(SqlType) -> Option<u32>| move |(_, it): &(String, Attribute)| read(it.column().sql_type);
+    let of_type = |read: fn(SqlType) -> Option<u32>| {
+        move |(_, it): &(String, Attribute)| read(it.column().sql_type)
+    };
     listing("information_schema.columns", |all| Attribute::all(shown(all)))
         .table_name(|it| &it.class)
         .column("column_name", Name, |(_, it)| it.column().name.clone())
@@ -144,7 +154,9 @@ fn columns() -> Arc<dyn SystemTable> {
         .fixed("is_self_referencing", Text, "NO")
         .column("is_identity", Text, |(_, it)| yes_or_no(it.column().is_always_generated.is_some()))
         .column("identity_generation", Text, |(_, it)| {
-            it.column().is_always_generated.map(|always| if always { "ALWAYS" } else { "BY DEFAULT" })
+            it.column()
+                .is_always_generated
+                .map(|always| if always { "ALWAYS" } else { "BY DEFAULT" })
         })
         .null("identity_start identity_increment identity_maximum identity_minimum", Text)
         .fixed("identity_cycle", Text, "NO")
@@ -176,7 +188,11 @@ fn precision(sql_type: SqlType) -> Option<u32> {
 }
 
 fn radix(sql_type: SqlType) -> Option<u32> {
-    sql_type.is_number().then_some(if sql_type.unconstrained() == SqlType::Numeric { 10 } else { 2 })
+    sql_type.is_number().then_some(if sql_type.unconstrained() == SqlType::Numeric {
+        10
+    } else {
+        2
+    })
 }
 
 fn scale(sql_type: SqlType) -> Option<u32> {
@@ -223,14 +239,17 @@ impl Usage {
 }
 
 fn key_columns() -> Arc<dyn SystemTable> {
-    let of_keys =
-        |all: &Inventory| Usage::all(all).into_iter().filter(|usage| usage.0.condition().is_none()).collect();
+    let of_keys = |all: &Inventory| {
+        Usage::all(all).into_iter().filter(|usage| usage.0.condition().is_none()).collect()
+    };
     listing::<Usage>("information_schema.key_column_usage", of_keys)
         .constraint_name(|usage| &usage.0)
         .table_name(|usage| &usage.0.class)
         .column("column_name", Name, |(_, usage)| usage.column_name())
         .column("ordinal_position", Int4, |(_, usage)| usage.1 + 1)
-        .column("position_in_unique_constraint", Int4, |(_, usage)| usage.0.reference().map(|_| usage.1 + 1))
+        .column("position_in_unique_constraint", Int4, |(_, usage)| {
+            usage.0.reference().map(|_| usage.1 + 1)
+        })
         .finish()
 }
 
@@ -238,20 +257,25 @@ fn key_columns() -> Arc<dyn SystemTable> {
 fn constraint_columns() -> Arc<dyn SystemTable> {
     let list = |all: &Inventory| {
         let used = |Usage(it, position)| match it.reference() {
-            Some(reference) => {
-                Some((all.classes.get(&reference.table)?.clone(), reference.columns[position], it.clone()))
-            }
+            Some(reference) => Some((
+                all.classes.get(&reference.table)?.clone(),
+                reference.columns[position],
+                it.clone(),
+            )),
             None => Some((it.class.clone(), it.constraint().columns[position], it)),
         };
         Usage::all(all).into_iter().filter_map(used).collect()
     };
-    listing::<(Arc<Class>, usize, TableConstraint)>("information_schema.constraint_column_usage", list)
-        .table_name(|(table, ..)| table)
-        .column("column_name", Name, |(_, (table, number, _))| {
-            table.column(*number).map(|column| column.name.clone())
-        })
-        .constraint_name(|(.., it)| it)
-        .finish()
+    listing::<(Arc<Class>, usize, TableConstraint)>(
+        "information_schema.constraint_column_usage",
+        list,
+    )
+    .table_name(|(table, ..)| table)
+    .column("column_name", Name, |(_, (table, number, _))| {
+        table.column(*number).map(|column| column.name.clone())
+    })
+    .constraint_name(|(.., it)| it)
+    .finish()
 }
 
 fn references() -> Arc<dyn SystemTable> {
@@ -268,8 +292,12 @@ fn references() -> Arc<dyn SystemTable> {
         .column("unique_constraint_schema", Name, |(_, (_, schema, _))| schema.clone())
         .column("unique_constraint_name", Name, |(_, (.., name))| name.clone())
         .fixed("match_option", Text, "NONE")
-        .column("update_rule", Text, |(_, (it, ..))| it.reference().map(|reference| reference.on_update))
-        .column("delete_rule", Text, |(_, (it, ..))| it.reference().map(|reference| reference.on_delete))
+        .column("update_rule", Text, |(_, (it, ..))| {
+            it.reference().map(|reference| reference.on_update)
+        })
+        .column("delete_rule", Text, |(_, (it, ..))| {
+            it.reference().map(|reference| reference.on_delete)
+        })
         .finish()
 }
 
@@ -296,6 +324,8 @@ fn checks() -> Arc<dyn SystemTable> {
     };
     listing::<TableConstraint>("information_schema.check_constraints", list)
         .constraint_name(|it| it)
-        .column("check_clause", Text, |(_, it)| it.condition().map(|condition| format!("(({condition}))")))
+        .column("check_clause", Text, |(_, it)| {
+            it.condition().map(|condition| format!("(({condition}))"))
+        })
         .finish()
 }

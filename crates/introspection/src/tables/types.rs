@@ -10,7 +10,8 @@ use crate::{SystemTable, Table};
 
 const DEFAULT_COLLATION: u32 = 100;
 /// All three compare bytes.
-pub const COLLATIONS: [(u32, &str); 3] = [(DEFAULT_COLLATION, "default"), (950, "C"), (951, "POSIX")];
+pub const COLLATIONS: [(u32, &str); 3] =
+    [(DEFAULT_COLLATION, "default"), (950, "C"), (951, "POSIX")];
 
 pub fn tables() -> Tables {
     vec![types(), collations()]
@@ -33,7 +34,10 @@ fn types() -> Arc<dyn SystemTable> {
         .fixed("typtype", Letter, "b")
         .column("typcategory", Letter, |it| category(*it))
         .column("typispreferred", Bool, |it| {
-            matches!(it, Bool | Text | Oid | SqlType::Float8 | SqlType::TimestampTz | SqlType::Interval)
+            matches!(
+                it,
+                Bool | Text | Oid | SqlType::Float8 | SqlType::TimestampTz | SqlType::Interval
+            )
         })
         .fixed("typisdefined", Bool, true)
         .fixed("typdelim", Letter, ",")

@@ -66,7 +66,8 @@ fn indexes() -> Arc<dyn SystemTable> {
 
 /// Tools join it to find row counts. None of its other counters is kept, so each is null.
 fn table_statistics() -> Arc<dyn SystemTable> {
-    let is_users = |class: &Class| class.is_table() && !SYSTEM_SCHEMAS.contains(&class.schema.as_str());
+    let is_users =
+        |class: &Class| class.is_table() && !SYSTEM_SCHEMAS.contains(&class.schema.as_str());
     Table::new("pg_stat_user_tables", move |all| all.classes_where(is_users))
         .column("relid", Oid, |table| table.oid)
         .column("schemaname", Name, |table| table.schema.clone())

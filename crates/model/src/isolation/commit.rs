@@ -24,8 +24,10 @@ impl Isolation {
     }
 
     fn is_prepared(&self, it: &Transaction) -> bool {
-        let all = SLICES.into_iter().all(|row| it.acknowledged.has(row) || !self.takes_part(it, row));
-        let enough = all || (it.acknowledged.has_rows() && !self.keeps(Rule::PrepareEverywhereFirst));
+        let all =
+            SLICES.into_iter().all(|row| it.acknowledged.has(row) || !self.takes_part(it, row));
+        let enough =
+            all || (it.acknowledged.has_rows() && !self.keeps(Rule::PrepareEverywhereFirst));
         it.phase == Phase::Preparing && enough
     }
 
@@ -42,7 +44,9 @@ impl Isolation {
     pub(super) fn prepare(&self, state: &mut State, me: usize, row: Object) -> Taken {
         let meets_read_set = state.other(me, |other| other.read_sets.has(row)).is_some();
         let mine = &mut state[me];
-        require(mine.phase == Phase::Preparing && self.takes_part(mine, row) && !mine.prepared.has(row))?;
+        require(
+            mine.phase == Phase::Preparing && self.takes_part(mine, row) && !mine.prepared.has(row),
+        )?;
         mine.prepared.add(row);
         if self.sends_read_set(mine, row) {
             mine.read_sets.add(row);
@@ -59,7 +63,9 @@ impl Isolation {
 
     pub(super) fn abort_readers(&self, state: &mut State, me: usize, row: Object) -> Taken {
         require(state[me].owes_aborts.has(row))?;
-        while let Some(reader) = state.other(me, |other| other.read_sets.has(row) && !other.is_decided()) {
+        while let Some(reader) =
+            state.other(me, |other| other.read_sets.has(row) && !other.is_decided())
+        {
             state.abort(reader);
         }
         state[me].owes_aborts.remove(row);
@@ -68,12 +74,14 @@ impl Isolation {
 
     pub(super) fn acknowledge(&self, state: &mut State, me: usize, row: Object) -> Taken {
         let mine = state[me];
-        let is_due = mine.prepared.has(row) && !mine.owes_aborts.has(row) && !mine.acknowledged.has(row);
+        let is_due =
+            mine.prepared.has(row) && !mine.owes_aborts.has(row) && !mine.acknowledged.has(row);
         require(mine.phase == Phase::Preparing && is_due)?;
         if mine.read_sets.has(row) {
             let is_unresolved =
                 |it: &Transaction| it.writes.has(row) && it.prepared.has(row) && it.locks.has(row);
-            let writer = state.other(me, is_unresolved).filter(|_| self.keeps(Rule::AwaitEarlierWriters));
+            let writer =
+                state.other(me, is_unresolved).filter(|_| self.keeps(Rule::AwaitEarlierWriters));
             wait_for(writer, self.keeps(Rule::ReportReadSetWaits))?;
             if state.has_changed(row, mine.snapshot, state.now) {
                 state.abort(me);
@@ -88,9 +96,12 @@ impl Isolation {
     pub(super) fn prepare_catalog(&self, state: &mut State, me: usize) -> Taken {
         let mine = state[me];
         require(
-            self.is_prepared(&mine) && self.prepares_catalog(&mine) && !mine.prepared.has(Object::Catalog),
+            self.is_prepared(&mine)
+                && self.prepares_catalog(&mine)
+                && !mine.prepared.has(Object::Catalog),
         )?;
-        let rival = state.other(me, |other| other.prepared.has(Object::Catalog) && !other.is_decided());
+        let rival =
+            state.other(me, |other| other.prepared.has(Object::Catalog) && !other.is_decided());
         if rival.is_some() || state.has_changed(Object::Catalog, mine.catalog_snapshot, state.now) {
             state.abort(me);
         } else {
@@ -151,6 +162,7 @@ impl Isolation {
     fn is_stale(&self, state: &State, me: usize, object: Object, upto: u8) -> bool {
         let is_catalog = object == Object::Catalog;
         let read_at = if is_catalog { state[me].catalog_snapshot } else { state[me].snapshot };
-        (!is_catalog || self.keeps(Rule::ValidateTheCatalog)) && state.has_changed(object, read_at, upto)
+        (!is_catalog || self.keeps(Rule::ValidateTheCatalog))
+            && state.has_changed(object, read_at, upto)
     }
 }

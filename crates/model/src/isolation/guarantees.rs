@@ -16,15 +16,25 @@ pub enum Guarantee {
 
 impl Guarantee {
     /// Every guarantee.
-    pub const ALL: [Guarantee; 4] =
-        [Self::OneSnapshot, Self::Serializable, Self::ReadersNeverWaitForDdl, Self::NoHiddenDeadlock];
+    pub const ALL: [Guarantee; 4] = [
+        Self::OneSnapshot,
+        Self::Serializable,
+        Self::ReadersNeverWaitForDdl,
+        Self::NoHiddenDeadlock,
+    ];
 
     /// The name under which the checker reports it.
     pub fn name(self) -> &'static str {
         match self {
-            Self::OneSnapshot => "all that a transaction sees, of rows and the catalog, was true at one time",
-            Self::Serializable => "all that a committed writer saw was true just before its timestamp",
-            Self::ReadersNeverWaitForDdl => "no snapshot and no plain read waits for a change of the catalog",
+            Self::OneSnapshot => {
+                "all that a transaction sees, of rows and the catalog, was true at one time"
+            }
+            Self::Serializable => {
+                "all that a committed writer saw was true just before its timestamp"
+            }
+            Self::ReadersNeverWaitForDdl => {
+                "no snapshot and no plain read waits for a change of the catalog"
+            }
             Self::NoHiddenDeadlock => "until all have ended, somebody can go on without a timeout",
         }
     }
@@ -42,12 +52,16 @@ pub(super) fn properties() -> Vec<Property<Isolation>> {
         }),
         Property::always(Guarantee::ReadersNeverWaitForDdl.name(), no_reader_waits_for_ddl),
         Property::always(Guarantee::NoHiddenDeadlock.name(), can_go_on),
-        Property::sometimes("DDL with a plain read commits beside another writer", |_, state: &State| {
-            let committed = || state.transactions.iter().filter(|it| it.phase == Phase::Committed);
-            let sent_read_set = |it: &Transaction| has_more(it.prepared, it.writes);
-            committed().count() > 1
-                && committed().any(|it| it.writes.has(Object::Catalog) && sent_read_set(it))
-        }),
+        Property::sometimes(
+            "DDL with a plain read commits beside another writer",
+            |_, state: &State| {
+                let committed =
+                    || state.transactions.iter().filter(|it| it.phase == Phase::Committed);
+                let sent_read_set = |it: &Transaction| has_more(it.prepared, it.writes);
+                committed().count() > 1
+                    && committed().any(|it| it.writes.has(Object::Catalog) && sent_read_set(it))
+            },
+        ),
     ]
 }
 
@@ -68,7 +82,10 @@ fn no_reader_waits_for_ddl(model: &Isolation, state: &State) -> bool {
 }
 
 fn can_go_on(model: &Isolation, state: &State) -> bool {
-    let can_step =
-        |me| ordinary_steps().chain([Step::LoseDeadlock]).any(|step| model.after(state, me, step).is_ok());
+    let can_step = |me| {
+        ordinary_steps()
+            .chain([Step::LoseDeadlock])
+            .any(|step| model.after(state, me, step).is_ok())
+    };
     model.transactions().all(|me| state[me].is_decided()) || model.transactions().any(can_step)
 }

@@ -110,11 +110,17 @@ fn wait_for(blocker: Option<usize>, is_reported: bool) -> Taken {
 fn ordinary_steps() -> impl Iterator<Item = Step> {
     use Step::*;
     let on_rows = SLICES.into_iter().flat_map(|row| {
-        [Send(Statement::Lock(row)), Prepare(row), AbortReaders(row), Acknowledge(row), Resolve(row)]
+        [
+            Send(Statement::Lock(row)),
+            Prepare(row),
+            AbortReaders(row),
+            Acknowledge(row),
+            Resolve(row),
+        ]
     });
-    let on_all = Object::ALL
-        .into_iter()
-        .flat_map(|object| [Send(Statement::Read(object)), Send(Statement::Write(object)), Check(object)]);
+    let on_all = Object::ALL.into_iter().flat_map(|object| {
+        [Send(Statement::Read(object)), Send(Statement::Write(object)), Check(object)]
+    });
     [TakeSnapshot, AcquireLock, Answer, AskToCommit, PrepareCatalog, TakeTimestamp, Decide]
         .into_iter()
         .chain(on_rows)
@@ -190,7 +196,8 @@ impl Model for Isolation {
                 Phase::Committed | Phase::Aborted => {
                     actions.extend(SLICES.map(|row| (me, Step::Resolve(row))))
                 }
-                _ => actions.extend(ordinary_steps().chain([Step::LoseDeadlock]).map(|step| (me, step))),
+                _ => actions
+                    .extend(ordinary_steps().chain([Step::LoseDeadlock]).map(|step| (me, step))),
             }
         }
     }

@@ -132,9 +132,12 @@ impl State {
         self.last_writer(object, at, |_| true)
     }
 
-    /// What the object's slice, or the council, answers. A slice knows only of what it has prepared.
+    /// What the object's slice, or the council, answers. A slice knows only of what it has
+    /// prepared.
     pub fn stored_version(&self, object: Object, at: Timestamp) -> Version {
-        self.last_writer(object, at, |writer| object == Object::Catalog || writer.prepared.has(object))
+        self.last_writer(object, at, |writer| {
+            object == Object::Catalog || writer.prepared.has(object)
+        })
     }
 
     /// Whether the object's slice, or the council, knows of a commit to it in `(after, upto]`.
@@ -142,9 +145,15 @@ impl State {
         self.stored_version(object, after) != self.stored_version(object, upto)
     }
 
-    fn last_writer(&self, object: Object, at: Timestamp, is_known: impl Fn(&Transaction) -> bool) -> Version {
+    fn last_writer(
+        &self,
+        object: Object,
+        at: Timestamp,
+        is_known: impl Fn(&Transaction) -> bool,
+    ) -> Version {
         let has_written = |it: &Transaction| it.phase == Phase::Committed && it.writes.has(object);
-        let writers = (0..MAX_TRANSACTIONS).filter(|&it| has_written(&self[it]) && is_known(&self[it]));
+        let writers =
+            (0..MAX_TRANSACTIONS).filter(|&it| has_written(&self[it]) && is_known(&self[it]));
         writers.filter(|&it| self[it].timestamp <= at).max_by_key(|&it| self[it].timestamp)
     }
 
@@ -158,7 +167,15 @@ impl State {
     pub fn commit(&mut self, me: usize) {
         let Transaction { timestamp, writes, locks, prepared, seen, .. } = self[me];
         let phase = Phase::Committed;
-        self[me] = Transaction { phase, timestamp, writes, locks, prepared, seen, ..Transaction::default() };
+        self[me] = Transaction {
+            phase,
+            timestamp,
+            writes,
+            locks,
+            prepared,
+            seen,
+            ..Transaction::default()
+        };
     }
 }
 

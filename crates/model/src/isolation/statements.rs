@@ -12,7 +12,10 @@ pub(super) fn await_final(state: &State, me: usize, object: Object, at: Timestam
         _ => other.phase == Phase::Stamped && other.timestamp <= at,
     };
     let is_in_doubt = |other: &Transaction| {
-        other.writes.has(object) && other.prepared.has(object) && !other.is_decided() && may_precede(other)
+        other.writes.has(object)
+            && other.prepared.has(object)
+            && !other.is_decided()
+            && may_precede(other)
     };
     wait_for(state.other(me, is_in_doubt), false)
 }
@@ -21,7 +24,9 @@ impl Isolation {
     pub(super) fn take_snapshot(&self, state: &mut State, me: usize) -> Taken {
         // Transactions with equal bounds are interchangeable, so they may as well begin in order.
         let follows_twin = me > 0 && self.statements[me - 1] == self.statements[me];
-        require(state[me].phase == Phase::Idle && !(follows_twin && state[me - 1].phase == Phase::Idle))?;
+        require(
+            state[me].phase == Phase::Idle && !(follows_twin && state[me - 1].phase == Phase::Idle),
+        )?;
         let now = state.now;
         await_final(state, me, Object::Catalog, now)?;
         (state[me].phase, state[me].snapshot, state[me].catalog_snapshot) = (Phase::Open, now, now);
@@ -50,7 +55,8 @@ impl Isolation {
 
     pub(super) fn answer(&self, state: &mut State, me: usize) -> Taken {
         let Phase::Waiting(statement) = state[me].phase else { return require(false) };
-        let (Statement::Read(object) | Statement::Lock(object) | Statement::Write(object)) = statement;
+        let (Statement::Read(object) | Statement::Lock(object) | Statement::Write(object)) =
+            statement;
         let Transaction { snapshot, catalog_snapshot, locks, writes, .. } = state[me];
         let version = if object == Object::Catalog {
             state.stored_version(object, catalog_snapshot)

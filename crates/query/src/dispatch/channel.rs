@@ -1,7 +1,7 @@
 //! `datafusion-distributed`'s calls, carried over our own network instead of gRPC.
 //!
-//! That spares every worker a port and a second set of certificates, and gives the library what it lacks: its
-//! calls fail when a worker falls silent.
+//! That spares every worker a port and a second set of certificates, and gives the library what it
+//! lacks: its calls fail when a worker falls silent.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -12,8 +12,9 @@ use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::metrics::ExecutionPlanMetricsSet;
 use datafusion_distributed::{
-    ChannelResolver, CoordinatorToWorkerMsg, ExecuteTaskRequest, GetWorkerInfoRequest, GetWorkerInfoResponse,
-    ProducerHead, SetPlanRequest, TaskKey, WorkerChannel, WorkerToCoordinatorMsg,
+    ChannelResolver, CoordinatorToWorkerMsg, ExecuteTaskRequest, GetWorkerInfoRequest,
+    GetWorkerInfoResponse, ProducerHead, SetPlanRequest, TaskKey, WorkerChannel,
+    WorkerToCoordinatorMsg,
 };
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -72,7 +73,8 @@ pub(crate) fn url_of(worker: WorkerId) -> Url {
 #[async_trait]
 impl ChannelResolver for Channels {
     async fn get_worker_client_for_url(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
-        let worker = url.path().parse().map_err(|_| internal_datafusion_err!("{url} names no worker"))?;
+        let worker =
+            url.path().parse().map_err(|_| internal_datafusion_err!("{url} names no worker"))?;
         Ok(Box::new(Channel { channels: self.clone(), worker: WorkerId(worker) }))
     }
 }
@@ -127,14 +129,16 @@ impl WorkerChannel for Channel {
             ProducerHead::BroadcastExec { output_partitions } => {
                 (Head::Broadcast { partitions: output_partitions }, PAGE_BYTES / 4)
             }
-            ProducerHead::RepartitionExec { partitioning } => {
-                (Head::Repartition { encoded: partitioning.encode(context)?.into() }, PAGE_BYTES / 4)
-            }
+            ProducerHead::RepartitionExec { partitioning } => (
+                Head::Repartition { encoded: partitioning.encode(context)?.into() },
+                PAGE_BYTES / 4,
+            ),
         };
         let (worker, key, pool) = (self.worker, request.task_key.into(), self.channels.pool);
         let open = |partition| {
             let (caller, head) = (self.channels.caller.clone(), head.clone());
-            let open = move |handle| Request::Open { handle, key, head, partition, pool, page_bytes };
+            let open =
+                move |handle| Request::Open { handle, key, head, partition, pool, page_bytes };
             let opening = async move { caller.open(worker, open).await };
             opening.map_ok(Cursor::into_batches).err_into().try_flatten_stream().boxed()
         };
@@ -154,6 +158,10 @@ impl From<TaskKey> for StageTask {
 
 impl From<StageTask> for TaskKey {
     fn from(key: StageTask) -> TaskKey {
-        TaskKey { query_id: uuid::Uuid::from_u128(key.run), stage_id: key.stage, task_number: key.number }
+        TaskKey {
+            query_id: uuid::Uuid::from_u128(key.run),
+            stage_id: key.stage,
+            task_number: key.number,
+        }
     }
 }

@@ -9,7 +9,9 @@ use understudy_placement::WorkerId;
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::Node;
-use crate::transport::{Answer, Page, QueryId, Reply, Request, RowCounts, TaskHandle, decode_batches};
+use crate::transport::{
+    Answer, Page, QueryId, Reply, Request, RowCounts, TaskHandle, decode_batches,
+};
 
 /// One node's means of calling workers on behalf of one query.
 #[derive(Clone)]
@@ -27,7 +29,8 @@ pub(crate) struct RemoteTask {
     finished: bool,
 }
 
-/// A stream whose first page has arrived, and of which nothing has been used: it can still be given up for another.
+/// A stream whose first page has arrived, and of which nothing has been used: it can still be given
+/// up for another.
 pub(crate) struct Cursor {
     remote_task: RemoteTask,
     first: Page,
@@ -61,7 +64,10 @@ impl Caller {
 impl RemoteTask {
     fn accept(&mut self, reply: Reply) -> Result<Page, Failure> {
         let Reply::Page(page) = reply else {
-            return Err(Failure::internal(format!("{} sent something other than rows", self.worker)));
+            return Err(Failure::internal(format!(
+                "{} sent something other than rows",
+                self.worker
+            )));
         };
         self.finished = page.last;
         Ok(page)
@@ -79,14 +85,16 @@ impl Drop for RemoteTask {
 impl Cursor {
     /// Each page is asked for as soon as the one before it is taken up.
     pub fn into_batches(self) -> Batches {
-        let first: BoxFuture<'static, Answer> = Box::pin(std::future::ready(Ok(Reply::Page(self.first))));
+        let first: BoxFuture<'static, Answer> =
+            Box::pin(std::future::ready(Ok(Reply::Page(self.first))));
         let pages = futures::stream::try_unfold(
             (self.remote_task, Some(first)),
             |(mut remote_task, coming)| async move {
                 let Some(coming) = coming else { return Ok(None) };
                 let page = remote_task.accept(coming.await?)?;
                 let RemoteTask { caller, worker, handle, .. } = &remote_task;
-                let coming = (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*handle)));
+                let coming =
+                    (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*handle)));
                 caller.row_counts.add(page.counts);
                 let batches = futures::stream::iter(decode_batches(&page.batches)?).map(Ok);
                 datafusion::common::Result::<_>::Ok(Some((batches, (remote_task, coming))))

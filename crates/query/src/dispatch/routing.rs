@@ -25,8 +25,9 @@ const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
 
-/// A query is sent back to a worker that has died under it only if the other copy has failed it as often. If it
-/// then sees that worker die this many times, it is taken for the cause. A rolling restart counts once.
+/// A query is sent back to a worker that has died under it only if the other copy has failed it as
+/// often. If it then sees that worker die this many times, it is taken for the cause. A rolling
+/// restart counts once.
 const MAX_DEATHS_OF_A_WORKER: usize = 3;
 
 /// A query that is there whenever a worker dies may well be the cause.
@@ -51,8 +52,8 @@ pub(crate) struct RetryState {
 }
 
 impl RetryState {
-    /// Gives each slice to a current copy: the one that has failed least, then one that is not suspect, then the
-    /// acting primary, whose cache is warm.
+    /// Gives each slice to a current copy: the one that has failed least, then one that is not
+    /// suspect, then the acting primary, whose cache is warm.
     pub fn choose_copies<'r>(
         &self,
         node: &Node,
@@ -77,11 +78,14 @@ impl RetryState {
         self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
     }
 
-    /// Workers for up to `count` tasks that read no slice, from a random start so that queries share the load.
+    /// Workers for up to `count` tasks that read no slice, from a random start so that queries
+    /// share the load.
     pub fn pick(&self, node: &Node, map: &Map, count: usize) -> Vec<WorkerId> {
         let assignments = self.assign(node, map, map.layout.slices().iter().map(|slice| slice.id));
-        let mut workers: Vec<_> =
-            assignments.into_iter().map(|(worker, _)| (self.routing_cost(node, worker), worker)).collect();
+        let mut workers: Vec<_> = assignments
+            .into_iter()
+            .map(|(worker, _)| (self.routing_cost(node, worker), worker))
+            .collect();
         let best = workers.iter().map(|(routing_cost, _)| *routing_cost).min();
         workers.retain(|(routing_cost, _)| Some(*routing_cost) == best);
         let start = node.host.random() as usize % workers.len();
@@ -99,7 +103,8 @@ impl RetryState {
         !self.failures.is_empty()
     }
 
-    /// Whether to hold each task's rows at the gateway until the task has ended. A single failure is not worth the disk.
+    /// Whether to hold each task's rows at the gateway until the task has ended. A single failure
+    /// is not worth the disk.
     pub fn holds_rows(&self) -> bool {
         self.failures.values().sum::<usize>() >= 2
     }
@@ -117,8 +122,8 @@ impl RetryState {
         lost.len()
     }
 
-    /// Returns when it is time to try again. Gives the error for the client instead if that would not help: above all,
-    /// if the copies of one of `slices` are down.
+    /// Returns when it is time to try again. Gives the error for the client instead if that would
+    /// not help: above all, if the copies of one of `slices` are down.
     pub async fn recover(
         &mut self,
         failure: Failure,
@@ -131,8 +136,9 @@ impl RetryState {
         if matches!(failure, Failure::Lost(_))
             && self.count_deaths(node, failed_worker) >= MAX_DEATHS_OF_A_WORKER
         {
-            let message =
-                format!("{failed_worker} has died {MAX_DEATHS_OF_A_WORKER} times while running this query");
+            let message = format!(
+                "{failed_worker} has died {MAX_DEATHS_OF_A_WORKER} times while running this query"
+            );
             let detail = "The query may be the cause, so it is not tried again.";
             return Err(Failure::Sql(SqlState::SYSTEM_ERROR.error(message).with_detail(detail)));
         }
@@ -146,7 +152,9 @@ impl RetryState {
         };
         self.streak = Some((began, now));
         let is_damage = matches!(failure, Failure::Refused(_, TransactionError::Damaged { .. }));
-        if now - began > if is_damage { REPAIR_TIMEOUT } else { HUNG_AFTER } || self.streaks > MAX_STREAKS {
+        if now - began > if is_damage { REPAIR_TIMEOUT } else { HUNG_AFTER }
+            || self.streaks > MAX_STREAKS
+        {
             return Err(Failure::Sql(failure.into()));
         }
         await_copies(node, slices, failed_worker, began).await?;
@@ -157,7 +165,8 @@ impl RetryState {
     }
 }
 
-/// Waits while all the copies are silent of any of the slices that `failed_worker` holds, and fails once they are down.
+/// Waits while all the copies are silent of any of the slices that `failed_worker` holds, and fails
+/// once they are down.
 async fn await_copies(
     node: &Node,
     slices: &[SliceId],
@@ -167,14 +176,21 @@ async fn await_copies(
     let layout = node.council.map().layout.clone();
     let all = slices.iter().map(|&slice| layout.slice(slice));
     let held: Vec<_> = all
-        .filter(|slice_layout| [slice_layout.primary, slice_layout.fallback].contains(&failed_worker))
+        .filter(|slice_layout| {
+            [slice_layout.primary, slice_layout.fallback].contains(&failed_worker)
+        })
         .collect();
     loop {
         let map = node.council.map();
         let down = held.iter().find(|slice_layout| node.host.is_slice_down(&map, slice_layout.id));
         if let Some(slice_layout) = down.filter(|_| since.elapsed() >= MIN_OUTAGE_WAIT) {
-            let (slice, primary, fallback) = (slice_layout.id, slice_layout.primary, slice_layout.fallback);
-            return Err(Failure::Transaction(TransactionError::Unavailable { slice, primary, fallback }));
+            let (slice, primary, fallback) =
+                (slice_layout.id, slice_layout.primary, slice_layout.fallback);
+            return Err(Failure::Transaction(TransactionError::Unavailable {
+                slice,
+                primary,
+                fallback,
+            }));
         }
         let outage = |slice| map.roles(slice).copies().map(|copy| node.host.absence_of(copy)).min();
         if held.iter().all(|slice_layout| outage(slice_layout.id) < Some(DOUBTFUL_AFTER)) {
@@ -192,7 +208,8 @@ fn assign_by<'r, Cost: Ord>(
     let mut assignments: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (slice, roles) in slices {
         let copies = roles.copies().map(|copy| copy.worker);
-        let best = copies.min_by_key(|&worker| cost(worker)).expect("a slice has an acting primary");
+        let best =
+            copies.min_by_key(|&worker| cost(worker)).expect("a slice has an acting primary");
         assignments.entry(best).or_default().push((slice, roles.epoch));
     }
     assignments.into_iter().collect()

@@ -99,7 +99,8 @@ pub(crate) struct Scatter {
 type Opening<'f> = BoxFuture<'f, Result<Vec<Batches>, Failure>>;
 
 impl Scatter {
-    /// Streams that between them cover each of the requests' slices once, each as its first page arrives.
+    /// Streams that between them cover each of the requests' slices once, each as its first page
+    /// arrives.
     pub fn start(
         caller: Caller,
         job: Job,
@@ -109,9 +110,17 @@ impl Scatter {
     ) -> BoxStream<'static, Result<Batches>> {
         caller.node.hedge_budget.earn(requests.len());
         let (answered, started, usual) = (AtomicUsize::new(0), Instant::now(), OnceLock::new());
-        let scatter =
-            Arc::new(Scatter { caller, job, given, requests: requests.len(), answered, started, usual });
-        let run_with_failover = |request| scatter.clone().run_with_failover(request, retry_state.clone());
+        let scatter = Arc::new(Scatter {
+            caller,
+            job,
+            given,
+            requests: requests.len(),
+            answered,
+            started,
+            usual,
+        });
+        let run_with_failover =
+            |request| scatter.clone().run_with_failover(request, retry_state.clone());
         let answers: FuturesUnordered<_> = requests.into_iter().map(run_with_failover).collect();
         let streams = |streams: Vec<Batches>| futures::stream::iter(streams).map(Ok);
         answers
@@ -160,31 +169,43 @@ impl Scatter {
 
     fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest> {
         let map = self.caller.node.council.map();
-        let roles = |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
+        let roles =
+            |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
         let assignments = retry_state.choose_copies(&self.caller.node, slices.iter().map(roles));
-        assignments.into_iter().map(|assignment| TaskRequest { assignment, aggregator_plan: None }).collect()
+        assignments
+            .into_iter()
+            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
+            .collect()
     }
 
     /// Sends the requests, and waits for a first page from each.
     fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_> {
         let Job { fragment, ref view, leader, page_bytes, pool, .. } = self.job;
         let open = |TaskRequest { assignment: (worker, slices), aggregator_plan }| {
-            let (slices, plan) =
-                aggregator_plan.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
+            let (slices, plan) = aggregator_plan
+                .map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
             let leads = slices.iter().any(|&(slice, _)| slice == leader);
             let task = Task { fragment, view: view.clone(), slices, leads, pool };
             async move {
                 let (node, broadcasts) = (&self.caller.node, &self.job.broadcasts);
                 let run = |handle| {
                     let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
-                    Request::Run { handle, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
+                    Request::Run {
+                        handle,
+                        task: task.clone(),
+                        plan: plan.clone(),
+                        broadcasts,
+                        page_bytes,
+                    }
                 };
                 // Each worker's message is a copy of the plan.
                 understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
                 let batches = loop {
                     match self.caller.open(worker, &run).await {
                         Err(Failure::BroadcastMissing) => {
-                            node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
+                            node.broadcast_cache
+                                .send_missing(&node.peers, worker, broadcasts)
+                                .await?
                         }
                         outcome => break outcome?.into_batches(),
                     }
@@ -198,8 +219,9 @@ impl Scatter {
         try_join_all(requests.into_iter().map(open)).boxed()
     }
 
-    /// Ends when `worker` is late and the slices have other copies, with requests to those. A worker that answers
-    /// probes is late only if it straggles: otherwise the task is just long, and would be as long anywhere.
+    /// Ends when `worker` is late and the slices have other copies, with requests to those. A
+    /// worker that answers probes is late only if it straggles: otherwise the task is just long,
+    /// and would be as long anywhere.
     async fn hedge_when_due(
         &self,
         worker: WorkerId,

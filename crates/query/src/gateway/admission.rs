@@ -28,7 +28,8 @@ use crate::memory::MemoryMode;
 
 /// Where workers have this much memory, only joins, sorts and large groupings wait.
 const PLENTIFUL_MEMORY_BYTES: u64 = 1 << 30;
-/// With this many, short queries wait too. A waiting task costs timers and probes, so a backlog of them feeds itself.
+/// With this many, short queries wait too. A waiting task costs timers and probes, so a backlog of
+/// them feeds itself.
 const MANY_WORKERS: u64 = 256;
 const MAX_SHORT_TASKS: u64 = 1 << 15;
 const SLOT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -112,10 +113,17 @@ impl Admission {
         }
         if workers >= MANY_WORKERS {
             let most = (MAX_SHORT_TASKS / workers).max(8);
-            counts.entry(Demand::Short).and_modify(|count| *count = most.min(*count)).or_insert(most);
+            counts
+                .entry(Demand::Short)
+                .and_modify(|count| *count = most.min(*count))
+                .or_insert(most);
         }
-        let slots =
-            || counts.iter().map(|(&demand, &count)| (demand, FairQueue::new(count as usize))).collect();
+        let slots = || {
+            counts
+                .iter()
+                .map(|(&demand, &count)| (demand, FairQueue::new(count as usize)))
+                .collect()
+        };
         Admission { for_readers: slots(), for_lock_holders: slots() }
     }
 

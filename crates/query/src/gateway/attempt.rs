@@ -17,7 +17,8 @@ use crate::dispatch::{Assignment, Caller, RetryState};
 use crate::memory::MemoryMode;
 use crate::node::Node;
 use crate::operators::{
-    CacheDependency, Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running, nodes_of,
+    CacheDependency, Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running,
+    nodes_of,
 };
 use crate::planner::{Executor, PlanContext};
 use crate::pools::PriorityPool;
@@ -60,7 +61,8 @@ impl Attempt {
         executes: bool,
     ) -> Arc<Attempt> {
         let node = gateway.node.clone();
-        let query = QueryId { gateway: node.host.node, number: node.host.random(), user: queueing.user };
+        let query =
+            QueryId { gateway: node.host.node, number: node.host.random(), user: queueing.user };
         gateway.live.lock().insert(query);
         let may_reuse = reuse == Reuse::Allowed;
         // A transaction that has written sees rows of its own, which no other may be shown.
@@ -110,8 +112,8 @@ impl Attempt {
         Fragment { rows: self.gateway.feedback.rows_of(fragment), ..fragment.clone() }
     }
 
-    /// Tasks that are sure to outlast the quick pool stay out of it. There they would all start at once, and for
-    /// some milliseconds take every core from the commits and the short queries.
+    /// Tasks that are sure to outlast the quick pool stay out of it. There they would all start at
+    /// once, and for some milliseconds take every core from the commits and the short queries.
     pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
         if fragment.rows / self.context.layout.worker_count() as f64 >= ROWS_TO_OUTLAST_QUICK {
             PriorityPool::Steady
@@ -134,22 +136,26 @@ impl Attempt {
             }
         };
         match self.expected_pool() {
-            PriorityPool::Quick if self.gateway.admission.limits(Demand::Short) => {
-                nodes_of(plan).filter_map(Gather::of).map(of_reading).max().unwrap_or(Demand::Negligible)
-            }
+            PriorityPool::Quick if self.gateway.admission.limits(Demand::Short) => nodes_of(plan)
+                .filter_map(Gather::of)
+                .map(of_reading)
+                .max()
+                .unwrap_or(Demand::Negligible),
             PriorityPool::Quick => Demand::Negligible,
             PriorityPool::Steady => Demand::Steady,
             PriorityPool::Heavy | PriorityPool::Bulk => Demand::Heavy,
         }
     }
 
-    /// Starts a plan whose top runs at the gateway, once there is room for the work expected so far.
+    /// Starts a plan whose top runs at the gateway, once there is room for the work expected so
+    /// far.
     pub async fn execute(self: &Arc<Self>, plan: &Plan) -> Result<Batches> {
         if !self.context.executes {
             return Ok(futures::stream::empty().boxed());
         }
         let carries = |gather: &Gather| direct::can_validate_cache(self, &gather.fragment);
-        if !self.dependencies.are_validated() && !nodes_of(plan).filter_map(Gather::of).any(carries) {
+        if !self.dependencies.are_validated() && !nodes_of(plan).filter_map(Gather::of).any(carries)
+        {
             self.validate().await?;
         }
         let demand = self.demand_of(plan);
@@ -165,7 +171,11 @@ impl Attempt {
         let node = self.node();
         let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
         let batches = for_running(plan)?.execute(0, node.context(config))?.boxed();
-        Ok(if self.dependencies.are_validated() { batches } else { self.clone().once_validated(batches) })
+        Ok(if self.dependencies.are_validated() {
+            batches
+        } else {
+            self.clone().once_validated(batches)
+        })
     }
 
     pub(super) fn leave_admission(&self) {
@@ -183,7 +193,8 @@ impl Attempt {
         let most = self.context.tasks_for(fragment.rows, staged);
         let slices = fragment.slices(&self.context.layout);
         if slices.is_empty() {
-            let count = ((fragment.rows / self.context.tuning.rows_per_task) as usize).clamp(1, most);
+            let count =
+                ((fragment.rows / self.context.tuning.rows_per_task) as usize).clamp(1, most);
             return self
                 .retry_state
                 .pick(node, &map, count)
@@ -192,7 +203,9 @@ impl Attempt {
                 .collect();
         }
         let assignments = self.retry_state.assign(node, &map, slices);
-        let split = |(worker, slices): Assignment| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        let split = |(worker, slices): Assignment| {
+            slices.into_iter().map(move |slice| (worker, vec![slice]))
+        };
         if most > self.context.layout.worker_count() {
             assignments.into_iter().flat_map(split).collect()
         } else {
@@ -216,7 +229,8 @@ impl RunFragment for Attempt {
         if self.is_direct(&gather.fragment) || self.context.is_wide() {
             direct::gather(&self, gather, context)
         } else if self.retry_state.holds_rows() {
-            // Its tasks cannot be replaced singly, but at least they need not outlive a slow client.
+            // Its tasks cannot be replaced singly, but at least they need not outlive a slow
+            // client.
             let spool = Spool::new(self.node().state().runtime_env());
             Ok(spool.fill(staged::gather(self, gather)?).try_flatten_stream().boxed())
         } else {

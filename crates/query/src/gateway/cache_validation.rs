@@ -43,8 +43,9 @@ impl CacheDependencies {
 
     pub fn unvalidated(&self) -> Option<(ValidateCache, DependencyCount)> {
         let Recorded { all, validated } = &*self.0.lock();
-        (*validated < all.len())
-            .then(|| (ValidateCache { dependencies: all[*validated..].to_vec() }, DependencyCount(all.len())))
+        (*validated < all.len()).then(|| {
+            (ValidateCache { dependencies: all[*validated..].to_vec() }, DependencyCount(all.len()))
+        })
     }
 
     pub fn are_validated(&self) -> bool {
@@ -68,8 +69,10 @@ impl Attempt {
             return Ok(());
         }
         let plan = validate.plan(Arc::new(Schema::empty()), Vec::new());
-        let gather =
-            Gather { fragment: Fragment { id: self.context.next_fragment(), plan, rows: 0.0 }, order: None };
+        let gather = Gather {
+            fragment: Fragment { id: self.context.next_fragment(), plan, rows: 0.0 },
+            order: None,
+        };
         let context = self.node().context(self.node().config());
         direct::gather(self, &gather, &context)?.try_collect::<Vec<_>>().await?;
         self.dependencies.note_validated(upto);
@@ -80,7 +83,11 @@ impl Attempt {
         let tables = dependencies.iter().map(|dependency| dependency.table.id).collect();
         let changes = self.node().council.last_changed(tables).await;
         let changes = changes.map_err(|error| Failure::Transaction(error.into()))?;
-        match dependencies.iter().zip(changes).find(|(dependency, changed)| *changed > dependency.since) {
+        match dependencies
+            .iter()
+            .zip(changes)
+            .find(|(dependency, changed)| *changed > dependency.since)
+        {
             Some((dependency, _)) => Err(Failure::StaleCache(dependency.table.id)),
             None => Ok(()),
         }

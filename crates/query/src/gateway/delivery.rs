@@ -68,8 +68,12 @@ enum Policy {
 impl Delivery {
     pub fn new(plan: &LogicalPlan, client: Sender<RecordBatch>, gateway: &Gateway) -> Delivery {
         let runtime = gateway.node.state().runtime_env().clone();
-        let fields: Vec<_> =
-            plan.schema().fields().iter().map(|field| SortField::new(field.data_type().clone())).collect();
+        let fields: Vec<_> = plan
+            .schema()
+            .fields()
+            .iter()
+            .map(|field| SortField::new(field.data_type().clone()))
+            .collect();
         let policy = match RowConverter::new(fields) {
             _ if crate::reads(plan).is_empty() => Policy::Stream,
             Ok(converter) if may_stream(plan) => Policy::StreamWithReceipts(converter),
@@ -77,8 +81,10 @@ impl Delivery {
         };
         let reservation =
             MemoryConsumer::new("SentHashes").with_can_spill(true).register(&runtime.memory_pool);
-        let holds_rows = plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Sort(_))));
-        let may_suspend = matches!((&policy, holds_rows), (Policy::StreamWithReceipts(_), Ok(true)));
+        let holds_rows =
+            plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Sort(_))));
+        let may_suspend =
+            matches!((&policy, holds_rows), (Policy::StreamWithReceipts(_), Ok(true)));
         let memory_pressure = may_suspend.then(|| gateway.memory_pressure.clone());
         Delivery {
             client,
@@ -98,14 +104,17 @@ impl Delivery {
         mut batches: Batches,
     ) -> Result<Progress, Failure> {
         self.sent_hashes.sort_unstable();
-        let mut sent_before =
-            SentBefore { matched: vec![0; self.sent_hashes.len()], outstanding: self.sent_hashes.len() };
+        let mut sent_before = SentBefore {
+            matched: vec![0; self.sent_hashes.len()],
+            outstanding: self.sent_hashes.len(),
+        };
         let mut held = Spool::new(&self.runtime);
         let mut streaming = !matches!(self.policy, Policy::Hold) && !self.was_suspended;
         let mut unreserved_rows = 0;
         while let Some(mut batch) = batches.try_next().await? {
             if sent_before.outstanding > 0 {
-                batch = sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.sent_hashes)?;
+                batch =
+                    sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.sent_hashes)?;
             }
             unreserved_rows += batch.num_rows();
             held.push(batch)?;
@@ -141,10 +150,13 @@ impl Delivery {
     }
 
     pub async fn client_is_ready(&mut self) -> Result<(), Failure> {
-        std::future::poll_fn(|context| self.client.poll_ready(context)).await.map_err(Failure::internal)
+        std::future::poll_fn(|context| self.client.poll_ready(context))
+            .await
+            .map_err(Failure::internal)
     }
 
-    /// Whether the client will take more. If not, it has kept the query waiting while others need the memory.
+    /// Whether the client will take more. If not, it has kept the query waiting while others need
+    /// the memory.
     async fn wait_unless_memory_is_short(&mut self) -> Result<bool, Failure> {
         let Some(memory_pressure) = self.memory_pressure.clone() else { return Ok(true) };
         let is_in_the_way = async {
@@ -167,9 +179,11 @@ impl Delivery {
     fn hashes(&self, batch: &RecordBatch) -> Result<Vec<u128>> {
         Ok(match &self.policy {
             Policy::StreamWithReceipts(_) if batch.num_columns() == 0 => vec![0; batch.num_rows()],
-            Policy::StreamWithReceipts(converter) => {
-                converter.convert_columns(batch.columns())?.iter().map(|row| xxh3_128(row.as_ref())).collect()
-            }
+            Policy::StreamWithReceipts(converter) => converter
+                .convert_columns(batch.columns())?
+                .iter()
+                .map(|row| xxh3_128(row.as_ref()))
+                .collect(),
             Policy::Stream | Policy::Hold => Vec::new(),
         })
     }
@@ -206,7 +220,10 @@ impl SentBefore {
             self.outstanding -= usize::from(was_sent);
             !was_sent
         };
-        Ok(filter_record_batch(batch, &BooleanArray::from(hashes.iter().map(is_new).collect::<Vec<_>>()))?)
+        Ok(filter_record_batch(
+            batch,
+            &BooleanArray::from(hashes.iter().map(is_new).collect::<Vec<_>>()),
+        )?)
     }
 }
 

@@ -24,7 +24,8 @@ use super::{Attempt, redo, wide};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, ValidateCache, pack,
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, ValidateCache,
+    pack,
 };
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
@@ -43,7 +44,11 @@ pub(super) fn can_validate_cache(attempt: &Attempt, fragment: &Fragment) -> bool
 }
 
 /// Routes the fragment's tasks, sends them, and combines their rows into one stream.
-pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
+pub(super) fn gather(
+    attempt: &Arc<Attempt>,
+    gather: &Gather,
+    context: &Arc<TaskContext>,
+) -> Result<Batches> {
     let fragment = &attempt.as_expected(&gather.fragment);
     let exchanges = !attempt.is_direct(fragment);
     let (plan, assignments) = match exchanges {
@@ -51,8 +56,9 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         false => (fragment.plan.clone(), attempt.route(fragment, false)),
     };
     // If cached rows have yet to be validated, these tasks do that too, which saves a round trip.
-    let carries =
-        |_: &_| ValidateCache::of(&fragment.plan).is_none() && can_validate_cache(attempt, fragment);
+    let carries = |_: &_| {
+        ValidateCache::of(&fragment.plan).is_none() && can_validate_cache(attempt, fragment)
+    };
     let (plan, carried) = match attempt.dependencies.unvalidated().filter(carries) {
         Some((validate, upto)) => (validate.plan(fragment.plan.schema(), vec![plan]), Some(upto)),
         None => (plan, None),
@@ -80,14 +86,21 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         && (job.repeatable || exchanges)
         && !sorts_everything
     {
-        // Groups go by the workers' numbers, so that they stay the same when some are absent and connections stay few.
+        // Groups go by the workers' numbers, so that they stay the same when some are absent and
+        // connections stay few.
         let size = attempt.context.layout.worker_count().isqrt() as u32;
         let groups = assignments.chunk_by(|(one, _), (other, _)| one.0 / size == other.0 / size);
-        groups.map(|group| through_aggregator(attempt, &fragment.plan, &job, group)).collect::<Result<_>>()?
+        groups
+            .map(|group| through_aggregator(attempt, &fragment.plan, &job, group))
+            .collect::<Result<_>>()?
     } else {
-        assignments.into_iter().map(|assignment| TaskRequest { assignment, aggregator_plan: None }).collect()
+        assignments
+            .into_iter()
+            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
+            .collect()
     };
-    let mut streams = Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state);
+    let mut streams =
+        Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state);
     if let Some(upto) = carried {
         let (attempt, mut failed) = (attempt.clone(), false);
         let mut answers = streams;
@@ -102,7 +115,9 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         streams = noting.boxed();
     }
 
-    let Some(order) = gather.order.clone() else { return Ok(streams.try_flatten_unordered(None).boxed()) };
+    let Some(order) = gather.order.clone() else {
+        return Ok(streams.try_flatten_unordered(None).boxed());
+    };
     let (schema, context) = (fragment.plan.schema(), context.clone());
     let merging = streams.try_collect::<Vec<_>>().and_then(async move |streams| {
         let typed = |batches| Box::pin(RecordBatchStreamAdapter::new(schema.clone(), batches)) as _;

@@ -122,21 +122,36 @@ impl Engine {
         let table_cache = Arc::new(TableCache::new(settings.memory_bytes / TABLE_CACHE_SHARE));
         let node = Node::new(host, council, settings, vec![Arc::new(OnePartition)]);
         let (tuning, sizes, admission, feedback) = Default::default();
-        let gateway =
-            Gateway { node, tuning, sizes, admission, table_cache, feedback, live, memory_pressure };
+        let gateway = Gateway {
+            node,
+            tuning,
+            sizes,
+            admission,
+            table_cache,
+            feedback,
+            live,
+            memory_pressure,
+        };
         Engine { gateway: Arc::new(gateway), queueing: Queueing::default(), reuse: Reuse::Allowed }
     }
 
     /// The same engine, which plans by other sizes.
     pub fn tuned(&self, tuning: Tuning) -> Engine {
-        Engine { gateway: Arc::new(Gateway { tuning, ..Gateway::clone(&self.gateway) }), ..self.clone() }
+        Engine {
+            gateway: Arc::new(Gateway { tuning, ..Gateway::clone(&self.gateway) }),
+            ..self.clone()
+        }
     }
 
-    /// The same engine, which admits no more large queries at once than workers with this much memory in all can hold.
+    /// The same engine, which admits no more large queries at once than workers with this much
+    /// memory in all can hold.
     pub fn for_workers_with(&self, all_workers_bytes: u64) -> Engine {
         let workers = self.gateway.node.council.map().layout.worker_count() as u64;
         let admission = Arc::new(Admission::for_workers(workers, all_workers_bytes / workers));
-        Engine { gateway: Arc::new(Gateway { admission, ..Gateway::clone(&self.gateway) }), ..self.clone() }
+        Engine {
+            gateway: Arc::new(Gateway { admission, ..Gateway::clone(&self.gateway) }),
+            ..self.clone()
+        }
     }
 
     /// The same engine, which tells `queueing` when its queries must wait for room to run.
@@ -148,8 +163,9 @@ impl Engine {
         Engine { reuse, ..self }
     }
 
-    /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:
-    /// other functions, and tables other than [`StoredTable`](crate::StoredTable), run on the gateway.
+    /// The functions and rules that every node has. Optimize plans with this, or with a copy that
+    /// has more: other functions, and tables other than [`StoredTable`](crate::StoredTable), run on
+    /// the gateway.
     pub fn state(&self) -> &SessionState {
         self.gateway.node.state()
     }
@@ -215,7 +231,8 @@ impl Engine {
         }
     }
 
-    /// The lines of `EXPLAIN`: which workers run what. To `analyze` runs the plan, and adds how many rows moved.
+    /// The lines of `EXPLAIN`: which workers run what. To `analyze` runs the plan, and adds how
+    /// many rows moved.
     pub async fn explain(
         &self,
         plan: LogicalPlan,
@@ -249,7 +266,9 @@ impl Engine {
         let budget = Budget::until_dropped();
         budget
             .budget()
-            .attach(self.queueing.user.attach(self.gateway.node.pools.run(PriorityPool::Quick, work)))
+            .attach(
+                self.queueing.user.attach(self.gateway.node.pools.run(PriorityPool::Quick, work)),
+            )
             .await
     }
 

@@ -1,4 +1,5 @@
-//! `EXPLAIN`: the plan as a tree, saying at each edge between fragments which workers run what lies below it.
+//! `EXPLAIN`: the plan as a tree, saying at each edge between fragments which workers run what lies
+//! below it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,15 +9,20 @@ use datafusion::physical_plan::displayable;
 use understudy_placement::WorkerId;
 
 use super::Attempt;
-use crate::operators::{Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, RuntimeFilter};
+use crate::operators::{
+    Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, RuntimeFilter,
+};
 use crate::transport::Counts;
 
 const MAX_WORKERS_NAMED: usize = 8;
 
 /// `ran` is how many rows the plan gave and how long it took, if it was run.
 pub(super) fn lines(attempt: &Attempt, plan: &Plan, ran: Option<(usize, Duration)>) -> Vec<String> {
-    let mut writer =
-        Writer { attempt, counts: ran.map(|_| attempt.caller.row_counts.take()), lines: Vec::new() };
+    let mut writer = Writer {
+        attempt,
+        counts: ran.map(|_| attempt.caller.row_counts.take()),
+        lines: Vec::new(),
+    };
     writer.node(plan, 0, false);
     for (nth, materialization) in attempt.context.materializations().iter().enumerate() {
         writer.lines.push(format!("Materialization {}, run first", nth + 1));
@@ -39,14 +45,17 @@ impl Writer<'_> {
         if let Some(cooperative) = node.downcast_ref::<CooperativeExec>() {
             return self.node(cooperative.input(), depth, staged);
         }
-        let mut line = "  ".repeat(depth) + displayable(node.as_ref()).one_line().to_string().trim_end();
+        let mut line =
+            "  ".repeat(depth) + displayable(node.as_ref()).one_line().to_string().trim_end();
         let fragment = Gather::of(node).map(|gather| &gather.fragment);
         let fragment = fragment.or_else(|| Exchange::of(node).map(|exchange| &exchange.fragment));
-        let staged = fragment
-            .map_or(staged, |fragment| Exchange::of(node).is_some() || fragment.exchanges().next().is_some());
+        let staged = fragment.map_or(staged, |fragment| {
+            Exchange::of(node).is_some() || fragment.exchanges().next().is_some()
+        });
         line.extend(fragment.map(|fragment| self.describe(fragment, staged)));
         self.lines.push(line);
-        let source = GatewayBroadcast::of(node).and_then(|broadcast_input| broadcast_input.source.as_ref());
+        let source =
+            GatewayBroadcast::of(node).and_then(|broadcast_input| broadcast_input.source.as_ref());
         let prefetched = RuntimeFilter::of(node)
             .into_iter()
             .flat_map(|runtime_filter| &runtime_filter.0)
@@ -64,8 +73,12 @@ impl Writer<'_> {
 
     fn describe(&self, fragment: &Fragment, staged: bool) -> String {
         let Some(counts) = &self.counts else {
-            let workers =
-                self.attempt.route(fragment, staged).into_iter().map(|(worker, _)| worker).collect();
+            let workers = self
+                .attempt
+                .route(fragment, staged)
+                .into_iter()
+                .map(|(worker, _)| worker)
+                .collect();
             return format!(" from {}", name(&workers));
         };
         let counts = counts.range((fragment.id, WorkerId(0))..=(fragment.id, WorkerId(u32::MAX)));

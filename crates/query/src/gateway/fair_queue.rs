@@ -68,8 +68,10 @@ impl FairQueue {
             let mut state = self.0.state.lock();
             state.clock += 1;
             let number = state.clock;
-            let requests =
-                state.users.entry(user).or_insert_with(|| User { last_turn: number, ..User::default() });
+            let requests = state
+                .users
+                .entry(user)
+                .or_insert_with(|| User { last_turn: number, ..User::default() });
             requests.waiting.push_back(Request { number, is_exclusive, grant });
             state.grant_slots();
             Permit { queue: self.clone(), user, number }
@@ -82,7 +84,8 @@ impl FairQueue {
     pub async fn others_are_idle(&self, user: UserId) {
         loop {
             let changed = self.0.became_idle.notified();
-            if self.0.state.lock().users.iter().all(|(&id, other)| id == user || other.running == 0) {
+            if self.0.state.lock().users.iter().all(|(&id, other)| id == user || other.running == 0)
+            {
                 return;
             }
             changed.await;
@@ -171,7 +174,8 @@ mod tests {
     fn a_newcomer_does_not_wait_for_the_backlogs_of_others() {
         let queue = FairQueue::new(1);
         let (first, second) = (try_acquire(&queue, 1), try_acquire(&queue, 2));
-        let mut backlogs = Vec::from_iter([1, 1, 1, 2, 2, 2].map(|user| enqueue(&queue, user, false)));
+        let mut backlogs =
+            Vec::from_iter([1, 1, 1, 2, 2, 2].map(|user| enqueue(&queue, user, false)));
         let mut newcomer = enqueue(&queue, 3, false);
         drop((first, second));
         drop((&mut backlogs[0]).now_or_never().expect("user 1 has waited longest"));

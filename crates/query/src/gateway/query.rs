@@ -69,10 +69,18 @@ struct Explain {
 impl Consumer for Explain {
     type Output = Vec<String>;
 
-    async fn consume(&mut self, attempt: Arc<Attempt>, plan: Plan) -> Result<Option<Vec<String>>, Failure> {
+    async fn consume(
+        &mut self,
+        attempt: Arc<Attempt>,
+        plan: Plan,
+    ) -> Result<Option<Vec<String>>, Failure> {
         let count = async |rows, batch: RecordBatch| Ok(rows + batch.num_rows());
         let rows = attempt.execute(&plan).await?.try_fold(0, count).await?;
-        Ok(Some(explain::lines(&attempt, &plan, self.started.map(|started| (rows, started.elapsed())))))
+        Ok(Some(explain::lines(
+            &attempt,
+            &plan,
+            self.started.map(|started| (rows, started.elapsed())),
+        )))
     }
 }
 
@@ -88,7 +96,11 @@ impl Query {
 
     /// The retry loop of every query that only reads. It plans one attempt after another, until
     /// `consumer` has its result or a failure proves to be final.
-    async fn with_retries<C: Consumer>(&self, mut consumer: C, executes: bool) -> Result<C::Output, Failure> {
+    async fn with_retries<C: Consumer>(
+        &self,
+        mut consumer: C,
+        executes: bool,
+    ) -> Result<C::Output, Failure> {
         let mut retry_state = RetryState::default();
         loop {
             let outcome = match self.attempt(&retry_state, None, executes).await {
@@ -107,12 +119,19 @@ impl Query {
     pub async fn write(self, sink: Sink, retry_state: RetryState) -> Result<u64, Failure> {
         let (attempt, plan) = self.attempt(&retry_state, Some(sink), true).await?;
         let counts: Vec<_> = attempt.execute(&plan).await?.try_collect().await?;
-        Ok(counts.iter().flat_map(|counts| counts.column(0).as_primitive::<UInt64Type>().values()).sum())
+        Ok(counts
+            .iter()
+            .flat_map(|counts| counts.column(0).as_primitive::<UInt64Type>().values())
+            .sum())
     }
 
     /// Adjusts `retry_state` so that the next attempt avoids `failure`, and returns when it is time
     /// for that attempt. Gives the error for the client instead if another attempt would not help.
-    pub async fn recover(&self, retry_state: &mut RetryState, failure: Failure) -> Result<(), Failure> {
+    pub async fn recover(
+        &self,
+        retry_state: &mut RetryState,
+        failure: Failure,
+    ) -> Result<(), Failure> {
         if let Failure::StaleCache(table) = failure {
             self.gateway.table_cache.note_change(table, self.view.snapshot);
             retry_state.bypasses_cache = true;
@@ -121,10 +140,11 @@ impl Query {
         if let Failure::Sql(error) = &failure
             && error.state == SqlState::OUT_OF_MEMORY
         {
-            tracing::debug!(%error, memory_mode = ?retry_state.memory_mode, "a query is short of memory");
+            tracing::debug!(%error, memory_mode = ?retry_state.memory_mode, "a query is short of \
+                memory");
             let is_join = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(_)));
-            let has_join =
-                with_materializations(&self.plan).any(|plan| matches!(plan.exists(is_join), Ok(true)));
+            let has_join = with_materializations(&self.plan)
+                .any(|plan| matches!(plan.exists(is_join), Ok(true)));
             retry_state.memory_mode = match retry_state.memory_mode {
                 MemoryMode::InMemory if has_join || was_crowded_out(error) => MemoryMode::Spilling,
                 MemoryMode::Spilling if was_crowded_out(error) => MemoryMode::Exclusive,
@@ -156,9 +176,13 @@ impl Query {
         let Gateway { node, sizes, .. } = &*self.gateway;
         let tables = reads(&self.plan);
         let measured =
-            join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view.clone()))).await;
-        let tables: HashMap<_, _> =
-            tables.iter().zip(measured).filter_map(|((table, _), size)| Some((table.id, size?))).collect();
+            join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view.clone())))
+                .await;
+        let tables: HashMap<_, _> = tables
+            .iter()
+            .zip(measured)
+            .filter_map(|((table, _), size)| Some((table.id, size?)))
+            .collect();
         let mut retry_state = retry_state.clone();
         // Rows are written as they are produced, and cannot be held back until the cache is
         // validated.
@@ -174,9 +198,11 @@ impl Query {
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
         let planning = async {
             let materializations =
-                Materializations::compute(&self.plan, &estimator, &attempt.context, &attempt).await?;
+                Materializations::compute(&self.plan, &estimator, &attempt.context, &attempt)
+                    .await?;
             let plan = materializations.physical_plan(&self.plan, node.state()).await?;
-            distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt.context, &attempt).await
+            distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt.context, &attempt)
+                .await
         };
         match Box::pin(planning).await {
             Ok(plan) => Ok((attempt, plan)),

@@ -1,9 +1,10 @@
 //! Writing tasks that can be replaced one by one.
 //!
-//! Where every task writes only to the slices that it reads, as in most bulk `UPDATE`s and `DELETE`s, all the
-//! statement's rows on a slice come from one task. If that task is lost, the statement is undone on its slices alone
-//! and the other copies do them again, while the remaining tasks carry on. The replacement runs the very same plan,
-//! so whatever the gateway put into it, such as a subquery's value, is the same for all rows.
+//! Where every task writes only to the slices that it reads, as in most bulk `UPDATE`s and
+//! `DELETE`s, all the statement's rows on a slice come from one task. If that task is lost, the
+//! statement is undone on its slices alone and the other copies do them again, while the remaining
+//! tasks carry on. The replacement runs the very same plan, so whatever the gateway put into it,
+//! such as a subquery's value, is the same for all rows.
 
 use std::sync::Arc;
 
@@ -38,15 +39,22 @@ pub(super) fn gather(
     // A task is one thread, so a large write has one for each slice.
     let slices: usize = assignments.iter().map(|(_, slices)| slices.len()).sum();
     if fragment.rows >= attempt.context.tuning.rows_per_task * slices as f64 {
-        let singly =
-            |(worker, slices): Assignment| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        let singly = |(worker, slices): Assignment| {
+            slices.into_iter().map(move |slice| (worker, vec![slice]))
+        };
         assignments = assignments.into_iter().flat_map(singly).collect();
     }
-    let writing = Arc::new(Writing { caller: attempt.caller.clone(), plan: fragment.plan.clone(), restarts });
-    let start =
-        |assignment| writing.clone().run_with_retries(job.clone(), assignment, attempt.retry_state.clone());
+    let writing =
+        Arc::new(Writing { caller: attempt.caller.clone(), plan: fragment.plan.clone(), restarts });
+    let start = |assignment| {
+        writing.clone().run_with_retries(job.clone(), assignment, attempt.retry_state.clone())
+    };
     let tasks: FuturesUnordered<_> = assignments.into_iter().map(start).collect();
-    tasks.err_into::<DataFusionError>().map_ok(|counts| stream::iter(counts).map(Ok)).try_flatten().boxed()
+    tasks
+        .err_into::<DataFusionError>()
+        .map_ok(|counts| stream::iter(counts).map(Ok))
+        .try_flatten()
+        .boxed()
 }
 
 impl Writing {
@@ -61,7 +69,8 @@ impl Writing {
             let slices: Vec<_> = assignment.1.iter().map(|&(slice, _)| slice).collect();
             let request = vec![TaskRequest { assignment, aggregator_plan: None }];
             let counts =
-                Scatter::start(self.caller.clone(), job.clone(), None, request, &retry_state).try_flatten();
+                Scatter::start(self.caller.clone(), job.clone(), None, request, &retry_state)
+                    .try_flatten();
             match counts.try_collect().await {
                 Ok(counts) => return Ok(counts),
                 Err(error) => retry_state.recover(error.into(), node, &slices).await?,
@@ -69,7 +78,8 @@ impl Writing {
 
             tracing::info!(%worker, slices = slices.len(), "a bulk write redoes one task's share");
             let grant = self.restarts.ask(slices.clone()).await;
-            let job = self.granted(job, grant.ok_or(Failure::Transaction(TransactionError::Cancelled))?)?;
+            let job =
+                self.granted(job, grant.ok_or(Failure::Transaction(TransactionError::Cancelled))?)?;
             let assignments = retry_state.assign(node, &node.council.map(), slices).into_iter();
             let again = assignments.map(|assignment| {
                 self.clone().run_with_retries(job.clone(), assignment, retry_state.clone())

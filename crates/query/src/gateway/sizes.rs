@@ -1,7 +1,8 @@
-//! What a gateway knows of its tables' sizes: samples from a few workers, kept fresh by the queries that use them.
+//! What a gateway knows of its tables' sizes: samples from a few workers, kept fresh by the queries
+//! that use them.
 //!
-//! Rows are spread by a hash, so a few workers speak for any number. A query waits for a sample only if there is
-//! no recent one, never waits long, and never fails for want of one.
+//! Rows are spread by a hash, so a few workers speak for any number. A query waits for a sample
+//! only if there is no recent one, never waits long, and never fails for want of one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -53,10 +54,11 @@ impl Sizes {
                 if entries.len() >= TABLES_KEPT {
                     entries.retain(|_, entry| entry.asked_at.elapsed() < REFRESH_AFTER);
                 }
-                let trusted =
-                    entries.remove(&table.id).filter(|entry| entry.asked_at.elapsed() < EXPIRES_AFTER);
-                let before =
-                    trusted.and_then(|entry| entry.latest.peek().cloned().flatten().or(entry.before));
+                let trusted = entries
+                    .remove(&table.id)
+                    .filter(|entry| entry.asked_at.elapsed() < EXPIRES_AFTER);
+                let before = trusted
+                    .and_then(|entry| entry.latest.peek().cloned().flatten().or(entry.before));
                 let latest = measure(node.clone(), table.clone(), view).boxed().shared();
                 node.host.spawn(latest.clone().map(drop));
                 entries.insert(table.id, Entry { asked_at: Instant::now(), latest, before });
@@ -78,7 +80,11 @@ impl Sizes {
     }
 }
 
-async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Option<Arc<TableSize>> {
+async fn measure(
+    node: Arc<Node>,
+    table: Arc<TableShape>,
+    view: ReadView,
+) -> Option<Arc<TableSize>> {
     let map = node.council.map();
     let slices = map.layout.slices();
     let assignments = RetryState::default().assign(&node, &map, counted_slices(&map.layout));
@@ -92,7 +98,8 @@ async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Opt
         node.peers.call(worker, &request).map(move |answer| (nth < WORKERS_SAMPLED, answer))
     });
     let (mut asked, began) = (FuturesUnordered::from_iter(asked), Instant::now());
-    // Without columns every condition would seem to leave one row, and the gateway would be sent a large table.
+    // Without columns every condition would seem to leave one row, and the gateway would be sent a
+    // large table.
     let (mut samples, mut has_columns) = (Vec::new(), false);
     let wait = |has_columns| match has_columns {
         _ if !node.settings.bypasses_late_workers() => Duration::MAX,
@@ -121,7 +128,8 @@ mod tests {
 
     #[test]
     fn as_many_slices_are_counted_however_the_clusters_are_numbered() {
-        let clusters = (0..16).rev().map(|first| (0..4).map(|nth| WorkerId(first + 16 * nth)).collect());
+        let clusters =
+            (0..16).rev().map(|first| (0..4).map(|nth| WorkerId(first + 16 * nth)).collect());
         let layout = Layout::try_from(clusters.collect::<Vec<Vec<_>>>()).unwrap();
         assert_eq!(counted_slices(&layout).count(), WORKERS_COUNTED * 3);
     }

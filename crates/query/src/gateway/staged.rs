@@ -1,8 +1,9 @@
-//! A fragment that reads from other workers, and everything below it, as stages of `datafusion-distributed`.
+//! A fragment that reads from other workers, and everything below it, as stages of
+//! `datafusion-distributed`.
 //!
-//! The library's planner is not used, since it does not know where rows are stored. Each fragment becomes a stage
-//! with its tasks already routed, and each exchange one of the library's boundaries. The library hands out the
-//! plans, connects the stages and buffers between them.
+//! The library's planner is not used, since it does not know where rows are stored. Each fragment
+//! becomes a stage with its tasks already routed, and each exchange one of the library's
+//! boundaries. The library hands out the plans, connects the stages and buffers between them.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -29,19 +30,21 @@ use crate::batches::Batches;
 use crate::dispatch::{Assignment, Channels, StageTasks, url_of};
 use crate::failure::Failure;
 use crate::operators::{
-    Codec, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, RowPartitioning, Sealed,
-    StageHead, nodes_of,
+    Codec, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, RowPartitioning,
+    Sealed, StageHead, nodes_of,
 };
 use crate::pools::PriorityPool;
 use crate::transport::Task;
 
 pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> {
-    // The library's tasks are never demoted, so a wrong estimate must not leave them beside the short queries.
+    // The library's tasks are never demoted, so a wrong estimate must not leave them beside the
+    // short queries.
     let (node, pool) = (attempt.node().clone(), attempt.expected_pool().max(PriorityPool::Steady));
     let run = Uuid::from_u64_pair(attempt.caller.query.number, node.host.random());
     let mut lowering = Lowering { attempt: &attempt, run, pool, stages: HashMap::new() };
     let (top, tasks) = lowering.stage(&gather.fragment, Vec::new(), None)?;
-    let gathered = lowering.numbered(&NetworkCoalesceExec::try_new(top, tasks, 1)?, &gather.fragment)?;
+    let gathered =
+        lowering.numbered(&NetworkCoalesceExec::try_new(top, tasks, 1)?, &gather.fragment)?;
     let plan = DistributedExec::new(match gather.order.clone() {
         Some(order) => Arc::new(SortPreservingMergeExec::new(order, gathered)),
         None => Arc::new(CoalescePartitionsExec::new(gathered)),
@@ -51,8 +54,11 @@ pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> 
     let (undelivered, mut failures) = mpsc::channel(1);
     let channels = Channels::for_gateway(attempt.caller.clone(), pool, stages.clone(), undelivered);
     let route = move |event: RouteTasksEvent| {
-        let tasks = &stages.get(&(nodes_of(event.plan).find_map(StageHead::of)?.fragment as usize))?.tasks;
-        Some(Ok(RouteTasksEventResponse::new(tasks.iter().map(|(worker, _)| url_of(*worker)).collect())))
+        let tasks =
+            &stages.get(&(nodes_of(event.plan).find_map(StageHead::of)?.fragment as usize))?.tasks;
+        Some(Ok(RouteTasksEventResponse::new(
+            tasks.iter().map(|(worker, _)| url_of(*worker)).collect(),
+        )))
     };
     let config = (node.config().with_distributed_user_codec(Codec::Whole))
         .with_distributed_channel_resolver(channels)
@@ -61,13 +67,19 @@ pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> 
 
     let batches = async move {
         let mut batches = plan.execute(0, context)?;
-        Result::<_>::Ok(futures::stream::poll_fn(move |context| match failures.poll_recv(context) {
-            std::task::Poll::Ready(Some(failure)) => Some(Err(failure.into())).into(),
-            _ => batches.poll_next_unpin(context),
+        Result::<_>::Ok(futures::stream::poll_fn(move |context| {
+            match failures.poll_recv(context) {
+                std::task::Poll::Ready(Some(failure)) => Some(Err(failure.into())).into(),
+                _ => batches.poll_next_unpin(context),
+            }
         }))
     };
     // What the library spawns stays in the pool in which it is started.
-    Ok(node.pools.stream(pool, batches.try_flatten_stream().map_err(Failure::from)).err_into().boxed())
+    Ok(node
+        .pools
+        .stream(pool, batches.try_flatten_stream().map_err(Failure::from))
+        .err_into()
+        .boxed())
 }
 
 struct Lowering<'a> {
@@ -78,7 +90,8 @@ struct Lowering<'a> {
 }
 
 impl Lowering<'_> {
-    /// A fragment's stage, and how many tasks it has. With `routes`, it labels each row by the hash of `keys`.
+    /// A fragment's stage, and how many tasks it has. With `routes`, it labels each row by the hash
+    /// of `keys`.
     fn stage(
         &mut self,
         fragment: &Fragment,
@@ -99,17 +112,23 @@ impl Lowering<'_> {
         let count = assignments.len();
         let (view, pool) = (&self.attempt.view, self.pool);
         let task = |(nth, (worker, slices))| {
-            (worker, Task { fragment: fragment.id, view: view.clone(), slices, leads: nth == 0, pool })
+            (
+                worker,
+                Task { fragment: fragment.id, view: view.clone(), slices, leads: nth == 0, pool },
+            )
         };
         let tasks = assignments.into_iter().enumerate().map(task).collect();
-        let replaced =
-            self.stages.insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
+        let replaced = self
+            .stages
+            .insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
         assert!(replaced.is_none(), "a fragment is read in one place");
-        let head = StageHead { fragment: fragment.id, shuffle: routes.map(|routes| (keys, routes)) };
+        let head =
+            StageHead { fragment: fragment.id, shuffle: routes.map(|routes| (keys, routes)) };
         Ok((head.over(plan, width), count))
     }
 
-    /// Each boundary is made for one reader. The library multiplies its partitions by the number that there are.
+    /// Each boundary is made for one reader. The library multiplies its partitions by the number
+    /// that there are.
     fn boundary(&mut self, exchange: &Exchange, readers: &[Assignment]) -> Result<Plan> {
         let Exchange { fragment, partitioning } = exchange;
         let RowPartitioning::Shuffle(keys) = partitioning else {
@@ -121,12 +140,13 @@ impl Lowering<'_> {
         let width = fragment.plan.schema().fields().len();
         let by_token = Partitioning::Hash(vec![Arc::new(Column::new(StageHead::TOKEN, width))], 1);
         let partitioned = Arc::new(RepartitionExec::try_new(stage, by_token)?);
-        let shuffled = self.numbered(&NetworkShuffleExec::try_new(partitioned, tasks)?, fragment)?;
+        let shuffled =
+            self.numbered(&NetworkShuffleExec::try_new(partitioned, tasks)?, fragment)?;
         Ok(Arc::new(ProjectionExec::try_new(first_columns(&shuffled, width), shuffled)?))
     }
 
-    /// A slice's buckets go to the task that scans it. Those of a slice that none scans may go to any, so long as
-    /// every exchange into the fragment agrees.
+    /// A slice's buckets go to the task that scans it. Those of a slice that none scans may go to
+    /// any, so long as every exchange into the fragment agrees.
     fn routes(&self, readers: &[Assignment]) -> Result<Routes> {
         let scanning = readers
             .iter()
@@ -153,7 +173,10 @@ impl Lowering<'_> {
 }
 
 /// `plan`, with a further column for each key that is not one already, and the keys' columns.
-pub(super) fn with_key_columns(mut plan: Plan, keys: Vec<Expression>) -> Result<(Plan, Vec<usize>)> {
+pub(super) fn with_key_columns(
+    mut plan: Plan,
+    keys: Vec<Expression>,
+) -> Result<(Plan, Vec<usize>)> {
     let (width, mut computed) = (plan.schema().fields().len(), Vec::new());
     let mut column_for = |key: Expression| match key.downcast_ref::<Column>() {
         Some(column) => column.index(),
@@ -164,8 +187,10 @@ pub(super) fn with_key_columns(mut plan: Plan, keys: Vec<Expression>) -> Result<
     };
     let keys: Vec<_> = keys.into_iter().map(&mut column_for).collect();
     if !computed.is_empty() {
-        plan =
-            Arc::new(ProjectionExec::try_new(first_columns(&plan, width).into_iter().chain(computed), plan)?);
+        plan = Arc::new(ProjectionExec::try_new(
+            first_columns(&plan, width).into_iter().chain(computed),
+            plan,
+        )?);
     }
 
     Ok((plan, keys))

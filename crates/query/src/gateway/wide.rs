@@ -16,12 +16,15 @@ use crate::pools::PriorityPool;
 pub(super) fn lower(attempt: &Attempt, gather: &Gather) -> Result<(Plan, Vec<Assignment>)> {
     let (assignments, layout) =
         (attempt.retry_state.assign_all(&attempt.node().council.map()), &attempt.context.layout);
-    let owners =
-        assignments.iter().flat_map(|(worker, slices)| slices.iter().map(|(slice, _)| (*slice, *worker)));
+    let owners = assignments
+        .iter()
+        .flat_map(|(worker, slices)| slices.iter().map(|(slice, _)| (*slice, *worker)));
     let moved: BTreeMap<_, _> =
         owners.filter(|&(slice, worker)| layout.slice(slice).primary != worker).collect();
-    let has_task = |worker| assignments.binary_search_by_key(&worker, |(worker, _)| *worker).is_ok();
-    let replacements = moved.iter().map(|(&slice, &replacement)| (layout.slice(slice).primary, replacement));
+    let has_task =
+        |worker| assignments.binary_search_by_key(&worker, |(worker, _)| *worker).is_ok();
+    let replacements =
+        moved.iter().map(|(&slice, &replacement)| (layout.slice(slice).primary, replacement));
     let ring = Ring {
         run: attempt.node().host.random(),
         stand_ins: replacements.filter(|&(primary, _)| !has_task(primary)).collect(),
@@ -46,7 +49,9 @@ fn forward(plan: Plan) -> Result<Plan> {
                 with_key_columns(input, keys.clone()).map(|(input, keys)| (input, Some(keys)))?
             }
         };
-        Ok(Transformed::yes(Forwarded { fragment: fragment.id, keys }.plan(node.schema(), vec![input])))
+        Ok(Transformed::yes(
+            Forwarded { fragment: fragment.id, keys }.plan(node.schema(), vec![input]),
+        ))
     };
     plan.transform_up(lower).data()
 }

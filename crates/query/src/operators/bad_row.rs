@@ -1,7 +1,9 @@
-//! Naming the row for which a writing query's values could not be computed, as when one sum overflows.
+//! Naming the row for which a writing query's values could not be computed, as when one sum
+//! overflows.
 //!
-//! Expressions fail for a whole batch at once. So the sink computes the projections at the top of its plan itself,
-//! and after a failure computes them again row by row. That costs nothing until something has gone wrong.
+//! Expressions fail for a whole batch at once. So the sink computes the projections at the top of
+//! its plan itself, and after a failure computes them again row by row. That costs nothing until
+//! something has gone wrong.
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
@@ -23,8 +25,10 @@ impl Computation {
         while let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
             let nullable = |field: &FieldRef| Field::clone(field).with_nullable(true);
             let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(nullable)));
-            projections
-                .insert(0, (projection.expr().iter().map(|it| it.expr.clone()).collect(), schema.into()));
+            projections.insert(
+                0,
+                (projection.expr().iter().map(|it| it.expr.clone()).collect(), schema.into()),
+            );
             plan = projection.input().clone();
         }
         (Computation(projections), plan)
@@ -71,8 +75,10 @@ impl Computation {
         value: impl Fn(&Expression, &RecordBatch) -> Result<ArrayRef>,
     ) -> Result<RecordBatch> {
         self.0.iter().try_fold(batch.clone(), |batch, (expressions, schema)| {
-            let columns =
-                expressions.iter().map(|expression| value(expression, &batch)).collect::<Result<_>>()?;
+            let columns = expressions
+                .iter()
+                .map(|expression| value(expression, &batch))
+                .collect::<Result<_>>()?;
             let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
         })

@@ -50,7 +50,12 @@ impl ExtensionPlanner for Barrier {
 impl Operation for Barrier {
     const NAME: &str = "Barrier";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         Ok(inputs[0].execute(0, context)?.boxed())
     }
 }

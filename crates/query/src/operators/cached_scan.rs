@@ -23,7 +23,8 @@ impl CachedScan {
         let Scan { table, projection, filter, .. } = &self.0;
         for condition in &filter.conditions {
             let position = table.position_of(condition.column);
-            let position = position.ok_or_else(|| internal_datafusion_err!("a filter of another table"))?;
+            let position =
+                position.ok_or_else(|| internal_datafusion_err!("a filter of another table"))?;
             let passes = BooleanArray::from(passing(rows.column(position), &condition.test));
             rows = filter_record_batch(&rows, &passes)?;
         }
@@ -40,7 +41,10 @@ impl Operation for CachedScan {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        Ok(inputs[0].execute(0, context)?.map(move |rows| relabel(self.from(rows?)?, &schema)).boxed())
+        Ok(inputs[0]
+            .execute(0, context)?
+            .map(move |rows| relabel(self.from(rows?)?, &schema))
+            .boxed())
     }
 }
 

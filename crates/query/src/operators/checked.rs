@@ -1,11 +1,12 @@
 //! Checkpoints in DataFusion's operators, which know nothing of a statement's budget.
 //!
-//! An operator can be stopped only where it calls our code. So every batch that leaves one passes through a
-//! [`Checked`] node. That is not enough for a join, which may try billions of pairs without giving a row, so its
-//! filter gets a checkpoint too.
+//! An operator can be stopped only where it calls our code. So every batch that leaves one passes
+//! through a [`Checked`] node. That is not enough for a join, which may try billions of pairs
+//! without giving a row, so its filter gets a checkpoint too.
 //!
-//! Between two checkpoints an operator partitions with one batch, and may copy it. A batch of *views* can stand for far
-//! more than it occupies, as when a join pairs one long text with thousands of rows. Such a batch is cut up first.
+//! Between two checkpoints an operator partitions with one batch, and may copy it. A batch of
+//! *views* can stand for far more than it occupies, as when a join pairs one long text with
+//! thousands of rows. Such a batch is cut up first.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -41,9 +42,13 @@ fn rewrite(plan: &Plan, is_beneath_sink: bool) -> Result<Plan> {
     let rewrite_input = |input| rewrite(input, is_sinks_own || Sink::of(plan).is_some());
     let mut inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
     let batch_rows = limit_repetition(plan, &mut inputs)?;
-    let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
-    let node =
-        with_checked_filter(if is_unchanged { plan.clone() } else { with_like_inputs(plan, inputs)? })?;
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    let node = with_checked_filter(if is_unchanged {
+        plan.clone()
+    } else {
+        with_like_inputs(plan, inputs)?
+    })?;
     Ok(if !is_sinks_own && needs_checking(plan) {
         Checked { batch_rows }.in_place_of(plan, vec![node])
     } else {
@@ -95,7 +100,8 @@ fn with_checked_filter(plan: Plan) -> Result<Plan> {
     )?))
 }
 
-/// Passes its input on. Being one of our nodes, it takes turns and gives [safe batches](in_safe_batches).
+/// Passes its input on. Being one of our nodes, it takes turns and gives [safe
+/// batches](in_safe_batches).
 #[derive(Debug)]
 pub(super) struct Checked {
     /// For an input that must make smaller batches than usual.
@@ -105,7 +111,12 @@ pub(super) struct Checked {
 impl Operation for Checked {
     const NAME: &str = "Checked";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let context = match self.batch_rows {
             Some(rows) => with_batch_rows(&context, rows)?,
             None => context,
@@ -146,7 +157,8 @@ impl PhysicalExpr for CheckedFilter {
             checkpoint()?;
             self.0.evaluate(&part)?.into_array(part.num_rows())
         };
-        let verdicts = (0..pairs.num_rows()).step_by(rows).map(verdicts).collect::<Result<Vec<_>>>()?;
+        let verdicts =
+            (0..pairs.num_rows()).step_by(rows).map(verdicts).collect::<Result<Vec<_>>>()?;
         Ok(ColumnarValue::Array(concat(&Vec::from_iter(verdicts.iter().map(AsRef::as_ref)))?))
     }
 

@@ -20,8 +20,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::{Nester, Sealed, Socket};
 use super::template::Placeholder;
 use super::{
-    CollectKeys, Concat, Forwarded, GatewayBroadcast, IntermediateGather, Materialize, MaterializedScan,
-    Operation, PerPart, Plan, Ring, RuntimeFilter, Scan, Sink, Spilling, StageHead, ValidateCache,
+    CollectKeys, Concat, Forwarded, GatewayBroadcast, IntermediateGather, Materialize,
+    MaterializedScan, Operation, PerPart, Plan, Ring, RuntimeFilter, Scan, Sink, Spilling,
+    StageHead, ValidateCache,
 };
 
 /// About how much more than its bytes a plan takes while it is being decoded.
@@ -143,7 +144,8 @@ impl PhysicalExtensionCodec for Codec {
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Plan> {
-        let (shipped, schema): (Option<Shipped>, Bytes) = codec::decode(encoded).map_err(garbled)?;
+        let (shipped, schema): (Option<Shipped>, Bytes) =
+            codec::decode(encoded).map_err(garbled)?;
         let schema = Schema::try_from(&protobuf::Schema::decode(schema).map_err(garbled)?)?;
         let placeholder = Placeholder.plan(Arc::new(schema), inputs.to_vec());
         Ok(shipped.map_or_else(

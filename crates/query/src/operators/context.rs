@@ -1,8 +1,8 @@
 //! What operators are given by whoever runs them.
 //!
-//! An operator finds its context in DataFusion's `TaskContext`, with [`provided`](crate::node::provided).
-//! A worker provides a [`RunningTask`], and a gateway provides a [`FragmentRunner`]. Operators therefore
-//! depend on neither side's implementation.
+//! An operator finds its context in DataFusion's `TaskContext`, with
+//! [`provided`](crate::node::provided). A worker provides a [`RunningTask`], and a gateway provides
+//! a [`FragmentRunner`]. Operators therefore depend on neither side's implementation.
 
 use std::sync::Arc;
 
@@ -24,7 +24,8 @@ pub(crate) trait RunFragment: Send + Sync {
     fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches>;
 }
 
-/// The gateway's context. It is a struct because DataFusion looks extensions up by their concrete type.
+/// The gateway's context. It is a struct because DataFusion looks extensions up by their concrete
+/// type.
 pub(crate) struct FragmentRunner(pub Arc<dyn RunFragment>);
 
 /// A task on its worker, as its operators see it.
@@ -55,7 +56,8 @@ impl RunningTask {
     /// Keeps rows on this worker until the query ends, under the number that this gives.
     pub fn keep_materialized(&self, rows: Spooled) -> u64 {
         let number = self.caller.node.host.random();
-        self.registry.keep_materialized(TaskHandle { query: self.caller.query, number }, Arc::new(rows));
+        self.registry
+            .keep_materialized(TaskHandle { query: self.caller.query, number }, Arc::new(rows));
         number
     }
 
@@ -64,7 +66,8 @@ impl RunningTask {
         self.registry.materialized(TaskHandle { query: self.caller.query, number })
     }
 
-    /// Ends when the task's handle is closed, with the failure that anyone still reading it must get.
+    /// Ends when the task's handle is closed, with the failure that anyone still reading it must
+    /// get.
     pub fn closed(&self) -> impl Future<Output = Failure> + use<> {
         let (mut open, worker) = (self.open.clone(), self.worker.id());
         async move {

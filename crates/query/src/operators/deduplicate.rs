@@ -1,13 +1,13 @@
 //! Keeping semi-joins and anti-joins linear in the duplicates of a key.
 //!
 //! DataFusion's joins find every matching pair, even where only the first match of a row matters. A
-//! key that occurs n times on each side then costs n² steps. But a row of the *subquery's* side, the
-//! one that the join does not return, is of no use if an earlier row would match all that it does.
-//! Such rows are dropped just before the join.
+//! key that occurs n times on each side then costs n² steps. But a row of the *subquery's* side,
+//! the one that the join does not return, is of no use if an earlier row would match all that it
+//! does. Such rows are dropped just before the join.
 //!
-//! Dropping them is never necessary for the answer, so nothing here spills: when memory is short the
-//! rows that have been seen are forgotten. Nothing depends on an estimate either, since the keys
-//! with many duplicates are often those of which least is known.
+//! Dropping them is never necessary for the answer, so nothing here spills: when memory is short
+//! the rows that have been seen are forgotten. Nothing depends on an estimate either, since the
+//! keys with many duplicates are often those of which least is known.
 
 use std::fmt;
 use std::sync::Arc;
@@ -39,7 +39,8 @@ use crate::node::{Node, provided};
 /// left alone. It is usually much the larger.
 const MAX_HARMLESS_DUPLICATES: u8 = 16;
 
-/// The rows that have been seen are forgotten when they take this fraction of the memory for queries.
+/// The rows that have been seen are forgotten when they take this fraction of the memory for
+/// queries.
 const MEMORY_SHARE: usize = 32;
 
 /// About what the least and the greatest value of one key take.
@@ -47,7 +48,8 @@ const EXTREMES_BYTES: usize = 128;
 
 /// For a plan that is about to be run.
 pub(super) fn before_semi_joins(plan: &Plan) -> Result<Plan> {
-    let mut inputs = plan.children().into_iter().map(before_semi_joins).collect::<Result<Vec<_>>>()?;
+    let mut inputs =
+        plan.children().into_iter().map(before_semi_joins).collect::<Result<Vec<_>>>()?;
     if let Some(join) = SemiJoin::of(plan) {
         let (keys, compared) = join.what_matters();
         let is_needed = Arc::new(AtomicBool::new(true));
@@ -60,7 +62,8 @@ pub(super) fn before_semi_joins(plan: &Plan) -> Result<Plan> {
         let side = &mut inputs[usize::from(join.subquery == JoinSide::Right)];
         *side = Deduplicate { keys, compared, is_needed }.in_place_of(side, vec![side.clone()]);
     }
-    let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
 }
 
@@ -112,12 +115,14 @@ impl<'p> SemiJoin<'p> {
         };
         for test in split_conjunction(filter.expression()) {
             let comparison = test.downcast_ref::<BinaryExpr>();
-            let comparison = comparison.filter(|test| matches!(test.op(), Lt | LtEq | Gt | GtEq | NotEq));
+            let comparison =
+                comparison.filter(|test| matches!(test.op(), Lt | LtEq | Gt | GtEq | NotEq));
             let is_bare = |ours: &Expression, theirs: &Expression| {
                 ours.is::<Column>() && own_columns(theirs).is_empty()
             };
-            let compares_column = comparison
-                .is_some_and(|test| is_bare(test.left(), test.right()) || is_bare(test.right(), test.left()));
+            let compares_column = comparison.is_some_and(|test| {
+                is_bare(test.left(), test.right()) || is_bare(test.right(), test.left())
+            });
             match compares_column && compared.is_none() {
                 true => compared = own_columns(test).pop(),
                 false => keys.extend(own_columns(test)),
@@ -156,7 +161,8 @@ impl SeenKeys {
         self.values.intern(&columns, &mut self.numbers)
     }
 
-    /// Forgets every key, and says so, if they and `bytes_per_key` more for each take too much memory.
+    /// Forgets every key, and says so, if they and `bytes_per_key` more for each take too much
+    /// memory.
     fn forget_if_full(&mut self, bytes_per_key: usize) -> bool {
         let bytes = self.values.size() + bytes_per_key * self.values.len();
         let is_full = bytes > self.max_bytes || self.reservation.try_resize(bytes).is_err();
@@ -188,7 +194,8 @@ impl Operation for DetectDuplicates {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (mut seen, mut counts) = (SeenKeys::new(&self.keys, &schema, &context)?, Vec::<u8>::new());
+        let (mut seen, mut counts) =
+            (SeenKeys::new(&self.keys, &schema, &context)?, Vec::<u8>::new());
         let watch = move |batch: Result<RecordBatch>| {
             let batch = batch?;
             if !self.found.load(Relaxed) {
@@ -198,7 +205,8 @@ impl Operation for DetectDuplicates {
                     counts[key] += 1;
                     counts[key] > MAX_HARMLESS_DUPLICATES
                 };
-                self.found.store(seen.numbers.iter().any(is_common) || seen.forget_if_full(1), Relaxed);
+                self.found
+                    .store(seen.numbers.iter().any(is_common) || seen.forget_if_full(1), Relaxed);
             }
             Ok(batch)
         };
@@ -248,12 +256,14 @@ impl Operation for Deduplicate {
 /// The first row of each key that is not among the first `known`.
 fn first_of_each(seen: &SeenKeys, known: usize) -> BooleanArray {
     let mut is_pending = vec![true; seen.values.len() - known];
-    let is_first =
-        |key: &usize| key.checked_sub(known).is_some_and(|new| std::mem::take(&mut is_pending[new]));
+    let is_first = |key: &usize| {
+        key.checked_sub(known).is_some_and(|new| std::mem::take(&mut is_pending[new]))
+    };
     seen.numbers.iter().map(is_first).collect::<Vec<_>>().into()
 }
 
-/// The rows, at most two for a key, that extend the range of its `values`. A null passes no comparison.
+/// The rows, at most two for a key, that extend the range of its `values`. A null passes no
+/// comparison.
 fn new_extremes(
     seen: &SeenKeys,
     values: &ArrayRef,
@@ -273,7 +283,8 @@ fn new_extremes(
     extremes.resize(seen.values.len(), None);
     let mut passing = vec![false; values.len()];
     for (key, [least, greatest]) in in_batch {
-        let (is_new, low, high) = (extremes[key].is_none(), ordered.row(least), ordered.row(greatest));
+        let (is_new, low, high) =
+            (extremes[key].is_none(), ordered.row(least), ordered.row(greatest));
         let [lowest, highest] = extremes[key].get_or_insert_with(|| [low.owned(), high.owned()]);
         if is_new || low < lowest.row() {
             (*lowest, passing[least]) = (low.owned(), true);

@@ -1,14 +1,17 @@
 //! Counts and sums by one integer of small range, in arrays instead of a hash table.
 //!
-//! That is most of what a warehouse groups by: a day, a store, a product. Indexing by the key is several times
-//! quicker than hashing it, and costs nothing to set up. Whether the range is small is known only from the rows, so
-//! at the first batch that does not fit, or has a null, the rest goes to the aggregate that this stands in for.
+//! That is most of what a warehouse groups by: a day, a store, a product. Indexing by the key is
+//! several times quicker than hashing it, and costs nothing to set up. Whether the range is small
+//! is known only from the rows, so at the first batch that does not fit, or has a null, the rest
+//! goes to the aggregate that this stands in for.
 
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, RecordBatch};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, Int64Array, RecordBatch,
+};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type, SchemaRef};
 use datafusion::common::Result;
@@ -25,17 +28,20 @@ use super::{Expression, Given, Operation, Plan, with_like_inputs};
 use crate::batches::Batches;
 
 const MAX_SLOTS: usize = 1 << 17;
-/// Beyond the first so many slots, there must be a row for every so many, or clearing them would cost the most.
+/// Beyond the first so many slots, there must be a row for every so many, or clearing them would
+/// cost the most.
 const FREE_SLOTS: usize = 1024;
 const SLOTS_PER_ROW: usize = 16;
 
 /// For a plan that is about to be run.
 pub(crate) fn with_dense_aggregates(plan: &Plan) -> Result<Plan> {
-    let inputs = plan.children().into_iter().map(with_dense_aggregates).collect::<Result<Vec<_>>>()?;
+    let inputs =
+        plan.children().into_iter().map(with_dense_aggregates).collect::<Result<Vec<_>>>()?;
     if let Some(dense) = Dense::standing_in_for(plan) {
         return Ok(dense.in_place_of(plan, inputs));
     }
-    let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
 }
 
@@ -72,7 +78,8 @@ impl Dense {
         }
         let mut addends = Vec::new();
         for (column, function) in (1..).zip(functions) {
-            let (counts, sums) = (function.fun().inner().is::<Count>(), function.fun().inner().is::<Sum>());
+            let (counts, sums) =
+                (function.fun().inner().is::<Count>(), function.fun().inner().is::<Sum>());
             let [argument] = &function.expressions()[..] else { return None };
             let result = schema.field(column).data_type();
             if function.is_distinct()
@@ -86,7 +93,10 @@ impl Dense {
                     as Expression)
             } else if sums {
                 Some(argument.clone())
-            } else if argument.downcast_ref::<Literal>().is_some_and(|literal| !literal.value().is_null()) {
+            } else if argument
+                .downcast_ref::<Literal>()
+                .is_some_and(|literal| !literal.value().is_null())
+            {
                 None
             } else {
                 return None;
@@ -106,8 +116,11 @@ impl Operation for Dense {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let (input, mut batches) = (inputs[0].clone(), inputs[0].execute(0, context.clone())?);
-        let mut table =
-            Table::new(&self, &schema, MemoryConsumer::new(Self::NAME).register(context.memory_pool()));
+        let mut table = Table::new(
+            &self,
+            &schema,
+            MemoryConsumer::new(Self::NAME).register(context.memory_pool()),
+        );
         let batch_rows = context.session_config().batch_size();
         let aggregating = async move {
             while let Some(batch) = batches.try_next().await? {
@@ -122,9 +135,11 @@ impl Operation for Dense {
                     )?
                     .execute(0, context)
                 };
-                // A partial aggregate may give a group twice. One that merges must not, and can take its own results.
+                // A partial aggregate may give a group twice. One that merges must not, and can
+                // take its own results.
                 return Result::<Batches>::Ok(if self.merges_states {
-                    fall_back(table.into_batches(&input.schema(), batch_rows)?.chain(rest).boxed())?.boxed()
+                    fall_back(table.into_batches(&input.schema(), batch_rows)?.chain(rest).boxed())?
+                        .boxed()
                 } else {
                     table.into_batches(&schema, batch_rows)?.chain(fall_back(rest.boxed())?).boxed()
                 });
@@ -159,18 +174,20 @@ enum Totals {
 
 impl Table {
     fn new(dense: &Dense, schema: &SchemaRef, memory: MemoryReservation) -> Table {
-        let totals =
-            (1..).zip(&dense.addends).map(|(column, addend)| match schema.field(column).data_type() {
+        let totals = (1..).zip(&dense.addends).map(|(column, addend)| {
+            match schema.field(column).data_type() {
                 _ if addend.is_none() => Totals::Rows,
                 DataType::Int64 => Totals::Integers(Vec::new()),
                 _ => Totals::Decimals(Vec::new()),
-            });
+            }
+        });
         Table { first: 0, rows: Vec::new(), totals: totals.collect(), rows_seen: 0, memory }
     }
 
     /// False, with nothing added, if the batch does not suit.
     fn add(&mut self, dense: &Dense, batch: &RecordBatch) -> Result<bool> {
-        let evaluate = |expression: &Expression| expression.evaluate(batch)?.into_array(batch.num_rows());
+        let evaluate =
+            |expression: &Expression| expression.evaluate(batch)?.into_array(batch.num_rows());
         let keys = cast(&evaluate(&dense.key)?, &DataType::Int64)?;
         let addends = dense.addends.iter().flatten().map(evaluate).collect::<Result<Vec<_>>>()?;
         if keys.null_count() > 0 || addends.iter().any(|addend| addend.null_count() > 0) {
@@ -215,7 +232,11 @@ impl Table {
         }
         let kept = (self.first - first) as usize..(last - first) as usize + 1;
         if kept.end > self.rows.len() {
-            if self.memory.try_resize(kept.end * size_of::<i128>() * (1 + self.totals.len())).is_err() {
+            if self
+                .memory
+                .try_resize(kept.end * size_of::<i128>() * (1 + self.totals.len()))
+                .is_err()
+            {
                 return false;
             }
             self.first = first;
@@ -234,20 +255,24 @@ impl Table {
     fn into_batches(self, schema: &SchemaRef, batch_rows: usize) -> Result<Batches> {
         let used: Vec<usize> = (0..self.rows.len()).filter(|&slot| self.rows[slot] > 0).collect();
         let batch = |slots: &[usize]| {
-            let keys = Int64Array::from_iter_values(slots.iter().map(|&slot| self.first + slot as i64));
-            let integers =
-                |all: &[i64]| Arc::new(Int64Array::from_iter_values(slots.iter().map(|&slot| all[slot])));
-            let totals = self.totals.iter().zip(&schema.fields()[1..]).map(|(totals, field)| -> ArrayRef {
-                match totals {
-                    Totals::Rows => integers(&self.rows),
-                    Totals::Integers(sums) => integers(sums),
-                    Totals::Decimals(sums) => Arc::new(
-                        Decimal128Array::from_iter_values(slots.iter().map(|&slot| sums[slot]))
-                            .with_data_type(field.data_type().clone()),
-                    ),
-                }
-            });
-            let columns = [cast(&keys, schema.field(0).data_type())?].into_iter().chain(totals).collect();
+            let keys =
+                Int64Array::from_iter_values(slots.iter().map(|&slot| self.first + slot as i64));
+            let integers = |all: &[i64]| {
+                Arc::new(Int64Array::from_iter_values(slots.iter().map(|&slot| all[slot])))
+            };
+            let totals =
+                self.totals.iter().zip(&schema.fields()[1..]).map(|(totals, field)| -> ArrayRef {
+                    match totals {
+                        Totals::Rows => integers(&self.rows),
+                        Totals::Integers(sums) => integers(sums),
+                        Totals::Decimals(sums) => Arc::new(
+                            Decimal128Array::from_iter_values(slots.iter().map(|&slot| sums[slot]))
+                                .with_data_type(field.data_type().clone()),
+                        ),
+                    }
+                });
+            let columns =
+                [cast(&keys, schema.field(0).data_type())?].into_iter().chain(totals).collect();
             Ok(RecordBatch::try_new(schema.clone(), columns)?)
         };
         Ok(stream::iter(used.chunks(batch_rows).map(batch).collect::<Vec<_>>()).boxed())

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
 use super::{
-    Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan, ValidateCache,
-    nodes_of, relabel,
+    Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan,
+    ValidateCache, nodes_of, relabel,
 };
 use crate::batches::Batches;
 use crate::failure::Failure;
@@ -38,13 +38,17 @@ pub(crate) struct Fragment {
 impl Fragment {
     /// The slices that it must visit, in order. If it only reads from exchanges there are none.
     pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
-        let scanned = nodes_of(&self.plan).filter_map(Scan::of).map(|scan| (&scan.table, &scan.filter));
-        let dependencies =
-            nodes_of(&self.plan).filter_map(ValidateCache::of).flat_map(|validate| &validate.dependencies);
-        let read = scanned.chain(dependencies.map(|dependency| (&dependency.table, &dependency.filter)));
+        let scanned =
+            nodes_of(&self.plan).filter_map(Scan::of).map(|scan| (&scan.table, &scan.filter));
+        let dependencies = nodes_of(&self.plan)
+            .filter_map(ValidateCache::of)
+            .flat_map(|validate| &validate.dependencies);
+        let read =
+            scanned.chain(dependencies.map(|dependency| (&dependency.table, &dependency.filter)));
         let slices = read.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
-        let materialized =
-            nodes_of(&self.plan).filter_map(MaterializedScan::of).flat_map(MaterializedScan::slices);
+        let materialized = nodes_of(&self.plan)
+            .filter_map(MaterializedScan::of)
+            .flat_map(MaterializedScan::slices);
         slices.chain(materialized).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
@@ -68,7 +72,12 @@ impl Operation for Gather {
         self.order.as_ref()
     }
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let batches = provided::<FragmentRunner>(&context)?.0.clone().gather(&self, &context)?;
         Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
     }
@@ -118,8 +127,8 @@ impl fmt::Display for Exchange {
     }
 }
 
-/// A few rows that the gateway has already computed. They cost one message a worker, where a broadcast costs one
-/// for each pair, and the tasks that use them stay independent of each other.
+/// A few rows that the gateway has already computed. They cost one message a worker, where a
+/// broadcast costs one for each pair, and the tasks that use them stay independent of each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GatewayBroadcast {
     pub payload: Payload,
@@ -151,7 +160,12 @@ impl GatewayBroadcast {
 impl Operation for GatewayBroadcast {
     const NAME: &str = "GatewayBroadcast";
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         if self.once && !provided::<RunningTask>(&context)?.task.leads {
             return Ok(futures::stream::empty().boxed());
         }

@@ -23,7 +23,10 @@ impl Operation for Given {
     const NAME: &str = "Given";
 
     fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
-        self.0.lock().take().ok_or_else(|| internal_datafusion_err!("given batches were read twice"))
+        self.0
+            .lock()
+            .take()
+            .ok_or_else(|| internal_datafusion_err!("given batches were read twice"))
     }
 }
 

@@ -27,7 +27,12 @@ pub(crate) struct IntermediateGather {
 impl Operation for IntermediateGather {
     const NAME: &str = "IntermediateGather";
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let (running, retry_state) = (provided::<RunningTask>(&context)?, RetryState::default());
         let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
         let assignments = self
@@ -39,11 +44,17 @@ impl Operation for IntermediateGather {
             .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
             .collect();
         let job = Job { broadcasts: running.broadcasts.clone(), ..self.job.clone() };
-        let mut streams =
-            Scatter::start(running.caller.clone(), job, Some(self.copies.clone()), requests, &retry_state);
+        let mut streams = Scatter::start(
+            running.caller.clone(),
+            job,
+            Some(self.copies.clone()),
+            requests,
+            &retry_state,
+        );
         if self.job.validates_cache {
             // The aggregator's first page must prove that its whole group has validated the cache.
-            let all = streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
+            let all =
+                streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
             streams = all.try_flatten_stream().boxed();
         }
         Ok(streams.try_flatten_unordered(None).map(move |batch| relabel(batch?, &schema)).boxed())

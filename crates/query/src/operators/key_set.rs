@@ -1,4 +1,5 @@
-//! The keys of one side of a join, as bits that are several times quicker to test than its hash table.
+//! The keys of one side of a join, as bits that are several times quicker to test than its hash
+//! table.
 
 use std::fmt;
 
@@ -8,7 +9,8 @@ use datafusion::arrow::datatypes::{DataType, Date32Type, Int16Type, Int32Type, I
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A filter for up to this many keys fits a core's cache even with a word for each, and then errs less.
+/// A filter for up to this many keys fits a core's cache even with a word for each, and then errs
+/// less.
 const FEW_KEYS: usize = 32 << 10;
 const KEYS_IN_A_WORD: usize = 4;
 
@@ -16,7 +18,8 @@ const KEYS_IN_A_WORD: usize = 4;
 const WORTH_OF_EXACTNESS: usize = 4;
 const FEW_WORDS: usize = 4 << 10;
 
-/// Holds every key that it was made from, and no null. Unless it is exact, it also holds about one in a hundred others.
+/// Holds every key that it was made from, and no null. Unless it is exact, it also holds about one
+/// in a hundred others.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeySet {
     /// With this there is a bit for each number from it on. Without, the words are a Bloom filter.
@@ -24,7 +27,8 @@ pub(crate) struct KeySet {
     words: Bytes,
 }
 
-/// Runs `$body` with `$key` as a function from a row of `$column` to a number that stands for its value.
+/// Runs `$body` with `$key` as a function from a row of `$column` to a number that stands for its
+/// value.
 macro_rules! with_keys {
     ($column:expr, $key:ident => $body:expr) => {
         match $column.data_type() {
@@ -70,7 +74,8 @@ impl KeySet {
 
         let mut words = vec![[0; 8]; if is_exact { exact as usize } else { hashed }];
         for key in keys {
-            let (word, bits) = if is_exact { exact_place(key, least) } else { hashed_place(key, hashed) };
+            let (word, bits) =
+                if is_exact { exact_place(key, least) } else { hashed_place(key, hashed) };
             words[word] = (u64::from_le_bytes(words[word]) | bits).to_le_bytes();
         }
         KeySet { least: is_exact.then_some(least), words: words.into_flattened().into() }
@@ -78,7 +83,8 @@ impl KeySet {
 
     /// How many different keys there are, if the set holds no others.
     pub fn exact_count(&self) -> Option<usize> {
-        let counts = self.words().iter().map(|&word| u64::from_le_bytes(word).count_ones() as usize);
+        let counts =
+            self.words().iter().map(|&word| u64::from_le_bytes(word).count_ones() as usize);
         self.least.map(|_| counts.sum())
     }
 
@@ -158,7 +164,8 @@ mod tests {
 
     #[test]
     fn close_numbers_are_held_exactly_whatever_their_width() {
-        let keys = KeySet::of(&[Arc::new(Int32Array::from(vec![Some(-3), None, Some(70), Some(-3)]))]);
+        let keys =
+            KeySet::of(&[Arc::new(Int32Array::from(vec![Some(-3), None, Some(70), Some(-3)]))]);
         let tested = [Some(i64::MIN), Some(-4), Some(-3), None, Some(0), Some(70), Some(i64::MAX)];
         let tested: ArrayRef = Arc::new(Int64Array::from(tested.to_vec()));
         assert_eq!((keys.exact_count(), keys.passing(&tested, None)), (Some(2), vec![2, 5]));
@@ -171,7 +178,8 @@ mod tests {
             Arc::new(Int64Array::from_iter_values((0..100_000).map(|n| n * step + from))) as _
         };
         let texts = |stem| {
-            Arc::new(StringViewArray::from_iter_values((0..100_000).map(|n| format!("{stem}{n}")))) as _
+            Arc::new(StringViewArray::from_iter_values((0..100_000).map(|n| format!("{stem}{n}"))))
+                as _
         };
         let pairs: [(ArrayRef, ArrayRef); 3] = [
             (numbers(1000, 0), numbers(1000, 1)),

@@ -82,7 +82,9 @@ impl Materialize {
 
     /// Keeps rows on this node, gateway or worker.
     pub async fn hold(node: &Node, batches: Batches) -> Result<Spooled> {
-        Spool::new(node.state().runtime_env()).hold(batches, node.settings.memory_bytes / MEMORY_SHARE).await
+        Spool::new(node.state().runtime_env())
+            .hold(batches, node.settings.memory_bytes / MEMORY_SHARE)
+            .await
     }
 }
 
@@ -120,7 +122,13 @@ impl Operation for Materialize {
 fn slice_of(running: &RunningTask) -> SliceId {
     let (layout, me) = (running.caller.node.council.map().layout.clone(), running.worker.id());
     let own = || layout.slices_on(me).min_by_key(|slice| slice.primary != me).map(|slice| slice.id);
-    running.task.slices.first().map(|&(slice, _)| slice).or_else(own).expect("every worker has a slice")
+    running
+        .task
+        .slices
+        .first()
+        .map(|&(slice, _)| slice)
+        .or_else(own)
+        .expect("every worker has a slice")
 }
 
 impl fmt::Display for Materialize {
@@ -159,7 +167,12 @@ impl MaterializedScan {
 impl Operation for MaterializedScan {
     const NAME: &str = "MaterializedScan";
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let columns = self.columns.clone();
         let batches = match &self.location {
             Location::Gateway(spooled) => spooled.clone().read(columns)?,
@@ -170,7 +183,8 @@ impl Operation for MaterializedScan {
                     running.task.slices.iter().any(|(slice, _)| *slice == partition.slice)
                 };
                 let own: Vec<_> = partitions.iter().copied().filter(is_own).collect();
-                let read = move |partition: Partition| partition.read(running.clone(), columns.clone());
+                let read =
+                    move |partition: Partition| partition.read(running.clone(), columns.clone());
                 stream::iter(own).then(read).try_flatten().boxed()
             }
         };

@@ -46,8 +46,8 @@ use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
-    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
-    ReplaceChildrenOptions,
+    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning,
+    PlanProperties, ReplaceChildrenOptions,
 };
 
 pub(crate) use barrier::Barrier;
@@ -81,11 +81,17 @@ pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 pub(crate) type Expression = Arc<dyn PhysicalExpr>;
 
 /// All that differs between our nodes. `Display` gives the line of `EXPLAIN`.
-pub(crate) trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {
+pub(crate) trait Operation:
+    fmt::Debug + fmt::Display + Send + Sync + Sized + 'static
+{
     const NAME: &str;
 
-    fn run(self: Arc<Self>, inputs: &[Plan], schema: SchemaRef, context: Arc<TaskContext>)
-    -> Result<Batches>;
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches>;
 
     /// The order in which the rows come, if any.
     fn ordering(&self) -> Option<&LexOrdering> {
@@ -93,16 +99,22 @@ pub(crate) trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 's
     }
 
     fn plan(self, schema: SchemaRef, inputs: Vec<Plan>) -> Plan {
-        let equivalences = EquivalenceProperties::new_with_orderings(schema, self.ordering().cloned());
+        let equivalences =
+            EquivalenceProperties::new_with_orderings(schema, self.ordering().cloned());
         let one = Partitioning::UnknownPartitioning(1);
         let properties =
             PlanProperties::new(equivalences, one, EmissionType::Incremental, Boundedness::Bounded);
         Arc::new(Operator { operation: Arc::new(self), inputs, properties: Arc::new(properties) })
     }
 
-    /// Like [`plan`](Self::plan), with the very properties of another node, so that nodes above need not change.
+    /// Like [`plan`](Self::plan), with the very properties of another node, so that nodes above
+    /// need not change.
     fn in_place_of(self, other: &Plan, inputs: Vec<Plan>) -> Plan {
-        Arc::new(Operator { operation: Arc::new(self), inputs, properties: other.properties().clone() })
+        Arc::new(Operator {
+            operation: Arc::new(self),
+            inputs,
+            properties: other.properties().clone(),
+        })
     }
 
     /// The operation of `plan`'s top node, if it is of this kind.
@@ -152,9 +164,14 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
         }))
     }
 
-    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
         assert_eq!(partition, 0, "{} has one partition", T::NAME);
-        let batches = in_safe_batches(self.operation.clone().run(&self.inputs, self.schema(), context)?);
+        let batches =
+            in_safe_batches(self.operation.clone().run(&self.inputs, self.schema(), context)?);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yielding(batches))))
     }
 }
@@ -182,10 +199,12 @@ pub(crate) fn with_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     if plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new)) {
         return Ok(plan.clone());
     }
-    plan.clone().replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+    plan.clone()
+        .replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
 }
 
-/// A fresh copy of `plan`'s top node, over inputs with the properties that its own have. Much the cheaper.
+/// A fresh copy of `plan`'s top node, over inputs with the properties that its own have. Much the
+/// cheaper.
 fn with_like_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     plan.clone()
         .replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?

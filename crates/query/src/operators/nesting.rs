@@ -1,8 +1,9 @@
 //! Sending plans that are deeper than a protobuf message may be.
 //!
-//! The decoder stops at a hundred levels, which twenty joins or a key made of thirty columns can reach. So every few
-//! levels, [`Nester`] encodes what lies below as bytes, and the count starts again. The library that sends stages has an
-//! encoder of its own, and is given a deep stage already [`Sealed`].
+//! The decoder stops at a hundred levels, which twenty joins or a key made of thirty columns can
+//! reach. So every few levels, [`Nester`] encodes what lies below as bytes, and the count starts
+//! again. The library that sends stages has an encoder of its own, and is given a deep stage
+//! already [`Sealed`].
 
 use std::cell::Cell;
 use std::fmt;
@@ -15,7 +16,8 @@ use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
 use datafusion::execution::TaskContext;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
 use datafusion_proto::physical_plan::{
-    PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt, PhysicalProtoConverterExtension,
+    PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt,
+    PhysicalProtoConverterExtension,
 };
 use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType;
@@ -26,7 +28,9 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::codec::garbled;
-use super::{Codec, Exchange, Expression, Operation, Plan, RunningTask, for_this_worker, with_like_inputs};
+use super::{
+    Codec, Exchange, Expression, Operation, Plan, RunningTask, for_this_worker, with_like_inputs,
+};
 use crate::batches::Batches;
 use crate::node::provided;
 
@@ -64,13 +68,16 @@ impl PhysicalProtoConverterExtension for Nester {
         plan: &Plan,
         codec: &dyn PhysicalExtensionCodec,
     ) -> Result<PhysicalPlanNode> {
-        let (node, nests) = self
-            .deeper(|| PhysicalPlanNode::try_from_physical_plan_with_converter(plan.clone(), codec, self))?;
+        let (node, nests) = self.deeper(|| {
+            PhysicalPlanNode::try_from_physical_plan_with_converter(plan.clone(), codec, self)
+        })?;
         if !nests {
             return Ok(node);
         }
-        let nested =
-            PhysicalExtensionNode { node: [vec![NESTED], node.encode_to_vec()].concat(), inputs: Vec::new() };
+        let nested = PhysicalExtensionNode {
+            node: [vec![NESTED], node.encode_to_vec()].concat(),
+            inputs: Vec::new(),
+        };
         Ok(PhysicalPlanNode { physical_plan_type: Some(PhysicalPlanType::Extension(nested)) })
     }
 
@@ -84,7 +91,11 @@ impl PhysicalProtoConverterExtension for Nester {
             _ => None,
         };
         let nested = nested.map(PhysicalPlanNode::decode).transpose().map_err(garbled)?;
-        Ok(self.deeper(|| self.default_proto_to_execution_plan(nested.as_ref().unwrap_or(node), context))?.0)
+        Ok(self
+            .deeper(|| {
+                self.default_proto_to_execution_plan(nested.as_ref().unwrap_or(node), context)
+            })?
+            .0)
     }
 
     fn physical_expr_to_proto(
@@ -114,12 +125,19 @@ impl PhysicalProtoConverterExtension for Nester {
             _ => None,
         };
         Ok(self
-            .deeper(|| self.default_proto_to_physical_expr(nested.as_ref().unwrap_or(node), schema, context))?
+            .deeper(|| {
+                self.default_proto_to_physical_expr(
+                    nested.as_ref().unwrap_or(node),
+                    schema,
+                    context,
+                )
+            })?
             .0)
     }
 }
 
-/// An encoded fragment. Its inputs are the fragment's exchanges, in the order of the [`Socket`]s that stand for them.
+/// An encoded fragment. Its inputs are the fragment's exchanges, in the order of the [`Socket`]s
+/// that stand for them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed(Bytes);
 
@@ -154,7 +172,10 @@ fn levels(plan: &Plan) -> Result<usize> {
         below = below.max(of_expression(expression));
         Ok(TreeNodeRecursion::Continue)
     })?;
-    Ok(1 + plan.children().into_iter().try_fold(below, |most, input| levels(input).map(|it| most.max(it)))?)
+    Ok(1 + plan
+        .children()
+        .into_iter()
+        .try_fold(below, |most, input| levels(input).map(|it| most.max(it)))?)
 }
 
 fn plug_in<'p>(plan: &Plan, inputs: &mut impl Iterator<Item = &'p Plan>) -> Result<Plan> {
@@ -173,9 +194,14 @@ fn plug_in<'p>(plan: &Plan, inputs: &mut impl Iterator<Item = &'p Plan>) -> Resu
 impl Operation for Sealed {
     const NAME: &str = "Sealed";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let fragment =
-            Codec::Whole.read(&self.0, provided::<RunningTask>(&context)?.caller.node.functions())?;
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let fragment = Codec::Whole
+            .read(&self.0, provided::<RunningTask>(&context)?.caller.node.functions())?;
         Ok(Box::pin(for_this_worker(plug_in(&fragment, &mut inputs.iter())?)?.execute(0, context)?))
     }
 }

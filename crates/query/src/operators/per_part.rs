@@ -1,8 +1,9 @@
 //! Partial aggregates of single segments, kept from one query to the next.
 //!
-//! A cache of whole results is useless on a table that changes all day. But nearly all of that table is segments
-//! that do not change, and storage gives each an identity that stands for as long as its visible rows do. So an
-//! entry is named by that identity and by the plan, and is never invalidated: it just stops being asked for.
+//! A cache of whole results is useless on a table that changes all day. But nearly all of that
+//! table is segments that do not change, and storage gives each an identity that stands for as long
+//! as its visible rows do. So an entry is named by that identity and by the plan, and is never
+//! invalidated: it just stops being asked for.
 
 use std::fmt;
 use std::sync::Arc;
@@ -29,8 +30,9 @@ const MIN_ROWS: usize = 2048;
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
-/// Its input merges the states of a partial aggregate over one scan, with nothing between those two that is volatile or
-/// looks at more than one row. The merging is run only if there are several parts' states to merge.
+/// Its input merges the states of a partial aggregate over one scan, with nothing between those two
+/// that is volatile or looks at more than one row. The merging is run only if there are several
+/// parts' states to merge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PerPart {
     /// A hash of the encoded partial aggregate.
@@ -41,7 +43,8 @@ type EntryKey = (u128, SliceId, PartIdentity);
 type Entry = Arc<[RecordBatch]>;
 
 pub(crate) struct PartCache {
-    /// A plan is cached from its second run, so that queries which never repeat pay nothing and evict nothing.
+    /// A plan is cached from its second run, so that queries which never repeat pay nothing and
+    /// evict nothing.
     seen: Cache<u128, ()>,
     entries: Cache<EntryKey, Entry, ByBytes>,
 }
@@ -81,18 +84,23 @@ impl Operation for PerPart {
         let cache = running.cache.clone();
         if cache.seen.get(&fingerprint).is_none() {
             cache.seen.insert(fingerprint, ());
-            return Ok(input.execute(0, context)?.map(move |batch| relabel(batch?, &schema)).boxed());
+            return Ok(input
+                .execute(0, context)?
+                .map(move |batch| relabel(batch?, &schema))
+                .boxed());
         }
         let batches = async move {
-            let scan =
-                nodes_of(&input).find_map(Scan::of).ok_or_else(|| internal_datafusion_err!("no scan"))?;
+            let scan = nodes_of(&input)
+                .find_map(Scan::of)
+                .ok_or_else(|| internal_datafusion_err!("no scan"))?;
             let (mut found, mut missing, mut rest) = (Vec::new(), Vec::new(), Parts::new());
             for (slice, parts) in scan.parts(&running).await? {
                 let mut uncached = Vec::new();
                 for part in parts {
                     let key = part.identity().map(|identity| (fingerprint, slice, identity));
                     // A damaged part is for the scan to report.
-                    let is_large = || part.examines_at_least(MIN_ROWS, &scan.filter).unwrap_or(false);
+                    let is_large =
+                        || part.examines_at_least(MIN_ROWS, &scan.filter).unwrap_or(false);
                     match key.map(|key| (key, cache.entries.get(&key))) {
                         Some((_, Some(entry))) => found.extend(entry.iter().cloned()),
                         Some((key, None)) if is_large() => missing.push((key, part)),
@@ -103,8 +111,11 @@ impl Operation for PerPart {
             }
             let (partial, merging_context) = (input.clone(), context.clone());
             let aggregate = move |parts: Parts| -> Result<Batches> {
-                let config = context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-                Ok(reset_plan_states(input.clone())?.execute(0, running.caller.node.context(config))?.boxed())
+                let config =
+                    context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
+                Ok(reset_plan_states(input.clone())?
+                    .execute(0, running.caller.node.context(config))?
+                    .boxed())
             };
             let rest = aggregate(rest)?;
             if found.is_empty() && missing.is_empty() {
@@ -121,7 +132,8 @@ impl Operation for PerPart {
                     Result::<_>::Ok(futures::stream::iter(batches).map(Ok))
                 }
             });
-            let all = futures::stream::iter(found).map(Ok).chain(rest).chain(computed.try_flatten());
+            let all =
+                futures::stream::iter(found).map(Ok).chain(rest).chain(computed.try_flatten());
             let states = Given::once(all.boxed()).in_place_of(&partial, Vec::new());
             Result::<Batches>::Ok(
                 with_like_inputs(&merging, vec![states])?.execute(0, merging_context)?.boxed(),

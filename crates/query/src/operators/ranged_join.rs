@@ -1,8 +1,10 @@
-//! A hash join done one range of keys at a time, for a writing query that joins two tables in their stored order.
+//! A hash join done one range of keys at a time, for a writing query that joins two tables in their
+//! stored order.
 //!
-//! Each range is one more condition on both scans, which skip to it. So the hash table stays in the processor's cache
-//! however large the tables are, nothing spills, and the rows come out nearly in the order in which they will be stored.
-//! The sink puts this into its own plan on the worker, which knows where its segments begin and end.
+//! Each range is one more condition on both scans, which skip to it. So the hash table stays in the
+//! processor's cache however large the tables are, nothing spills, and the rows come out nearly in
+//! the order in which they will be stored. The sink puts this into its own plan on the worker,
+//! which knows where its segments begin and end.
 
 use std::fmt;
 use std::ops::Bound;
@@ -47,7 +49,8 @@ pub(super) fn with_ranged_joins(plan: Plan) -> Result<Plan> {
     plan.transform_up(replace).data()
 }
 
-/// The type of `key`, if it is the column that `side`'s one table is first ordered by, and is never null.
+/// The type of `key`, if it is the column that `side`'s one table is first ordered by, and is never
+/// null.
 fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     let index = key.downcast_ref::<Column>().filter(|_| side.fetch().is_none())?.index();
     if Checked::of(side).is_some() {
@@ -67,7 +70,8 @@ fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     let position = projection[index];
     let column_type = table.columns[position].column_type;
     // Values of the other types can be equal in a join and yet stored apart.
-    let is_exact = !matches!(column_type, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval);
+    let is_exact =
+        !matches!(column_type, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval);
     (is_exact && table.order.first() == Some(&position) && table.key.contains(&position))
         .then_some(column_type)
 }
@@ -79,13 +83,19 @@ struct RangedJoin(Plan);
 impl Operation for RangedJoin {
     const NAME: &str = "RangedJoin";
 
-    fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let running = provided::<RunningTask>(&context)?;
         let joined = async move {
             let hashed = nodes_of(&self.0).find_map(Scan::of).expect("each side has a scan");
             let column = hashed.table.columns[hashed.table.order[0]].id;
             let parts = hashed.parts(&running).await?.into_iter().flat_map(|(_, parts)| parts);
-            let marks = parts.flat_map(|part| marks(part.bounds(column), part.stored_rows())).collect();
+            let marks =
+                parts.flat_map(|part| marks(part.bounds(column), part.stored_rows())).collect();
             let join_range = move |range| within(&self.0, &range)?.execute(0, context.clone());
             Ok::<_, DataFusionError>(stream::iter(ranges(marks)).map(join_range).try_flatten())
         };
@@ -97,7 +107,8 @@ impl Operation for RangedJoin {
 fn marks(bounds: Option<(&Value, &Value)>, rows: usize) -> Vec<(Value, usize)> {
     match bounds {
         Some((&Value::Integer(least), &Value::Integer(greatest))) => {
-            let (count, width) = (rows.div_ceil(ROWS_PER_MARK), i128::from(greatest) - i128::from(least));
+            let (count, width) =
+                (rows.div_ceil(ROWS_PER_MARK), i128::from(greatest) - i128::from(least));
             let at = |nth: usize| (i128::from(least) + width * nth as i128 / count as i128) as i64;
             (0..count).map(|nth| (Value::Integer(at(nth)), rows / count)).collect()
         }
@@ -126,7 +137,8 @@ fn ranges(mut marks: Vec<(Value, usize)>) -> Vec<Test> {
 /// A fresh copy of the plan, whose scans read only one range of their leading columns.
 fn within(plan: &Plan, range: &Test) -> Result<Plan> {
     let Some(scan) = Scan::of(plan) else {
-        let inputs = plan.children().into_iter().map(|input| within(input, range)).collect::<Result<_>>()?;
+        let inputs =
+            plan.children().into_iter().map(|input| within(input, range)).collect::<Result<_>>()?;
         return with_like_inputs(plan, inputs);
     };
     let mut scan = scan.clone();

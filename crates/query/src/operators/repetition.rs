@@ -1,9 +1,9 @@
 //! Bounds on the operators that make many copies of one value in a single step.
 //!
-//! Repeating a text costs only a view, but repeating an array copies its elements. A join does that for each pair
-//! of a batch, `unnest` for each element, and a constant for each row. Grouping sets likewise repeat a whole batch.
-//! No checkpoint comes before the damage is done. So such an operator is given few rows at a time, and only after
-//! room has been found for the copies.
+//! Repeating a text costs only a view, but repeating an array copies its elements. A join does that
+//! for each pair of a batch, `unnest` for each element, and a constant for each row. Grouping sets
+//! likewise repeat a whole batch. No checkpoint comes before the damage is done. So such an
+//! operator is given few rows at a time, and only after room has been found for the copies.
 
 use std::fmt;
 use std::sync::Arc;
@@ -30,12 +30,14 @@ const USUAL_BATCH_ROWS: usize = 8192;
 const ARRAY_JOIN_ROWS: usize = 32;
 const VALUE_BYTES: usize = size_of::<u128>();
 
-/// Puts a [`Metered`] node over those of `plan`'s inputs that need one. Gives the size of batch that `plan` must
-/// then be run with, if that is not the usual.
+/// Puts a [`Metered`] node over those of `plan`'s inputs that need one. Gives the size of batch
+/// that `plan` must then be run with, if that is not the usual.
 pub(super) fn limit_repetition(plan: &Plan, inputs: &mut [Plan]) -> Result<Option<usize>> {
-    let has_arrays =
-        |side: &Plan| side.schema().fields().iter().any(|it| matches!(it.data_type(), DataType::List(_)));
-    let is_join = plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
+    let has_arrays = |side: &Plan| {
+        side.schema().fields().iter().any(|it| matches!(it.data_type(), DataType::List(_)))
+    };
+    let is_join =
+        plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
     let mut rows = (MAX_EXPANDED_BYTES / bytes_per_row(plan)?.max(1)).max(1);
     let copies = match plan.downcast_ref::<UnnestExec>() {
         Some(unnest) => Copies::ForElements(
@@ -43,7 +45,8 @@ pub(super) fn limit_repetition(plan: &Plan, inputs: &mut [Plan]) -> Result<Optio
         ),
         None if is_join && (inputs.iter().any(has_arrays) || rows < USUAL_BATCH_ROWS) => {
             rows = rows.min(ARRAY_JOIN_ROWS);
-            // The left side is kept whole, and would be charged for all of a batch with each slice of it.
+            // The left side is kept whole, and would be charged for all of a batch with each slice
+            // of it.
             let left = Metered { rows: usize::MAX, copies: Copies::Each(rows) };
             let right = Metered { rows, copies: Copies::Each(rows) };
             for (input, metered) in inputs.iter_mut().zip([left, right]) {
@@ -126,8 +129,11 @@ enum Copies {
 impl Copies {
     fn bytes(&self, batch: &RecordBatch) -> usize {
         let row_bytes = |except: &[usize]| {
-            let columns =
-                batch.columns().iter().enumerate().filter(|(position, _)| !except.contains(position));
+            let columns = batch
+                .columns()
+                .iter()
+                .enumerate()
+                .filter(|(position, _)| !except.contains(position));
             let bytes = |column: &ArrayRef| match column.data_type() {
                 DataType::List(_) => widest_value(column),
                 other => other.primitive_width().unwrap_or(VALUE_BYTES),
@@ -137,8 +143,9 @@ impl Copies {
         match self {
             Copies::Each(times) => times * row_bytes(&[]),
             Copies::ForElements(positions) => {
-                let arrays =
-                    positions.iter().filter_map(|&position| batch.column(position).as_list_opt::<i32>());
+                let arrays = positions
+                    .iter()
+                    .filter_map(|&position| batch.column(position).as_list_opt::<i32>());
                 let lengths = arrays.flat_map(|lists| lists.offsets().lengths());
                 // Short arrays are taken together, up to a batch. A long one is taken whole.
                 let (longest, total) =
@@ -152,7 +159,12 @@ impl Copies {
 impl Operation for Metered {
     const NAME: &str = "Metered";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let slices = move |batch: RecordBatch| {
             let metered = self.clone();
             stream::iter((0..batch.num_rows()).step_by(self.rows)).map(move |start| {

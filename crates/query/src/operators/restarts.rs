@@ -4,7 +4,8 @@ use tokio::sync::{mpsc, oneshot};
 use understudy_placement::SliceId;
 use understudy_transaction::{BulkGrant, Transaction, TransactionError};
 
-/// How a running query asks its transaction to undo some slices, and for a grant to write them again.
+/// How a running query asks its transaction to undo some slices, and for a grant to write them
+/// again.
 #[derive(Clone, Debug)]
 pub(crate) struct Restarts(mpsc::Sender<(Vec<SliceId>, oneshot::Sender<BulkGrant>)>);
 

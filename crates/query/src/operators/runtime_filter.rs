@@ -76,7 +76,8 @@ impl Operation for CollectKeys {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (running, mut batches) = (provided::<RunningTask>(&context)?, inputs[0].execute(0, context)?);
+        let (running, mut batches) =
+            (provided::<RunningTask>(&context)?, inputs[0].execute(0, context)?);
         let mut room = running.caller.node.settings.memory_bytes / BYTES_PER_COLLECTED_ROW;
         let mut seen = Some(vec![Vec::new(); self.0.len()]);
         let collecting = futures::stream::poll_fn(move |context| {
@@ -117,13 +118,17 @@ impl Operation for RuntimeFilter {
             while small_rows < MIN_BATCH_ROWS
                 && let Some(batch) = ready!(batches.poll_next_unpin(context)).transpose()?
             {
-                let left = apply_tests(batch, tests.get_or_insert_with(|| self.tests(running.as_deref())))?;
+                let left = apply_tests(
+                    batch,
+                    tests.get_or_insert_with(|| self.tests(running.as_deref())),
+                )?;
                 small_rows += left.num_rows();
                 small.extend((left.num_rows() > 0).then_some(left));
             }
             small_rows = 0;
             let mut small = std::mem::take(&mut small);
-            let joined = if small.len() <= 1 { small.pop() } else { Some(concat_batches(&schema, &small)?) };
+            let joined =
+                if small.len() <= 1 { small.pop() } else { Some(concat_batches(&schema, &small)?) };
             Poll::Ready(joined.map(|batch| relabel(batch, &schema)))
         });
         Ok(filtering.boxed())
@@ -167,7 +172,9 @@ fn apply_tests(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch>
         test.passed += passing.len();
         rows = Some(passing);
     }
-    tests.retain(|test| !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MAX_PASSING);
+    tests.retain(|test| {
+        !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MAX_PASSING
+    });
     tests.sort_by(|one, other| one.share().total_cmp(&other.share()));
     match rows.filter(|rows| rows.len() < batch.num_rows()) {
         Some(rows) => Ok(take_record_batch(&batch, &UInt32Array::from(rows))?),
@@ -189,6 +196,10 @@ impl fmt::Display for RuntimeFilter {
             Keys::Given(_) => format!("@{column} by keys from the gateway"),
             Keys::Collected(id) => format!("@{column} by keys {id}"),
         };
-        write!(formatter, "Runtime filter on {}", self.0.iter().map(describe).collect::<Vec<_>>().join(", "))
+        write!(
+            formatter,
+            "Runtime filter on {}",
+            self.0.iter().map(describe).collect::<Vec<_>>().join(", ")
+        )
     }
 }

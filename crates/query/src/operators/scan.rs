@@ -1,7 +1,8 @@
 //! Reading a stored table.
 //!
-//! A scan reads the slices that its task was given, and no others. It cannot run outside a task, and the worker
-//! refuses a slice of which it holds no current copy: a task in the wrong place fails, and never comes back short.
+//! A scan reads the slices that its task was given, and no others. It cannot run outside a task,
+//! and the worker refuses a slice of which it holds no current copy: a task in the wrong place
+//! fails, and never comes back short.
 
 use std::fmt;
 use std::ops::Bound;
@@ -73,7 +74,12 @@ impl Scan {
 impl Operation for Scan {
     const NAME: &str = "Scan";
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let running = provided::<RunningTask>(&context)?;
         let batches = async move {
             let parts = match provided::<ChosenParts>(&context) {
@@ -88,11 +94,13 @@ impl Operation for Scan {
                     .map(move |batch| (slice, batch))
             });
             // What is decoded goes into the worker's cache, and stays there long after this query.
-            let batches = std::iter::from_fn(move || understudy_budget::uncounted(|| batches.next()));
+            let batches =
+                std::iter::from_fn(move || understudy_budget::uncounted(|| batches.next()));
             Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
                 let worker = &running.worker;
-                let batch =
-                    batch.map_err(|error| Failure::reading(worker.id(), worker.scan_failed(slice, error)))?;
+                let batch = batch.map_err(|error| {
+                    Failure::reading(worker.id(), worker.scan_failed(slice, error))
+                })?;
                 running.count(Count { rows_read: batch.num_rows() as u64, ..Count::default() });
                 relabel(batch, &schema)
             }))
@@ -103,15 +111,23 @@ impl Operation for Scan {
 
 impl fmt::Display for Scan {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some((table, schema)) = &self.names else { return write!(formatter, "Scan {}", self.table.id) };
+        let Some((table, schema)) = &self.names else {
+            return write!(formatter, "Scan {}", self.table.id);
+        };
         let name = |position: usize| schema.field(position).name().as_str();
         let columns: Vec<_> = self.projection.iter().map(|&position| name(position)).collect();
         write!(formatter, "Scan {table} ({})", columns.join(", "))?;
         for (nth, condition) in self.filter.conditions.iter().enumerate() {
             let position = self.table.position_of(condition.column).ok_or(fmt::Error)?;
             let test = describe(&condition.test, self.table.columns[position].column_type);
-            write!(formatter, " {} {} {test}", if nth == 0 { "where" } else { "and" }, name(position))?;
-            if matches!(condition.test, Test::OneOf(_)) && self.indexed.contains(&condition.column) {
+            write!(
+                formatter,
+                " {} {} {test}",
+                if nth == 0 { "where" } else { "and" },
+                name(position)
+            )?;
+            if matches!(condition.test, Test::OneOf(_)) && self.indexed.contains(&condition.column)
+            {
                 formatter.write_str(" by index")?;
             }
         }
@@ -122,8 +138,9 @@ impl fmt::Display for Scan {
 fn describe(test: &Test, column_type: ColumnType) -> String {
     let show = |value: &Value| {
         let array = array_of(column_type, [value]).ok();
-        let text =
-            array.and_then(|array| datafusion::arrow::util::display::array_value_to_string(&array, 0).ok());
+        let text = array.and_then(|array| {
+            datafusion::arrow::util::display::array_value_to_string(&array, 0).ok()
+        });
         text.unwrap_or_else(|| format!("{value:?}"))
     };
     let bound = |bound: &Bound<Value>, sign: &str| match bound {
@@ -134,9 +151,13 @@ fn describe(test: &Test, column_type: ColumnType) -> String {
     match test {
         Test::OneOf(values) if values.len() == 1 => format!("= {}", show(&values[0])),
         Test::OneOf(values) if values.len() > 8 => format!("in ({} values)", values.len()),
-        Test::OneOf(values) => format!("in ({})", values.iter().map(show).collect::<Vec<_>>().join(", ")),
-        Test::Between(low, high) => {
-            [bound(low, ">"), bound(high, "<")].into_iter().flatten().collect::<Vec<_>>().join(" and ")
+        Test::OneOf(values) => {
+            format!("in ({})", values.iter().map(show).collect::<Vec<_>>().join(", "))
         }
+        Test::Between(low, high) => [bound(low, ">"), bound(high, "<")]
+            .into_iter()
+            .flatten()
+            .collect::<Vec<_>>()
+            .join(" and "),
     }
 }

@@ -27,7 +27,8 @@ use crate::pools::PriorityPool;
 /// A task that writes more than this goes on in the bulk pool.
 const SMALL_WRITE_ROWS: usize = 4096;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
-/// A small share, because the slice holds each row several times over while it sorts, encodes and looks for it.
+/// A small share, because the slice holds each row several times over while it sorts, encodes and
+/// looks for it.
 const BUFFER_SHARE: usize = 16;
 
 /// One thing to do with each row of a writing query. Most statements have one; `MERGE` has several.
@@ -51,7 +52,8 @@ impl Output {
     }
 }
 
-/// Gives one row: how many it wrote. A task with a sink may run again only once its rows have been undone.
+/// Gives one row: how many it wrote. A task with a sink may run again only once its rows have been
+/// undone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sink {
     pub grant: BulkGrant,
@@ -65,10 +67,14 @@ pub(crate) struct Sink {
 
 impl Sink {
     pub fn over(self, input: Plan) -> Plan {
-        self.plan(Arc::new(Schema::new(vec![Field::new("written", DataType::UInt64, false)])), vec![input])
+        self.plan(
+            Arc::new(Schema::new(vec![Field::new("written", DataType::UInt64, false)])),
+            vec![input],
+        )
     }
 
-    /// The query's columns that hold the key, unless that is a row id or other bytes, which would tell nobody anything.
+    /// The query's columns that hold the key, unless that is a row id or other bytes, which would
+    /// tell nobody anything.
     fn naming_columns(&self) -> Vec<usize> {
         let table = &self.grant.table;
         let column = |&position: &usize| {
@@ -96,7 +102,8 @@ impl Operation for Sink {
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
             let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
-            let mut buffer_bytes = MAX_BUFFERED_BYTES.min(node.settings.memory_bytes / BUFFER_SHARE);
+            let mut buffer_bytes =
+                MAX_BUFFERED_BYTES.min(node.settings.memory_bytes / BUFFER_SHARE);
             // A statement that has been stopped is refused even nothing.
             while buffer_bytes > 0 && reservation.try_grow(buffer_bytes).is_err() {
                 buffer_bytes /= 2;
@@ -104,7 +111,9 @@ impl Operation for Sink {
             let grant = self.grant.clone();
             let writer = match provided::<RunningTask>(&context) {
                 Ok(task) => task.worker.bulk_writer(grant, buffer_bytes),
-                Err(_) => BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes),
+                Err(_) => {
+                    BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes)
+                }
             };
             let mut run = SinkRun { sink: self, batches, computation, key, writer };
             let written = if run.write_rows(SMALL_WRITE_ROWS).await? {

@@ -1,8 +1,9 @@
 //! A hash join done in pieces, for a query whose hash tables have not fitted in memory.
 //!
-//! If the hashed side proves small after all, nothing changes. Otherwise both sides are partitioned into files by the hash of
-//! their keys, so rows that match are in files of one number. The files are then joined a few at a time. This is put
-//! into a plan on the worker, by a sink or by [`Spilling`].
+//! If the hashed side proves small after all, nothing changes. Otherwise both sides are partitioned
+//! into files by the hash of their keys, so rows that match are in files of one number. The files
+//! are then joined a few at a time. This is put into a plan on the worker, by a sink or by
+//! [`Spilling`].
 
 use std::fmt;
 use std::sync::Arc;
@@ -25,8 +26,8 @@ use crate::node::{Node, provided};
 
 const FILES: usize = 64;
 
-/// A piece's left side is kept to this fraction of the memory for queries, as far as single files allow. Its hash
-/// table may be several times as large, and other tasks have theirs.
+/// A piece's left side is kept to this fraction of the memory for queries, as far as single files
+/// allow. Its hash table may be several times as large, and other tasks have theirs.
 const PIECE_SHARE: usize = 32;
 
 pub(super) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
@@ -40,7 +41,8 @@ pub(super) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
     plan.transform_up(replace).data()
 }
 
-/// `NOT IN` must see all of a side at once, and a node above may rely on the order that a join passes on.
+/// `NOT IN` must see all of a side at once, and a node above may rely on the order that a join
+/// passes on.
 pub(super) fn divisible_join(node: &Plan) -> Option<&HashJoinExec> {
     let join = node.downcast_ref::<HashJoinExec>()?;
     (!join.null_aware && node.output_ordering().is_none() && node.fetch().is_none()).then_some(join)
@@ -53,7 +55,12 @@ pub(crate) struct Spilling;
 impl Operation for Spilling {
     const NAME: &str = "Spilling";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         Ok(with_spilled_joins(inputs[0].clone())?.execute(0, context)?.boxed())
     }
 }
@@ -77,13 +84,19 @@ struct Spilled {
 impl Operation for SpilledJoin {
     const NAME: &str = "SpilledJoin";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let max_bytes = provided::<Node>(&context)?.settings.memory_bytes / PIECE_SHARE;
         let (left, right) = (inputs[0].clone(), inputs[1].clone());
         let joined = async move {
             let join = self.0.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
             let (left_keys, right_keys) = join.on().iter().cloned().unzip();
-            let (mut hashed, mut held, mut bytes) = (left.execute(0, context.clone())?.fuse(), Vec::new(), 0);
+            let (mut hashed, mut held, mut bytes) =
+                (left.execute(0, context.clone())?.fuse(), Vec::new(), 0);
             while bytes <= max_bytes {
                 let Some(batch) = hashed.try_next().await? else {
                     let held = MemorySourceConfig::try_new_exec(&[held], left.schema(), None)?;
@@ -102,8 +115,10 @@ impl Operation for SpilledJoin {
                 .into_iter()
                 .zip(partition_to_files(streamed, right.schema(), right_keys, &context).await?);
             let join_piece = move |(ours, theirs): (Spilled, Spilled)| {
-                let sides =
-                    vec![ours.plan(left.schema(), Vec::new()), theirs.plan(right.schema(), Vec::new())];
+                let sides = vec![
+                    ours.plan(left.schema(), Vec::new()),
+                    theirs.plan(right.schema(), Vec::new()),
+                ];
                 with_inputs(&self.0, sides)?.reset_state()?.execute(0, context.clone())
             };
             Ok::<_, DataFusionError>(
@@ -156,13 +171,22 @@ fn pieces(
 }
 
 fn spill_manager(context: &TaskContext, schema: SchemaRef) -> SpillManager {
-    SpillManager::new(context.runtime_env(), SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0), schema)
+    SpillManager::new(
+        context.runtime_env(),
+        SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0),
+        schema,
+    )
 }
 
 impl Operation for Spilled {
     const NAME: &str = "Spilled";
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let spills = spill_manager(&context, schema);
         let read = move |file| spills.read_spill_as_stream_unbuffered(file, None);
         Ok(stream::iter(self.files.clone()).map(read).try_flatten().boxed())

@@ -42,7 +42,8 @@ impl Routes {
     /// `ranges` are in order from bucket zero, and name tasks by their number.
     pub fn new(tasks: usize, ranges: impl IntoIterator<Item = (Bucket, usize)>) -> Result<Routes> {
         let tokens = tokens(tasks)?;
-        let mut routes: Vec<_> = ranges.into_iter().map(|(first, task)| (first, tokens[task])).collect();
+        let mut routes: Vec<_> =
+            ranges.into_iter().map(|(first, task)| (first, tokens[task])).collect();
         routes.dedup_by_key(|(_, token)| *token);
         assert!(routes.is_sorted() && routes[0].0 == Bucket(0));
         Ok(Routes(routes))
@@ -65,7 +66,8 @@ fn tokens(tasks: usize) -> Result<Vec<u32>> {
     let mut tokens = vec![None; tasks];
     let mut untried = 0..;
     loop {
-        let numbers: ArrayRef = Arc::new(UInt32Array::from_iter_values(untried.by_ref().take(8 * tasks)));
+        let numbers: ArrayRef =
+            Arc::new(UInt32Array::from_iter_values(untried.by_ref().take(8 * tasks)));
         partitioner.partition(
             RecordBatch::try_from_iter([(StageHead::TOKEN, numbers)])?,
             |task, numbers| {
@@ -84,8 +86,12 @@ impl StageHead {
 
     /// The first `width` columns of `input`, and after them the token if there is one.
     pub fn over(self, input: Plan, width: usize) -> Plan {
-        let token = self.shuffle.as_ref().map(|_| Arc::new(Field::new(Self::TOKEN, DataType::UInt32, false)));
-        let fields: Vec<_> = input.schema().fields()[..width].iter().cloned().chain(token).collect();
+        let token = self
+            .shuffle
+            .as_ref()
+            .map(|_| Arc::new(Field::new(Self::TOKEN, DataType::UInt32, false)));
+        let fields: Vec<_> =
+            input.schema().fields()[..width].iter().cloned().chain(token).collect();
         self.plan(Arc::new(Schema::new(fields)), vec![input])
     }
 
@@ -93,8 +99,9 @@ impl StageHead {
         let Some((keys, routes)) = &self.shuffle else { return Ok(batch) };
         let keys: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
         let buckets = buckets_of(&keys).map_err(Failure::internal)?;
-        let tokens =
-            UInt32Array::from_iter_values(buckets.into_iter().map(|bucket| routes.token_for(bucket)));
+        let tokens = UInt32Array::from_iter_values(
+            buckets.into_iter().map(|bucket| routes.token_for(bucket)),
+        );
         let mut columns = batch.columns()[..schema.fields().len() - 1].to_vec();
         columns.push(Arc::new(tokens));
         Ok(RecordBatch::try_new(schema.clone(), columns)?)
@@ -111,9 +118,10 @@ impl Operation for StageHead {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let running = provided::<RunningTask>(&context)?;
-        // The library lets go of a plan some time after its query ends. A copy that only this stream holds frees
-        // its hash tables at once.
-        let batches = for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
+        // The library lets go of a plan some time after its query ends. A copy that only this
+        // stream holds frees its hash tables at once.
+        let batches =
+            for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
         let mut batches = Some(batches.map(move |batch| self.label(batch?, &schema)));
         let mut closed = running.closed().boxed();
         Ok(futures::stream::poll_fn(move |context| match &mut batches {

@@ -48,17 +48,23 @@ impl Default for PlanTemplates {
 impl PlanTemplates {
     /// A plan that shares no state with any other.
     pub fn unpack(&self, packed: &[u8], functions: &TaskContext) -> Result<Plan> {
-        let (encoded, operations): (Bytes, Vec<Shipped>) = codec::decode(packed).map_err(garbled)?;
-        let template = self.0.get_or_insert_with(&encoded, || Codec::Template.read(&encoded, functions))?;
+        let (encoded, operations): (Bytes, Vec<Shipped>) =
+            codec::decode(packed).map_err(garbled)?;
+        let template =
+            self.0.get_or_insert_with(&encoded, || Codec::Template.read(&encoded, functions))?;
         super::for_this_worker(fill(&template, &mut operations.into_iter())?)
     }
 }
 
 fn fill(template: &Plan, operations: &mut impl Iterator<Item = Shipped>) -> Result<Plan> {
     let missing = || internal_datafusion_err!("a plan has more blanks than operations");
-    let operation = Placeholder::of(template).map(|_| operations.next().ok_or_else(missing)).transpose()?;
-    let inputs =
-        template.children().into_iter().map(|input| fill(input, operations)).collect::<Result<_>>()?;
+    let operation =
+        Placeholder::of(template).map(|_| operations.next().ok_or_else(missing)).transpose()?;
+    let inputs = template
+        .children()
+        .into_iter()
+        .map(|input| fill(input, operations))
+        .collect::<Result<_>>()?;
     match operation {
         Some(operation) => Ok(operation.in_place_of(template, inputs)),
         None => with_like_inputs(template, inputs),

@@ -38,7 +38,12 @@ pub(crate) struct ValidateCache {
 impl Operation for ValidateCache {
     const NAME: &str = "ValidateCache";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let (running, input) = (provided::<RunningTask>(&context)?, inputs.first().cloned());
         let batches = async move {
             for CacheDependency { table, filter, since } in &self.dependencies {

@@ -1,7 +1,7 @@
 //! Bounds on DataFusion's windows, which take memory without asking the pool.
 //!
-//! A window keeps rows until it can answer for them, and one over whole partitions keeps its entire input. It also
-//! gives each row its own copy of its answer.
+//! A window keeps rows until it can answer for them, and one over whole partitions keeps its entire
+//! input. It also gives each row its own copy of its answer.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -33,7 +33,8 @@ pub(super) fn within_memory(plan: &Plan) -> Result<Plan> {
     if plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
         return Ok(Window(plan.clone()).in_place_of(plan, inputs));
     }
-    let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
 }
 
@@ -41,18 +42,22 @@ pub(super) fn within_memory(plan: &Plan) -> Result<Plan> {
 struct Window(Plan);
 
 impl Window {
-    /// Those that may give many rows the same long value of their argument, as `first_value` and `max` do.
+    /// Those that may give many rows the same long value of their argument, as `first_value` and
+    /// `max` do.
     fn repeating_functions(&self) -> Result<Vec<Arc<dyn WindowExpr>>> {
-        let functions =
-            match (self.0.downcast_ref::<WindowAggExec>(), self.0.downcast_ref::<BoundedWindowAggExec>()) {
-                (Some(whole), _) => whole.window_expr(),
-                (_, Some(bounded)) => bounded.window_expr(),
-                _ => &[],
-            };
+        let functions = match (
+            self.0.downcast_ref::<WindowAggExec>(),
+            self.0.downcast_ref::<BoundedWindowAggExec>(),
+        ) {
+            (Some(whole), _) => whole.window_expr(),
+            (_, Some(bounded)) => bounded.window_expr(),
+            _ => &[],
+        };
         let shifts = |function: &Arc<dyn WindowExpr>| {
             let standard = function.as_any().downcast_ref::<StandardWindowExpr>();
-            let builtin =
-                standard.and_then(|it| it.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>());
+            let builtin = standard.and_then(|it| {
+                it.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>()
+            });
             builtin.is_some_and(|builtin| matches!(builtin.fun().name(), "lag" | "lead"))
         };
         let mut repeating = Vec::new();
@@ -73,7 +78,12 @@ impl Window {
 impl Operation for Window {
     const NAME: &str = "Window";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
         let held = Arc::new(Mutex::new(Held {
             reservation,
@@ -83,7 +93,10 @@ impl Operation for Window {
             widest_answer: 0,
         }));
         let (input, holder) = (inputs[0].clone(), held.clone());
-        let rows = input.execute(0, context.clone())?.map(move |batch| holder.lock().take_in(batch?)).boxed();
+        let rows = input
+            .execute(0, context.clone())?
+            .map(move |batch| holder.lock().take_in(batch?))
+            .boxed();
         let pieces = match self.0.downcast_ref::<WindowAggExec>() {
             Some(whole) => whole_partitions(rows, whole.window_expr()[0].partition_by().to_vec())
                 .map_ok(|batches| stream::iter(batches.into_iter().map(Ok)).boxed())
@@ -112,15 +125,20 @@ struct Held {
 impl Held {
     fn take_in(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
         // The window joins its batches into one, which is a second copy.
-        let bytes =
-            2 * batch.columns().iter().map(|column| understudy_dialect::held_bytes(column)).sum::<usize>();
+        let bytes = 2 * batch
+            .columns()
+            .iter()
+            .map(|column| understudy_dialect::held_bytes(column))
+            .sum::<usize>();
         self.reservation.try_grow(bytes)?;
         self.batches.push_back((batch.num_rows(), bytes));
         let arguments = self.repeating.iter().map(|function| function.evaluate_args(&batch));
-        let widest = arguments.collect::<Result<Vec<_>>>()?.iter().flatten().map(widest_value).sum();
+        let widest =
+            arguments.collect::<Result<Vec<_>>>()?.iter().flatten().map(widest_value).sum();
         self.widest_answer = self.widest_answer.max(widest);
         if self.widest_answer > 0 {
-            let unanswered = self.batches.iter().map(|(rows, _)| rows).sum::<usize>() - self.answered;
+            let unanswered =
+                self.batches.iter().map(|(rows, _)| rows).sum::<usize>() - self.answered;
             understudy_dialect::reserve(self.widest_answer * unanswered)?;
         }
         Ok(batch)
@@ -128,7 +146,9 @@ impl Held {
 
     fn let_go(&mut self, rows: usize) {
         self.answered += rows;
-        while let Some((rows, bytes)) = self.batches.pop_front_if(|(rows, _)| *rows <= self.answered) {
+        while let Some((rows, bytes)) =
+            self.batches.pop_front_if(|(rows, _)| *rows <= self.answered)
+        {
             self.answered -= rows;
             self.reservation.shrink(bytes);
         }
@@ -148,7 +168,10 @@ fn whole_partitions(
                 && let Some(cut @ 1..) = start_of_last_partition(&batch, &keys)?
             {
                 piece.push(batch.slice(0, cut));
-                return Ok(Some((piece, (rows, keys, Some(batch.slice(cut, batch.num_rows() - cut))))));
+                return Ok(Some((
+                    piece,
+                    (rows, keys, Some(batch.slice(cut, batch.num_rows() - cut))),
+                )));
             }
             piece.push(batch);
         }

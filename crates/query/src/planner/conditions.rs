@@ -1,7 +1,8 @@
 //! From SQL conditions to the [`Filter`]s that storage understands.
 //!
-//! A filter may pass more rows than the condition that it came from, and never fewer. When it passes exactly
-//! the same rows the query engine need not evaluate the condition again, nor even read its column.
+//! A filter may pass more rows than the condition that it came from, and never fewer. When it
+//! passes exactly the same rows the query engine need not evaluate the condition again, nor even
+//! read its column.
 
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
@@ -16,9 +17,14 @@ use crate::StoredTable;
 const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
 
 /// A filter that passes every row of `table` that meets all the `conditions`.
-pub fn filter_of<'e>(table: &StoredTable, conditions: impl IntoIterator<Item = &'e Expr>) -> Filter {
+pub fn filter_of<'e>(
+    table: &StoredTable,
+    conditions: impl IntoIterator<Item = &'e Expr>,
+) -> Filter {
     let mut filter = Filter::default();
-    for condition in conditions.into_iter().flat_map(|condition| translate(table, condition).conditions) {
+    for condition in
+        conditions.into_iter().flat_map(|condition| translate(table, condition).conditions)
+    {
         add_condition(&mut filter, condition);
     }
     filter
@@ -26,7 +32,8 @@ pub fn filter_of<'e>(table: &StoredTable, conditions: impl IntoIterator<Item = &
 
 /// Adds a condition, keeping to one for each column.
 pub(crate) fn add_condition(filter: &mut Filter, condition: Condition) {
-    let Some(known) = filter.conditions.iter_mut().find(|known| known.column == condition.column) else {
+    let Some(known) = filter.conditions.iter_mut().find(|known| known.column == condition.column)
+    else {
         return filter.conditions.push(condition);
     };
     known.test = match (&known.test, &condition.test) {
@@ -39,7 +46,11 @@ pub(crate) fn add_condition(filter: &mut Filter, condition: Condition) {
     };
 }
 
-fn tighter(one: &Bound<Value>, other: &Bound<Value>, inside: fn(&Value, &Value) -> bool) -> Bound<Value> {
+fn tighter(
+    one: &Bound<Value>,
+    other: &Bound<Value>,
+    inside: fn(&Value, &Value) -> bool,
+) -> Bound<Value> {
     match (one, other) {
         (Unbounded, bound) | (bound, Unbounded) => bound.clone(),
         (Excluded(ours), Included(theirs)) if ours == theirs => one.clone(),
@@ -99,7 +110,10 @@ fn either(one: Translation, other: Translation) -> Translation {
     let united = |ours: &Condition| {
         other.conditions.iter().find_map(|theirs| match (&ours.test, &theirs.test) {
             (Test::OneOf(some), Test::OneOf(more)) if ours.column == theirs.column => {
-                Some(Condition { column: ours.column, test: Test::one_of([&some[..], more].concat()) })
+                Some(Condition {
+                    column: ours.column,
+                    test: Test::one_of([&some[..], more].concat()),
+                })
             }
             _ => None,
         })
@@ -136,8 +150,11 @@ impl Operand {
                 let column = table.column_named(&column.name)?;
                 Some(Operand { column: column.id, column_type: column.column_type })
             }
-            Expr::Cast(cast) if matches!(*cast.expr, Expr::Column(_)) => Operand::of(table, &cast.expr)
-                .filter(|operand| loses_nothing(&operand.column_type.arrow(), cast.field.data_type())),
+            Expr::Cast(cast) if matches!(*cast.expr, Expr::Column(_)) => {
+                Operand::of(table, &cast.expr).filter(|operand| {
+                    loses_nothing(&operand.column_type.arrow(), cast.field.data_type())
+                })
+            }
             _ => None,
         }
     }
@@ -181,7 +198,9 @@ impl Operand {
             (Stored::Float32, Given::Float32(float)) => Value::Float(Float((*float)?.into())),
             (Stored::Float64, Given::Float64(float)) => Value::Float(Float((*float)?)),
             (Stored::Text, text) => Value::Text(text.try_as_str()??.to_owned()),
-            (Stored::Bytes, Given::Binary(bytes) | Given::BinaryView(bytes)) => Value::Bytes(bytes.clone()?),
+            (Stored::Bytes, Given::Binary(bytes) | Given::BinaryView(bytes)) => {
+                Value::Bytes(bytes.clone()?)
+            }
             (Stored::Time, Given::Time64Microsecond(time)) => Value::Integer((*time)?),
             _ => return self.position_on_scale(literal),
         }))
@@ -206,13 +225,18 @@ impl Operand {
         let (whole, rest) = if literal_unit >= column_unit {
             (count.checked_mul(literal_unit / column_unit)?, 0)
         } else {
-            (count.div_euclid(column_unit / literal_unit), count.rem_euclid(column_unit / literal_unit))
+            (
+                count.div_euclid(column_unit / literal_unit),
+                count.rem_euclid(column_unit / literal_unit),
+            )
         };
         // Storage may build arrays of the column's type from these values, so they must fit it.
         let value = match self.column_type {
             ColumnType::Numeric { .. } => Value::Numeric(whole),
             ColumnType::Int16 => Value::Integer(i16::try_from(whole).ok()?.into()),
-            ColumnType::Int32 | ColumnType::Date => Value::Integer(i32::try_from(whole).ok()?.into()),
+            ColumnType::Int32 | ColumnType::Date => {
+                Value::Integer(i32::try_from(whole).ok()?.into())
+            }
             _ => Value::Integer(whole.try_into().ok()?),
         };
         Some(if rest == 0 { Position::At(value) } else { Position::JustAbove(value) })
@@ -226,10 +250,12 @@ enum Scale {
     Instant,
 }
 
-/// What a type measures, and the size of its step. Of two steps on one scale, one divides the other.
+/// What a type measures, and the size of its step. Of two steps on one scale, one divides the
+/// other.
 fn unit_of(data_type: &DataType) -> Option<(Scale, i128)> {
     const FINEST_SCALE: i8 = 38;
-    let number = |scale: i8| 10_i128.checked_pow(u32::try_from(FINEST_SCALE.checked_sub(scale)?).ok()?);
+    let number =
+        |scale: i8| 10_i128.checked_pow(u32::try_from(FINEST_SCALE.checked_sub(scale)?).ok()?);
     let time = |zoned: bool| if zoned { Scale::Instant } else { Scale::LocalTime };
     Some(match data_type {
         DataType::Int16 | DataType::Int32 | DataType::Int64 => (Scale::Number, number(0)?),

@@ -20,13 +20,14 @@ const ROWS_TO_SPLIT: f64 = 200_000.0;
 const MAX_SPLIT_TASKS: usize = 64;
 const MAX_SPLIT_STAGE_TASKS: usize = 24;
 
-/// Planning is adaptive: a join's small side and a materialized subplan are computed first, so that the
-/// rest can be planned for their real rows. This is how the planner has them computed.
+/// Planning is adaptive: a join's small side and a materialized subplan are computed first, so that
+/// the rest can be planned for their real rows. This is how the planner has them computed.
 pub(crate) trait Executor: Sync {
     /// Starts a finished plan. It gives no rows for a plain `EXPLAIN`.
     fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>>;
 
-    /// Records that the plan uses cached rows. Nothing may reach the client until they are validated.
+    /// Records that the plan uses cached rows. Nothing may reach the client until they are
+    /// validated.
     fn depend_on(&self, dependency: CacheDependency);
 }
 
@@ -56,10 +57,11 @@ pub(crate) struct PlanNotes {
 }
 
 impl PlanContext {
-    /// Whether the system is *wide*: it has too many workers for each to talk to all the others, or for
-    /// the gateway to send a table to each of them with every query.
+    /// Whether the system is *wide*: it has too many workers for each to talk to all the others, or
+    /// for the gateway to send a table to each of them with every query.
     pub fn is_wide(&self) -> bool {
-        self.layout.worker_count() > self.tuning.max_narrow_workers && self.tuning.allows_direct_dispatch()
+        self.layout.worker_count() > self.tuning.max_narrow_workers
+            && self.tuning.allows_direct_dispatch()
     }
 
     /// How many tasks share a fragment that takes in this many rows, if it visits every slice.

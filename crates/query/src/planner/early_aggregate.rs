@@ -1,8 +1,9 @@
 //! Aggregating before a join, where the join only says which group a row belongs to.
 //!
-//! Sales by region joins every sale to its store. Summing by store first leaves a row for each store to join, and
-//! leaves the sum directly over the scan, where it can be cached for each segment. What passes through the join
-//! is the aggregates' partial states: a state that matches twice is merged twice, just as its rows would have been.
+//! Sales by region joins every sale to its store. Summing by store first leaves a row for each
+//! store to join, and leaves the sum directly over the scan, where it can be cached for each
+//! segment. What passes through the join is the aggregates' partial states: a state that matches
+//! twice is merged twice, just as its rows would have been.
 
 use std::sync::Arc;
 
@@ -26,7 +27,8 @@ const WORTHWHILE_REDUCTION: f64 = 4.0;
 
 pub(super) fn rewrite(plan: Plan, estimator: &Estimator) -> Result<Plan> {
     let lower = |node: Plan| {
-        let partial = node.downcast_ref::<AggregateExec>().filter(|partial| is_simple_partial(partial));
+        let partial =
+            node.downcast_ref::<AggregateExec>().filter(|partial| is_simple_partial(partial));
         let lowered = partial.map(|partial| below_join(partial, estimator)).transpose()?.flatten();
         Ok(lowered.map_or(Transformed::no(node), Transformed::yes))
     };
@@ -51,7 +53,14 @@ pub(super) fn reduce(partial: &AggregateExec, input: Plan) -> Result<Plan> {
     let (groups, functions) = (partial.group_expr().as_final(), partial.aggr_expr().to_vec());
     let filters = vec![None; functions.len()];
     let mode = AggregateMode::PartialReduce;
-    Ok(Arc::new(AggregateExec::try_new(mode, groups, functions, filters, input, partial.input_schema())?))
+    Ok(Arc::new(AggregateExec::try_new(
+        mode,
+        groups,
+        functions,
+        filters,
+        input,
+        partial.input_schema(),
+    )?))
 }
 
 fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<Plan>> {
@@ -61,17 +70,20 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
         plan = projection.input();
     }
     let join = plan.downcast_ref::<HashJoinExec>();
-    let Some(join) = join.filter(|join| *join.join_type() == JoinType::Inner && join.filter().is_none())
+    let Some(join) =
+        join.filter(|join| *join.join_type() == JoinType::Inner && join.filter().is_none())
     else {
         return Ok(None);
     };
     let over_join = |expression: &Expression| {
-        let inline =
-            |outer, inner: &&ProjectionExec| substitute(&outer, |column| inner.expr()[column].expr.clone());
+        let inline = |outer, inner: &&ProjectionExec| {
+            substitute(&outer, |column| inner.expr()[column].expr.clone())
+        };
         projections.iter().try_fold(expression.clone(), inline)
     };
     let source = |column| origin(plan, column).expect("an inner join adds no column");
-    // The facts are the side that is aggregated, and the other side labels them. For a bare count take the larger.
+    // The facts are the side that is aggregated, and the other side labels them. For a bare count
+    // take the larger.
     let arguments = partial.aggr_expr().iter().flat_map(|function| function.expressions());
     let arguments = arguments.map(|argument| over_join(&argument)).collect::<Result<Vec<_>>>()?;
     let side = arguments.iter().flat_map(columns_in).next().map_or(1, |column| source(column).0);
@@ -80,25 +92,31 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     let mut functions = Vec::new();
     for (function, filter) in partial.aggr_expr().iter().zip(partial.filter_expr()) {
         let arguments = function.expressions().iter().map(over_join).collect::<Result<Vec<_>>>()?;
-        let of_facts = |argument| columns_in(argument).into_iter().all(|column| source(column).0 == side);
+        let of_facts =
+            |argument| columns_in(argument).into_iter().all(|column| source(column).0 == side);
         if filter.is_some()
             || !arguments.iter().all(|argument| of_facts(argument) && cannot_fail(argument, plan))
         {
             return Ok(None);
         }
-        let over_facts = |argument| substitute(argument, |column| column_of(facts, source(column).1));
+        let over_facts =
+            |argument| substitute(argument, |column| column_of(facts, source(column).1));
         let builder = AggregateExprBuilder::new(
             Arc::new(function.fun().clone()),
             arguments.iter().map(over_facts).collect::<Result<_>>()?,
         );
-        let builder =
-            builder.schema(facts.schema()).alias(function.name()).with_ignore_nulls(function.ignore_nulls());
+        let builder = builder
+            .schema(facts.schema())
+            .alias(function.name())
+            .with_ignore_nulls(function.ignore_nulls());
         functions.push(Arc::new(builder.build()?));
     }
 
     // The early groups are the join's keys, and whatever else of the facts the final groups need.
-    let groups = partial.group_expr().input_exprs().iter().map(over_join).collect::<Result<Vec<_>>>()?;
-    let mut keys: Vec<_> = join.on().iter().map(|(left, right)| [left, right][side].clone()).collect();
+    let groups =
+        partial.group_expr().input_exprs().iter().map(over_join).collect::<Result<Vec<_>>>()?;
+    let mut keys: Vec<_> =
+        join.on().iter().map(|(left, right)| [left, right][side].clone()).collect();
     for (from, column) in groups.iter().flat_map(columns_in).map(source) {
         if from == side && !keys.contains(&column_of(facts, column)) {
             keys.push(column_of(facts, column));
@@ -107,7 +125,8 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     let estimate = estimator.of(facts);
     let combinations = estimate.combinations(&keys);
     let reduces = combinations * estimator.workers as f64 * WORTHWHILE_REDUCTION <= estimate.rows;
-    // Labels are hashed from now on, whichever side they were on, so they must not be the larger table.
+    // Labels are hashed from now on, whichever side they were on, so they must not be the larger
+    // table.
     let is_mislabelled = side == 0 && estimator.of(join.right()).rows > FEW_GROUPS;
     if (combinations > FEW_GROUPS && !reduces)
         || is_mislabelled
@@ -116,7 +135,8 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
         return Ok(None);
     }
 
-    let named = keys.iter().enumerate().map(|(nth, key)| (key.clone(), format!("key_{nth}"))).collect();
+    let named =
+        keys.iter().enumerate().map(|(nth, key)| (key.clone(), format!("key_{nth}"))).collect();
     let filters = vec![None; functions.len()];
     let by_keys = PhysicalGroupBy::new_single(named);
     let early = AggregateExec::try_new(
@@ -150,10 +170,13 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
             column_of(&joined, labels + key.expect("it was added to the keys"))
         }
     };
-    let states =
-        (labels + keys.len()..joined.schema().fields().len()).map(|state| Ok(column_of(&joined, state)));
-    let columns =
-        groups.iter().map(|group| substitute(group, relocate)).chain(states).collect::<Result<Vec<_>>>()?;
+    let states = (labels + keys.len()..joined.schema().fields().len())
+        .map(|state| Ok(column_of(&joined, state)));
+    let columns = groups
+        .iter()
+        .map(|group| substitute(group, relocate))
+        .chain(states)
+        .collect::<Result<Vec<_>>>()?;
     let schema = partial.cache().eq_properties.schema();
     let columns = columns.into_iter().zip(schema.fields().iter().map(|field| field.name().clone()));
     reduce(partial, Arc::new(ProjectionExec::try_new(columns, joined.clone())?)).map(Some)
@@ -164,6 +187,7 @@ fn cannot_fail(argument: &Expression, input: &Plan) -> bool {
     let Some(cast) = argument.downcast_ref::<CastExpr>() else {
         return argument.is::<Column>() || argument.is::<Literal>();
     };
-    let widens = cast.expr().data_type(&input.schema()).is_ok_and(|from| cast.is_bigger_cast(&from));
+    let widens =
+        cast.expr().data_type(&input.schema()).is_ok_and(|from| cast.is_bigger_cast(&from));
     widens && cannot_fail(cast.expr(), input)
 }

@@ -1,7 +1,7 @@
 //! About how many rows each node of a plan gives.
 //!
-//! The model is the classic one. Columns are independent, values mostly uniform, and the two sides of a join draw
-//! their keys from one domain, as a foreign key and its target do.
+//! The model is the classic one. Columns are independent, values mostly uniform, and the two sides
+//! of a join draw their keys from one domain, as a foreign key and its target do.
 
 use std::collections::HashMap;
 use std::ops::Bound;
@@ -51,7 +51,8 @@ pub(super) struct Estimate {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Domain {
     pub distinct: f64,
-    /// The rows of the table that the column came from, which bound the combinations of several of its columns.
+    /// The rows of the table that the column came from, which bound the combinations of several of
+    /// its columns.
     pub table_rows: f64,
 }
 
@@ -62,20 +63,24 @@ impl Estimate {
         columns.sort_unstable();
         columns.dedup();
         let mut by_table = HashMap::new();
-        for Domain { distinct, table_rows } in columns.into_iter().map(|column| self.domains[column]) {
+        for Domain { distinct, table_rows } in
+            columns.into_iter().map(|column| self.domains[column])
+        {
             let product = by_table.entry(table_rows.to_bits()).or_insert(1.0);
             *product = f64::min(*product * distinct, table_rows);
         }
         by_table.values().product::<f64>().max(1.0)
     }
 
-    /// What it costs to hold these rows in a hash table, as if it were bytes. Each row is a miss of the cache.
+    /// What it costs to hold these rows in a hash table, as if it were bytes. Each row is a miss of
+    /// the cache.
     pub fn hashing_cost(&self, schema: &Schema) -> f64 {
         self.bytes(schema) + self.rows * HASHED_ROW_BYTES
     }
 
     pub fn bytes(&self, schema: &Schema) -> f64 {
-        let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(32));
+        let widths =
+            schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(32));
         self.rows * widths.sum::<usize>().max(1) as f64
     }
 }
@@ -108,15 +113,21 @@ impl Estimator {
     pub(super) fn note_materialized(&self, plan: &Plan, rows: Option<usize>) -> usize {
         let estimate = self.of(plan);
         let mut materialized = self.materialized.lock();
-        materialized
-            .push(Estimate { rows: rows.map_or(estimate.rows, |rows| rows.max(1) as f64), ..estimate });
+        materialized.push(Estimate {
+            rows: rows.map_or(estimate.rows, |rows| rows.max(1) as f64),
+            ..estimate
+        });
         materialized.len()
     }
 
     pub(super) fn of(&self, plan: &Plan) -> Estimate {
         let estimate = self.predict(plan);
-        let observed =
-            self.observed.lock().iter().find(|(run, _)| Arc::ptr_eq(run, plan)).map(|(_, rows)| *rows);
+        let observed = self
+            .observed
+            .lock()
+            .iter()
+            .find(|(run, _)| Arc::ptr_eq(run, plan))
+            .map(|(_, rows)| *rows);
         Estimate { rows: observed.unwrap_or(estimate.rows), ..estimate }
     }
 
@@ -132,17 +143,23 @@ impl Estimator {
             };
         }
         let inputs: Vec<_> = plan.children().into_iter().map(|input| self.of(input)).collect();
-        let rows = self.rows(plan, &inputs).min(plan.fetch().map_or(f64::MAX, |fetch| fetch as f64)).max(1.0);
-        let domain = |column: usize| match (origin(plan, column), plan.downcast_ref::<ProjectionExec>()) {
-            (Some((input, column)), _) => inputs[input].domains[column],
-            (None, Some(projection)) => Domain {
-                distinct: inputs[0].combinations([&projection.expr()[column].expr]),
-                table_rows: rows,
-            },
-            (None, None) => Domain { distinct: rows, table_rows: rows },
-        };
+        let rows = self
+            .rows(plan, &inputs)
+            .min(plan.fetch().map_or(f64::MAX, |fetch| fetch as f64))
+            .max(1.0);
+        let domain =
+            |column: usize| match (origin(plan, column), plan.downcast_ref::<ProjectionExec>()) {
+                (Some((input, column)), _) => inputs[input].domains[column],
+                (None, Some(projection)) => Domain {
+                    distinct: inputs[0].combinations([&projection.expr()[column].expr]),
+                    table_rows: rows,
+                },
+                (None, None) => Domain { distinct: rows, table_rows: rows },
+            };
         let mut domains: Vec<_> = (0..plan.schema().fields().len()).map(domain).collect();
-        for key_filter in RuntimeFilter::of(plan).into_iter().flat_map(|runtime_filter| &runtime_filter.0) {
+        for key_filter in
+            RuntimeFilter::of(plan).into_iter().flat_map(|runtime_filter| &runtime_filter.0)
+        {
             domains[key_filter.column].distinct =
                 (domains[key_filter.column].distinct * key_filter.share).max(1.0);
         }
@@ -152,7 +169,8 @@ impl Estimator {
     fn rows(&self, plan: &Plan, inputs: &[Estimate]) -> f64 {
         if let (Some(join), [left, right]) = (Join::of(plan), inputs) {
             let opaque = join.on.is_empty() && !plan.is::<CrossJoinExec>();
-            let pairs = matches(left, right, join.on) * if opaque { OPAQUE_CONDITION_PASSES } else { 1.0 };
+            let pairs =
+                matches(left, right, join.on) * if opaque { OPAQUE_CONDITION_PASSES } else { 1.0 };
             let kept = |side: usize| if join.preserves(side) { inputs[side].rows } else { 0.0 };
             match join.kind {
                 JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full => {
@@ -163,7 +181,8 @@ impl Estimator {
             }
         } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
             let conditions = split_conjunction(filter.predicate()).into_iter();
-            inputs[0].rows * conditions.map(|condition| passes(condition, &inputs[0])).product::<f64>()
+            inputs[0].rows
+                * conditions.map(|condition| passes(condition, &inputs[0])).product::<f64>()
         } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
             let groups = inputs[0].combinations(&aggregate.group_expr().input_exprs());
             let partial = aggregate.mode().output_mode() == AggregateOutputMode::Partial;
@@ -171,8 +190,10 @@ impl Estimator {
         } else if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
             inputs[0].rows * key_filters.iter().map(|key_filter| key_filter.share).product::<f64>()
         } else if inputs.is_empty() {
-            let statistics = StatisticsContext::new().compute(plan.as_ref(), &StatisticsArgs::new());
-            let rows = statistics.ok().and_then(|statistics| statistics.num_rows.get_value().copied());
+            let statistics =
+                StatisticsContext::new().compute(plan.as_ref(), &StatisticsArgs::new());
+            let rows =
+                statistics.ok().and_then(|statistics| statistics.num_rows.get_value().copied());
             rows.map_or(OTHER_TABLE_ROWS, |rows| rows as f64)
         } else {
             inputs.iter().map(|input| input.rows).sum()
@@ -188,7 +209,8 @@ impl Estimator {
             let tests = scan.filter.conditions.iter().filter(|condition| condition.column == id);
             tests.map(|condition| share(&condition.test, column(id))).product::<f64>()
         };
-        let rows = table_rows * scan.table.columns.iter().map(|column| passing(column.id)).product::<f64>();
+        let rows = table_rows
+            * scan.table.columns.iter().map(|column| passing(column.id)).product::<f64>();
         let domain = |&position: &usize| {
             let id = scan.table.columns[position].id;
             Domain { distinct: (column(id).distinct * passing(id)).max(1.0), table_rows }
@@ -206,13 +228,15 @@ fn share(test: &Test, column: &ColumnSize) -> f64 {
     let share = match (test, column.range) {
         // People ask about the best seller, so plan as if the value were the most common one.
         (Test::OneOf(values), _) => (values.len() as f64 / column.distinct).max(column.commonest),
-        (Test::Between(low, high), Some((least, greatest))) => match (end(low, least), end(high, greatest)) {
-            (Some(low), Some(high)) => {
-                let covered = (high.min(greatest) - low.max(least)).max(0.0);
-                covered / (greatest - least).max(f64::MIN_POSITIVE) + 1.0 / column.distinct
+        (Test::Between(low, high), Some((least, greatest))) => {
+            match (end(low, least), end(high, greatest)) {
+                (Some(low), Some(high)) => {
+                    let covered = (high.min(greatest) - low.max(least)).max(0.0);
+                    covered / (greatest - least).max(f64::MIN_POSITIVE) + 1.0 / column.distinct
+                }
+                _ => OPAQUE_CONDITION_PASSES,
             }
-            _ => OPAQUE_CONDITION_PASSES,
-        },
+        }
         (Test::Between(..), None) => OPAQUE_CONDITION_PASSES,
     };
     share.min(1.0)
@@ -223,7 +247,10 @@ fn passes(condition: &Expression, input: &Estimate) -> f64 {
         return (1.0 - passes(negation.arg(), input)).max(OPAQUE_CONDITION_PASSES);
     } else if let Some(like) = condition.downcast_ref::<LikeExpr>() {
         return if like.negated() { 1.0 - PATTERN_PASSES } else { PATTERN_PASSES };
-    } else if condition.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name() == LIKE_PIECES) {
+    } else if condition
+        .downcast_ref::<ScalarFunctionExpr>()
+        .is_some_and(|call| call.name() == LIKE_PIECES)
+    {
         return PATTERN_PASSES;
     }
     match condition.downcast_ref::<BinaryExpr>() {

@@ -1,9 +1,9 @@
 //! The order of joins, and the side of each that is held in memory.
 //!
-//! A tree of inner joins is taken apart into its inputs and its conditions. Then, until one input is left, the
-//! two whose join gives the fewest rows are joined, the smaller on the left, where DataFusion builds its table.
-//! Equalities that follow from others count as conditions too.
-//! Other joins keep their place, and only have their sides swapped.
+//! A tree of inner joins is taken apart into its inputs and its conditions. Then, until one input
+//! is left, the two whose join gives the fewest rows are joined, the smaller on the left, where
+//! DataFusion builds its table. Equalities that follow from others count as conditions too. Other
+//! joins keep their place, and only have their sides swapped.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,16 +32,23 @@ const WEIGHT_OF_MOVING: f64 = 2.0;
 
 pub(super) fn rewrite(plan: &Plan, estimator: &Estimator) -> Result<Plan> {
     if is_inner_join(plan) {
-        let mut graph = Graph { estimator, inputs: Vec::new(), conditions: Vec::new(), types: Vec::new() };
+        let mut graph =
+            Graph { estimator, inputs: Vec::new(), conditions: Vec::new(), types: Vec::new() };
         let mut output = graph.take_apart(plan)?;
         graph.infer_equalities();
         let joined = graph.put_together(&mut output)?;
         let schema = plan.schema();
-        let columns =
-            output.iter().zip(schema.fields()).map(|(&id, field)| (joined.column(id), field.name().clone()));
+        let columns = output
+            .iter()
+            .zip(schema.fields())
+            .map(|(&id, field)| (joined.column(id), field.name().clone()));
         return Ok(Arc::new(ProjectionExec::try_new(columns, joined.plan.clone())?));
     }
-    let inputs = plan.children().into_iter().map(|input| rewrite(input, estimator)).collect::<Result<_>>()?;
+    let inputs = plan
+        .children()
+        .into_iter()
+        .map(|input| rewrite(input, estimator))
+        .collect::<Result<_>>()?;
     let plan = with_inputs(plan, inputs)?;
     let Some(Join { sides: [left, right], kind, null_aware: false, .. }) = Join::of(&plan) else {
         return Ok(plan);
@@ -62,9 +69,11 @@ fn is_inner_join(plan: &Plan) -> bool {
             && is_inner_join(projection.input());
     }
     let hash_join = plan.downcast_ref::<HashJoinExec>();
-    let nulls_match = hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull);
+    let nulls_match =
+        hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull);
     // A volatile condition is tested once for each pair of the rows that it was written for.
-    Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner && !nulls_match) && is_deterministic(plan)
+    Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner && !nulls_match)
+        && is_deterministic(plan)
 }
 
 /// Each column of each input has an id, and the conditions' columns are these ids.
@@ -121,17 +130,21 @@ fn by_id(id: usize) -> Expression {
 
 impl Condition {
     fn equating(one: Expression, other: Expression) -> Condition {
-        let expression: Expression = Arc::new(BinaryExpr::new(one.clone(), Operator::Eq, other.clone()));
+        let expression: Expression =
+            Arc::new(BinaryExpr::new(one.clone(), Operator::Eq, other.clone()));
         Condition { ids: columns_in(&expression), expression, equates: Some([one, other]) }
     }
 
     /// The two columns that it equates, if their being equal makes them the same in every way.
     fn twins(&self, types: &[DataType]) -> Option<[usize; 2]> {
         use DataType::*;
-        let [one, other] = self.equates.as_ref()?.each_ref().map(|side| side.downcast_ref::<Column>());
+        let [one, other] =
+            self.equates.as_ref()?.each_ref().map(|side| side.downcast_ref::<Column>());
         let [one, other] = [one?.index(), other?.index()];
-        let is_plain =
-            matches!(types[one], Int16 | Int32 | Int64 | Date32 | Decimal128(..) | Timestamp(..) | Utf8View);
+        let is_plain = matches!(
+            types[one],
+            Int16 | Int32 | Int64 | Date32 | Decimal128(..) | Timestamp(..) | Utf8View
+        );
         (is_plain && types[one] == types[other]).then_some([one, other])
     }
 
@@ -173,8 +186,11 @@ impl Graph<'_> {
             });
             return Ok(ids);
         }
-        let sides =
-            plan.children().into_iter().map(|side| self.take_apart(side)).collect::<Result<Vec<_>>>()?;
+        let sides = plan
+            .children()
+            .into_iter()
+            .map(|side| self.take_apart(side))
+            .collect::<Result<Vec<_>>>()?;
         for (left, right) in Join::of(plan).map_or(&[][..], |join| join.on) {
             let left = substitute(left, |column| by_id(sides[0][column]))?;
             let right = substitute(right, |column| by_id(sides[1][column]))?;
@@ -189,10 +205,15 @@ impl Graph<'_> {
             for condition in split_conjunction(filter.expression()) {
                 let expression =
                     substitute(condition, |column| by_id(id_of(&filter.column_indices()[column])))?;
-                self.conditions.push(Condition { ids: columns_in(&expression), expression, equates: None });
+                self.conditions.push(Condition {
+                    ids: columns_in(&expression),
+                    expression,
+                    equates: None,
+                });
             }
         }
-        let id_of = |column| super::lineage::origin(plan, column).map(|(side, column)| sides[side][column]);
+        let id_of =
+            |column| super::lineage::origin(plan, column).map(|(side, column)| sides[side][column]);
         Ok((0..plan.schema().fields().len())
             .map(|column| id_of(column).expect("an inner join adds no column"))
             .collect())
@@ -213,7 +234,9 @@ impl Graph<'_> {
                 class.iter().flat_map(|one| class.range(one + 1..).map(move |other| (one, other)))
             {
                 let is_known = written.contains(&[one, other]) || written.contains(&[other, one]);
-                if !is_known && !self.inputs.iter().any(|input| input.has(&one) && input.has(&other)) {
+                if !is_known
+                    && !self.inputs.iter().any(|input| input.has(&one) && input.has(&other))
+                {
                     self.conditions.push(Condition::equating(by_id(one), by_id(other)));
                 }
             }
@@ -225,15 +248,16 @@ impl Graph<'_> {
         output.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
         self.conditions.iter_mut().try_for_each(|condition| condition.replace(old, new))?;
         let (types, mut seen) = (&self.types, BTreeSet::new());
-        self.conditions
-            .retain(|condition| condition.twins(types).is_none() || seen.insert(condition.ids.clone()));
+        self.conditions.retain(|condition| {
+            condition.twins(types).is_none() || seen.insert(condition.ids.clone())
+        });
         Ok(())
     }
 
     fn put_together(mut self, output: &mut [usize]) -> Result<Input> {
         while self.inputs.len() > 1 {
-            let pairs =
-                (0..self.inputs.len()).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
+            let pairs = (0..self.inputs.len())
+                .flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
             let costed = pairs.map(|(earlier, later)| {
                 (self.cost(&self.inputs[earlier], &self.inputs[later]), earlier, later)
             });
@@ -249,7 +273,8 @@ impl Graph<'_> {
 
     /// A join without keys comes last, however small it looks.
     fn cost(&self, one: &Input, other: &Input) -> (bool, u64) {
-        let on: Vec<_> = self.conditions.iter().filter_map(|condition| condition.key(one, other)).collect();
+        let on: Vec<_> =
+            self.conditions.iter().filter_map(|condition| condition.key(one, other)).collect();
         let is_tiny = one.estimate.rows.min(other.estimate.rows) <= TINY_ROWS;
         let is_local = is_tiny || (self.stays(one, other) && self.stays(other, one));
         let weight = if is_local { 1.0 } else { WEIGHT_OF_MOVING };
@@ -269,9 +294,12 @@ impl Graph<'_> {
     fn join(&mut self, left: &Input, right: &Input, output: &mut [usize]) -> Result<Input> {
         let moves_right =
             left.estimate.rows > TINY_ROWS && self.stays(left, right) && !self.stays(right, left);
-        let mut likely_distribution = if moves_right { left } else { right }.likely_distribution.clone();
+        let mut likely_distribution =
+            if moves_right { left } else { right }.likely_distribution.clone();
         let (mut on, mut others, mut twins) = (Vec::new(), Vec::new(), Vec::new());
-        for condition in self.conditions.extract_if(.., |condition| condition.is_within(left, right)) {
+        for condition in
+            self.conditions.extract_if(.., |condition| condition.is_within(left, right))
+        {
             twins.extend(condition.twins(&self.types));
             match condition.key(left, right) {
                 Some(key) => on.push(key),
@@ -284,12 +312,14 @@ impl Graph<'_> {
             self.identify(old, new, output)?;
             likely_distribution.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
         }
-        let filter =
-            (!others.is_empty()).then(|| join_filter(&conjunction(others), left, right)).transpose()?;
+        let filter = (!others.is_empty())
+            .then(|| join_filter(&conjunction(others), left, right))
+            .transpose()?;
 
         let mut ids = [&left.ids[..], &right.ids].concat();
-        let needed =
-            |id: &usize| output.contains(id) || self.conditions.iter().any(|later| later.ids.contains(id));
+        let needed = |id: &usize| {
+            output.contains(id) || self.conditions.iter().any(|later| later.ids.contains(id))
+        };
         let mut kept: Vec<_> = (0..ids.len()).filter(|&position| needed(&ids[position])).collect();
         if kept.is_empty() {
             kept.extend(ids.len().checked_sub(1));
@@ -300,9 +330,16 @@ impl Graph<'_> {
         } else {
             ids = kept.iter().map(|&position| ids[position]).collect();
             if on.is_empty() {
-                Arc::new(NestedLoopJoinExec::try_new(left, right, filter, &JoinType::Inner, Some(kept))?)
+                Arc::new(NestedLoopJoinExec::try_new(
+                    left,
+                    right,
+                    filter,
+                    &JoinType::Inner,
+                    Some(kept),
+                )?)
             } else {
-                let join = HashJoinExecBuilder::new(left, right, on, JoinType::Inner).with_filter(filter);
+                let join =
+                    HashJoinExecBuilder::new(left, right, on, JoinType::Inner).with_filter(filter);
                 join.with_projection(Some(kept))
                     .with_partition_mode(PartitionMode::CollectLeft)
                     .build_exec()?
@@ -317,13 +354,15 @@ fn join_filter(condition: &Expression, left: &Input, right: &Input) -> Result<Jo
     // DataFusion expects the left side's columns first.
     ids.sort_by_key(|id| right.has(id));
     let locate = |id: &usize| {
-        let (side, input) = if left.has(id) { (JoinSide::Left, left) } else { (JoinSide::Right, right) };
+        let (side, input) =
+            if left.has(id) { (JoinSide::Left, left) } else { (JoinSide::Right, right) };
         let index = input.position(*id);
         (ColumnIndex { index, side }, input.plan.schema().fields()[index].clone())
     };
     let (indices, fields): (Vec<_>, Vec<_>) = ids.iter().map(locate).unzip();
     let expression = substitute(condition, |id| {
-        let position = ids.iter().position(|&known| known == id).expect("these are the condition's columns");
+        let position =
+            ids.iter().position(|&known| known == id).expect("these are the condition's columns");
         Arc::new(Column::new(fields[position].name(), position))
     })?;
     Ok(JoinFilter::new(expression, indices, Arc::new(Schema::new(fields))))

@@ -1,4 +1,5 @@
-//! By which of their columns rows will probably be distributed, before anything has been placed. It guides the order of joins.
+//! By which of their columns rows will probably be distributed, before anything has been placed. It
+//! guides the order of joins.
 
 use datafusion::physical_plan::aggregates::AggregateExec;
 
@@ -9,17 +10,26 @@ use crate::operators::{Operation, Plan, Scan};
 pub(super) fn likely_distribution(plan: &Plan) -> Vec<usize> {
     if let Some(scan) = Scan::of(plan) {
         let column = |position| scan.projection.iter().position(|scanned| scanned == position);
-        return scan.table.distribution.iter().map(column).collect::<Option<_>>().unwrap_or_default();
+        return scan
+            .table
+            .distribution
+            .iter()
+            .map(column)
+            .collect::<Option<_>>()
+            .unwrap_or_default();
     }
     let side = Join::of(plan).map_or(0, |join| usize::from(!join.preserves(0)));
     let Some(input) = plan.children().get(side).copied() else { return Vec::new() };
-    let column =
-        |below| (0..plan.schema().fields().len()).find(|&column| origin(plan, column) == Some((side, below)));
+    let column = |below| {
+        (0..plan.schema().fields().len())
+            .find(|&column| origin(plan, column) == Some((side, below)))
+    };
     let kept = likely_distribution(input)
         .into_iter()
         .map(column)
         .collect::<Option<Vec<_>>>()
         .filter(|kept| !kept.is_empty());
-    let shuffled = || Some((0..plan.downcast_ref::<AggregateExec>()?.group_expr().expr().len()).collect());
+    let shuffled =
+        || Some((0..plan.downcast_ref::<AggregateExec>()?.group_expr().expr().len()).collect());
     kept.or_else(shuffled).unwrap_or_default()
 }

@@ -17,7 +17,9 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
-use crate::operators::{Barrier, CollectKeys, Expression, Operation, PerPart, Plan, RuntimeFilter, Scan};
+use crate::operators::{
+    Barrier, CollectKeys, Expression, Operation, PerPart, Plan, RuntimeFilter, Scan,
+};
 
 /// Any of DataFusion's three joins.
 pub(super) struct Join<'p> {
@@ -40,13 +42,20 @@ impl<'p> Join<'p> {
             projection: None,
         };
         if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
-            let (on, null_aware, projection) = (join.on(), join.null_aware, join.projection.as_deref());
-            Some(Join { on, null_aware, projection, ..plain(join.left(), join.right(), *join.join_type()) })
+            let (on, null_aware, projection) =
+                (join.on(), join.null_aware, join.projection.as_deref());
+            Some(Join {
+                on,
+                null_aware,
+                projection,
+                ..plain(join.left(), join.right(), *join.join_type())
+            })
         } else if let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() {
             let projection = join.projection().as_deref();
             Some(Join { projection, ..plain(join.left(), join.right(), *join.join_type()) })
         } else {
-            plan.downcast_ref::<CrossJoinExec>().map(|join| plain(join.left(), join.right(), JoinType::Inner))
+            plan.downcast_ref::<CrossJoinExec>()
+                .map(|join| plain(join.left(), join.right(), JoinType::Inner))
         }
     }
 
@@ -59,8 +68,8 @@ impl<'p> Join<'p> {
         self.keys(side).map(|key| as_column(key, self.sides[side])).collect()
     }
 
-    /// Whether a row of this side may be produced on its own account, and not once for each match. Such a side
-    /// must reach the join exactly once.
+    /// Whether a row of this side may be produced on its own account, and not once for each match.
+    /// Such a side must reach the join exactly once.
     pub fn preserves(&self, side: usize) -> bool {
         use JoinType::*;
         match self.kind {
@@ -74,7 +83,8 @@ impl<'p> Join<'p> {
     /// Whether a row of this side that matches nothing has no effect on the result.
     pub fn drops_unmatched(&self, side: usize) -> bool {
         !self.null_aware
-            && (!self.preserves(side) || matches!(self.kind, JoinType::LeftSemi | JoinType::RightSemi))
+            && (!self.preserves(side)
+                || matches!(self.kind, JoinType::LeftSemi | JoinType::RightSemi))
     }
 
     fn origin(&self, column: usize) -> Option<(usize, usize)> {
@@ -89,7 +99,8 @@ impl<'p> Join<'p> {
     }
 }
 
-/// The input, and its column, whose values a column of `plan` passes on unchanged, or as null in an outer join.
+/// The input, and its column, whose values a column of `plan` passes on unchanged, or as null in an
+/// outer join.
 pub(super) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     if let Some(join) = Join::of(plan) {
         return join.origin(column);
@@ -119,7 +130,8 @@ pub(super) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     Some((0, column))
 }
 
-/// The column of `input` that an expression is, looking through casts that keep values and their hashes.
+/// The column of `input` that an expression is, looking through casts that keep values and their
+/// hashes.
 pub(super) fn as_column(expression: &Expression, input: &Plan) -> Option<usize> {
     if let Some(cast) = expression.downcast_ref::<CastExpr>() {
         let from = cast.expr().data_type(&input.schema()).ok()?;
@@ -162,7 +174,11 @@ pub(super) fn scanned_row_by_row(plan: &Plan) -> Option<&Scan> {
 /// Whether a node computes the same from the same input each time.
 pub(super) fn is_deterministic(node: &Plan) -> bool {
     let stop_at_volatile = &mut |expression: &Expression| {
-        Ok(if is_volatile(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        Ok(if is_volatile(expression) {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
+        })
     };
     matches!(node.apply_expressions(stop_at_volatile), Ok(TreeNodeRecursion::Continue))
 }

@@ -21,7 +21,9 @@ use understudy_dialect::Materialization;
 
 use super::distribute::distribute_in_place;
 use super::{Estimator, Executor, PlanContext, arrange};
-use crate::operators::{Barrier, Location, Materialize, MaterializedScan, Operation, Partition, Plan};
+use crate::operators::{
+    Barrier, Location, Materialize, MaterializedScan, Operation, Partition, Plan,
+};
 
 /// The plans of a query's materializations, and then its own.
 pub(crate) fn with_materializations(plan: &LogicalPlan) -> impl Iterator<Item = &LogicalPlan> {
@@ -42,18 +44,25 @@ impl Materializations {
     ) -> Result<Self> {
         let mut computed = Materializations::default();
         for table in Materialization::all_in(plan) {
-            let plan = arrange(computed.physical_plan(table.plan(), context.node.state()).await?, estimator)?;
+            let plan = arrange(
+                computed.physical_plan(table.plan(), context.node.state()).await?,
+                estimator,
+            )?;
             let (distributed, is_on_workers) =
                 distribute_in_place(&plan, estimator, context, executor).await?;
             // It is run as a copy, so that what `EXPLAIN` keeps holds no hash table.
             let mut batches = executor.fetch(&reset_plan_states(distributed.clone())?).await?;
             context.note_materialization(distributed);
             let (rows, location) = if is_on_workers {
-                let mut partitions = if context.executes { Vec::new() } else { everywhere(context) };
+                let mut partitions =
+                    if context.executes { Vec::new() } else { everywhere(context) };
                 while let Some(batch) = batches.try_next().await? {
                     partitions.extend(Partition::listed_in(&batch)?);
                 }
-                (partitions.iter().map(|partition| partition.rows).sum(), Location::Workers(partitions))
+                (
+                    partitions.iter().map(|partition| partition.rows).sum(),
+                    Location::Workers(partitions),
+                )
             } else {
                 let spooled = Materialize::hold(&context.node, batches).await?;
                 (spooled.rows, Location::Gateway(Arc::new(spooled)))
@@ -87,8 +96,8 @@ impl Materializations {
         let ((number, location), schema) = (self.0[&table.id()].clone(), scan.source.schema());
         let read = scan.projection.clone().unwrap_or_else(|| (0..schema.fields().len()).collect());
         let columns = read.iter().map(|&column| table.position_of(column)).collect();
-        let plan =
-            MaterializedScan { number, location, columns }.plan(Arc::new(schema.project(&read)?), Vec::new());
+        let plan = MaterializedScan { number, location, columns }
+            .plan(Arc::new(schema.project(&read)?), Vec::new());
         Ok(Some(ScanProvider { schema, plan }))
     }
 }
@@ -96,7 +105,9 @@ impl Materializations {
 /// What a plain `EXPLAIN`, which computes nothing, takes the partitions to be.
 fn everywhere(context: &PlanContext) -> Vec<Partition> {
     let slices = context.layout.slices().iter();
-    slices.map(|slice| Partition { worker: slice.primary, number: 0, slice: slice.id, rows: 0 }).collect()
+    slices
+        .map(|slice| Partition { worker: slice.primary, number: 0, slice: slice.id, rows: 0 })
+        .collect()
 }
 
 /// Hands DataFusion's planner the operator for one particular scan.

@@ -30,10 +30,15 @@ pub(crate) fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: us
     let rows = counted_rows as f64 * all_slices as f64 / counted as f64;
     let size = |position: usize| {
         let column = &table.columns[position];
-        let found =
-            || samples.iter().flat_map(|sample| &sample.columns).filter(|found| found.column == column.id);
+        let found = || {
+            samples
+                .iter()
+                .flat_map(|sample| &sample.columns)
+                .filter(|found| found.column == column.id)
+        };
         let ranges = found().filter_map(|found| found.range.as_ref());
-        let ranges = ranges.filter_map(|(least, greatest)| Some((magnitude(least)?, magnitude(greatest)?)));
+        let ranges =
+            ranges.filter_map(|(least, greatest)| Some((magnitude(least)?, magnitude(greatest)?)));
         let range = ranges.reduce(|(a, b), (c, d)| (a.min(c), b.max(d)));
         let fullest = found().max_by_key(|found| found.sampled).filter(|found| found.sampled > 0);
         let whole = matches!(
@@ -44,19 +49,24 @@ pub(crate) fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: us
             _ if table.key == [position] => rows,
             (Some((least, greatest)), _) if whole => greatest - least + 1.0,
             // Each worker sees other values of a distribution column, so its repeats prove little.
-            (_, Some(found)) if found.different * 2 <= found.sampled && table.distribution != [position] => {
+            (_, Some(found))
+                if found.different * 2 <= found.sampled && table.distribution != [position] =>
+            {
                 found.different as f64
             }
             (_, Some(found)) => rows * found.different as f64 / found.sampled as f64,
             (_, None) => rows,
         };
-        // A sample takes the first rows of segments, so it exaggerates the column by which they are sorted.
-        let skewed =
-            fullest.filter(|found| found.commonest >= MIN_COMMON && table.order.first() != Some(&position));
+        // A sample takes the first rows of segments, so it exaggerates the column by which they are
+        // sorted.
+        let skewed = fullest.filter(|found| {
+            found.commonest >= MIN_COMMON && table.order.first() != Some(&position)
+        });
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
         (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
     };
-    let live_rows = samples.iter().map(|sample| sample.live_rows).sum::<u64>() as f64 * all_slices as f64
+    let live_rows = samples.iter().map(|sample| sample.live_rows).sum::<u64>() as f64
+        * all_slices as f64
         / counted as f64;
     TableSize { rows, live_rows, columns: (0..table.columns.len()).map(size).collect() }
 }

@@ -8,7 +8,9 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::DefaultTableSource;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
+};
 use datafusion::physical_plan::ExecutionPlan;
 use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
@@ -16,7 +18,8 @@ use super::conditions::{filter_of, translate};
 use super::materialized::with_materializations;
 use crate::operators::{Operation, Scan};
 
-/// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and run again.
+/// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and
+/// run again.
 #[derive(Debug)]
 pub struct StoredTable {
     name: String,
@@ -26,8 +29,8 @@ pub struct StoredTable {
 }
 
 impl StoredTable {
-    /// `schema` has a field for each column of `shape`, in its order and of its Arrow type. `name` is only
-    /// shown in plans.
+    /// `schema` has a field for each column of `shape`, in its order and of its Arrow type. `name`
+    /// is only shown in plans.
     pub fn new(name: impl Into<String>, shape: Arc<TableShape>, schema: SchemaRef) -> StoredTable {
         let stored = shape.columns.iter().map(|column| column.column_type.arrow());
         assert!(stored.eq(schema.fields().iter().map(|field| field.data_type().clone())));
@@ -67,10 +70,15 @@ impl TableProvider for StoredTable {
         TableType::Base
     }
 
-    fn supports_filters_pushdown(&self, conditions: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+    fn supports_filters_pushdown(
+        &self,
+        conditions: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>> {
         let support = |condition: &&Expr| match translate(self, condition) {
             translation if translation.exact => TableProviderFilterPushDown::Exact,
-            translation if translation.conditions.is_empty() => TableProviderFilterPushDown::Unsupported,
+            translation if translation.conditions.is_empty() => {
+                TableProviderFilterPushDown::Unsupported
+            }
             _ => TableProviderFilterPushDown::Inexact,
         };
         Ok(conditions.iter().map(support).collect())
@@ -83,7 +91,8 @@ impl TableProvider for StoredTable {
         conditions: &[Expr],
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let projection = projection.cloned().unwrap_or_else(|| (0..self.shape.columns.len()).collect());
+        let projection =
+            projection.cloned().unwrap_or_else(|| (0..self.shape.columns.len()).collect());
         let schema = Arc::new(self.schema.project(&projection)?);
         let names = Some((self.name.clone(), self.schema.clone()));
         let scan = Scan {
@@ -98,8 +107,8 @@ impl TableProvider for StoredTable {
     }
 }
 
-/// What an optimized plan reads, subqueries and materializations included: a filter for each scan of a stored table. Its result
-/// cannot change unless a row that passes one of them does.
+/// What an optimized plan reads, subqueries and materializations included: a filter for each scan
+/// of a stored table. Its result cannot change unless a row that passes one of them does.
 pub fn reads(plan: &LogicalPlan) -> Vec<(Arc<TableShape>, Filter)> {
     let mut reads = Vec::new();
     let mut visit = |node: &LogicalPlan| {

@@ -69,7 +69,8 @@ impl TableCache {
         snapshot: Timestamp,
     ) -> Option<(Arc<BroadcastRows>, CacheDependency)> {
         let (rows, dependency) = self.entries.get(&fingerprint)?;
-        let is_stale = self.changes.get(&dependency.table.id).is_some_and(|(_, at)| at > dependency.since);
+        let is_stale =
+            self.changes.get(&dependency.table.id).is_some_and(|(_, at)| at > dependency.since);
         (dependency.since <= snapshot && !is_stale).then_some((rows, dependency))
     }
 
@@ -88,7 +89,8 @@ struct ByBytes;
 
 impl Weighter<u128, (Arc<BroadcastRows>, CacheDependency)> for ByBytes {
     fn weight(&self, _: &u128, (rows, _): &(Arc<BroadcastRows>, CacheDependency)) -> u64 {
-        (size_of::<CacheDependency>() + rows.broadcast.encoded().len() + rows.rows.get_array_memory_size())
-            as u64
+        (size_of::<CacheDependency>()
+            + rows.broadcast.encoded().len()
+            + rows.rows.get_array_memory_size()) as u64
     }
 }

@@ -1,16 +1,19 @@
 //! The planner's thresholds.
 
-/// The sizes at which plans change their shape. They decide only speed, and tests lower them to reach every shape
-/// with few rows.
+/// The sizes at which plans change their shape. They decide only speed, and tests lower them to
+/// reach every shape with few rows.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// Up to this many rows are grouped at the gateway, where that takes less time than to set up a shuffle.
+    /// Up to this many rows are grouped at the gateway, where that takes less time than to set up a
+    /// shuffle.
     pub gather_rows: f64,
-    /// A side of a join of up to this many bytes goes to the gateway, if the other side is there already.
+    /// A side of a join of up to this many bytes goes to the gateway, if the other side is there
+    /// already.
     pub gather_bytes: f64,
     /// Up to this many bytes go to each task inside its plan.
     pub gateway_broadcast_bytes: f64,
-    /// What it costs to ask the workers for a side of a join before the join can start, as if it were bytes moved.
+    /// What it costs to ask the workers for a side of a join before the join can start, as if it
+    /// were bytes moved.
     pub round_bytes: f64,
     /// What it costs to set up an exchange, as if it were bytes moved.
     pub exchange_bytes: f64,
@@ -28,11 +31,14 @@ pub struct Tuning {
     /// A system with more workers than this is *wide*: it uses multi-hop shuffles and cached
     /// broadcasts.
     pub max_narrow_workers: usize,
-    /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a cached broadcast.
+    /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a
+    /// cached broadcast.
     pub min_cached_broadcast_bytes: usize,
-    /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
+    /// In a wide system, an exchange takes as many hops as keep each task to this many peers in
+    /// each.
     pub max_peers: u32,
-    /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
+    /// Runs even fragments without exchanges as stages, to measure what sending them straight
+    /// saves.
     #[cfg(test)]
     pub always_staged: bool,
 }

@@ -47,8 +47,8 @@ use turns::RunQueue;
 /// How long work may keep a thread before it lets others in its pool have a turn.
 const TURN: Duration = Duration::from_micros(500);
 
-/// The processor time that work may use before it leaves the quick pool. A worker has one task of many, and a gateway
-/// has the whole query's planning and merging.
+/// The processor time that work may use before it leaves the quick pool. A worker has one task of
+/// many, and a gateway has the whole query's planning and merging.
 pub(crate) const QUICK_FOR_A_TASK: Duration = Duration::from_millis(5);
 pub(crate) const QUICK_FOR_A_QUERY: Duration = Duration::from_millis(15);
 const STEADY_ALLOWANCE: Duration = Duration::from_millis(300);
@@ -134,7 +134,10 @@ impl PriorityPools {
         let work = self.spawn(pool, async move {
             let mut items = AssertUnwindSafe(items).catch_unwind().boxed();
             while let Ok(room) = sender.reserve().await {
-                let item = items.next().await.map(|item| item.unwrap_or_else(|panic| Err(panicked(&*panic))));
+                let item = items
+                    .next()
+                    .await
+                    .map(|item| item.unwrap_or_else(|panic| Err(panicked(&*panic))));
                 let more = matches!(item, Some(Ok(_)));
                 room.send(item);
                 if !more {
@@ -145,8 +148,10 @@ impl PriorityPools {
         // The end is an item too, so that work which vanishes is never taken to have finished.
         let items = futures::stream::unfold(Some((receiver, work)), |running| async move {
             let (mut receiver, work) = running?;
-            let item =
-                receiver.recv().await.unwrap_or(Some(Err(Failure::internal("the node is stopping"))))?;
+            let item = receiver
+                .recv()
+                .await
+                .unwrap_or(Some(Err(Failure::internal("the node is stopping"))))?;
             let running = item.is_ok().then_some((receiver, work));
             Some((item, running))
         });
@@ -161,7 +166,8 @@ impl PriorityPools {
         self.stream(pool, work.into_stream()).next().await.expect("a future gives one item")
     }
 
-    /// For work that takes locks which commits need too: a thread of low priority might be left holding one.
+    /// For work that takes locks which commits need too: a thread of low priority might be left
+    /// holding one.
     pub async fn run_at_high_priority<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
@@ -177,7 +183,9 @@ impl PriorityPools {
         let (allowance, lower) = match pool {
             PriorityPool::Quick => (self.quick_allowance, PriorityPool::Steady),
             PriorityPool::Steady => (STEADY_ALLOWANCE, PriorityPool::Heavy),
-            PriorityPool::Heavy | PriorityPool::Bulk => return drop(self.runtime(pool).spawn(work)),
+            PriorityPool::Heavy | PriorityPool::Bulk => {
+                return drop(self.runtime(pool).spawn(work));
+            }
         };
         let pools = Arc::downgrade(self);
         let metered = async move {
@@ -214,7 +222,8 @@ impl PriorityPools {
                     pool.adopt();
                     run_queue.adopt_thread();
                 })
-                // Work arrives from other threads, and must not wait while long work takes turn after turn.
+                // Work arrives from other threads, and must not wait while long work takes turn
+                // after turn.
                 .global_queue_interval(1)
                 .event_interval(4)
                 .enable_time()
@@ -230,9 +239,11 @@ impl Drop for PriorityPools {
     }
 }
 
-/// Makes a stream that is always ready give up its thread now and then. Only then can the work that reads it
-/// be stopped, or moved to another pool.
-pub(crate) fn yielding<S: Stream + Send + Unpin>(mut stream: S) -> impl Stream<Item = S::Item> + Send {
+/// Makes a stream that is always ready give up its thread now and then. Only then can the work that
+/// reads it be stopped, or moved to another pool.
+pub(crate) fn yielding<S: Stream + Send + Unpin>(
+    mut stream: S,
+) -> impl Stream<Item = S::Item> + Send {
     let mut turn_began = None;
     futures::stream::poll_fn(move |context| {
         if turn_began.get_or_insert_with(Instant::now).elapsed() > TURN {
@@ -255,8 +266,12 @@ fn processor_time() -> Duration {
 }
 
 fn panicked(panic: &(dyn std::any::Any + Send)) -> Failure {
-    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-    Failure::internal(format!("the query engine panicked: {}", message.unwrap_or("no reason given")))
+    let message =
+        panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+    Failure::internal(format!(
+        "the query engine panicked: {}",
+        message.unwrap_or("no reason given")
+    ))
 }
 
 #[cfg(test)]
@@ -275,7 +290,10 @@ mod tests {
             }
             Ok(visited)
         });
-        assert_eq!(visited.await.unwrap(), [PriorityPool::Quick, PriorityPool::Steady, PriorityPool::Heavy]);
+        assert_eq!(
+            visited.await.unwrap(),
+            [PriorityPool::Quick, PriorityPool::Steady, PriorityPool::Heavy]
+        );
     }
 
     #[tokio::test]

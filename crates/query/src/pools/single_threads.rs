@@ -1,7 +1,8 @@
 //! The quick pool's threads, each with a runtime to itself.
 //!
-//! Threads that share a runtime wake each other in case there is work to steal. For a task of half a millisecond
-//! that added a fifth to its cost. Here a task wakes one thread, the least busy, and stays on it.
+//! Threads that share a runtime wake each other in case there is work to steal. For a task of half
+//! a millisecond that added a fifth to its cost. Here a task wakes one thread, the least busy, and
+//! stays on it.
 
 use std::sync::{Arc, OnceLock};
 
@@ -24,8 +25,11 @@ impl SingleThreadRuntimes {
     }
 
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let thread =
-            self.0.iter().min_by_key(|thread| Arc::strong_count(&thread.load)).expect("a pool has a thread");
+        let thread = self
+            .0
+            .iter()
+            .min_by_key(|thread| Arc::strong_count(&thread.load))
+            .expect("a pool has a thread");
         let load = thread.load.clone();
         thread.runtime.get_or_init(start_runtime).spawn(async move {
             work.await;
@@ -34,14 +38,16 @@ impl SingleThreadRuntimes {
     }
 }
 
-/// A runtime of one thread. It is of the multi-threaded kind, because only that can replace its thread.
+/// A runtime of one thread. It is of the multi-threaded kind, because only that can replace its
+/// thread.
 fn start_runtime() -> Runtime {
     Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("quick-pool")
         .thread_stack_size(STACK_BYTES)
         .on_thread_start(|| PriorityPool::Quick.adopt())
-        // Work arrives from other threads, and must not wait while earlier work takes turn after turn.
+        // Work arrives from other threads, and must not wait while earlier work takes turn after
+        // turn.
         .global_queue_interval(1)
         .event_interval(4)
         .enable_time()

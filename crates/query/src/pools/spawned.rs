@@ -1,4 +1,5 @@
-//! Tasks that are started for a statement work under its budget and for its user, even those that DataFusion starts.
+//! Tasks that are started for a statement work under its budget and for its user, even those that
+//! DataFusion starts.
 
 use std::any::Any;
 
@@ -12,7 +13,9 @@ use crate::UserId;
 
 type Output = Box<dyn Any + Send>;
 
-pub(super) fn under_current_budget<F: Future + Send + 'static>(work: F) -> BoxFuture<'static, F::Output> {
+pub(super) fn under_current_budget<F: Future + Send + 'static>(
+    work: F,
+) -> BoxFuture<'static, F::Output> {
     let user = UserId::current();
     let work = in_turns_of(user, user.attach(work));
     match Budget::current() {
@@ -34,7 +37,10 @@ impl JoinSetTracer for InheritBudget {
         under_current_budget(work)
     }
 
-    fn trace_block(&self, work: Box<dyn FnOnce() -> Output + Send>) -> Box<dyn FnOnce() -> Output + Send> {
+    fn trace_block(
+        &self,
+        work: Box<dyn FnOnce() -> Output + Send>,
+    ) -> Box<dyn FnOnce() -> Output + Send> {
         let user = UserId::current();
         match Budget::current() {
             Some(budget) => Box::new(move || budget.run(|| user.run(work))),

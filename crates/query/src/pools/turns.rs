@@ -1,8 +1,9 @@
 //! Sharing a priority pool's threads between users, however many tasks each has.
 //!
-//! A pool runs its ready tasks in rotation, so a user with a hundred tasks would get a hundred times
-//! the processor time of a user with one. While a priority pool has work of more than one user, each user may
-//! therefore have only as many tasks in its run queue as it has threads. The rest wait outside it.
+//! A pool runs its ready tasks in rotation, so a user with a hundred tasks would get a hundred
+//! times the processor time of a user with one. While a priority pool has work of more than one
+//! user, each user may therefore have only as many tasks in its run queue as it has threads. The
+//! rest wait outside it.
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
@@ -40,7 +41,11 @@ struct Member {
 
 impl RunQueue {
     pub fn new(threads: usize) -> Arc<RunQueue> {
-        Arc::new(RunQueue { threads, slots: Mutex::default(), is_contended: AtomicBool::new(false) })
+        Arc::new(RunQueue {
+            threads,
+            slots: Mutex::default(),
+            is_contended: AtomicBool::new(false),
+        })
     }
 
     /// Makes the tasks that run on the calling thread take turns in this queue.
@@ -50,7 +55,8 @@ impl RunQueue {
 
     fn join(self: &Arc<Self>, user: UserId) -> Member {
         let mut slots = self.slots.lock();
-        let own = slots.entry(user).or_insert_with(|| Arc::new(Semaphore::new(self.threads))).clone();
+        let own =
+            slots.entry(user).or_insert_with(|| Arc::new(Semaphore::new(self.threads))).clone();
         self.is_contended.store(slots.len() > 1, Ordering::Relaxed);
         Member { pool: self.clone(), user, slots: Some(own) }
     }
@@ -59,7 +65,8 @@ impl RunQueue {
 impl Member {
     /// What the task must wait for before its next turn, if other users have tasks in the pool.
     fn wait_for_turn(&self) -> Option<BoxFuture<'static, ()>> {
-        let slots = self.slots.as_ref().filter(|_| self.pool.is_contended.load(Ordering::Relaxed))?.clone();
+        let slots =
+            self.slots.as_ref().filter(|_| self.pool.is_contended.load(Ordering::Relaxed))?.clone();
         let waiting = async move {
             // It is not held during the turn itself, so a turn that never yields stalls nobody.
             let _slot = slots.acquire().await;
@@ -121,8 +128,9 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         };
-        let hogs =
-            Vec::from_iter((0..50).map(|_| tokio::spawn(in_turns_of(UserId(1), spin(hog_turns.clone())))));
+        let hogs = Vec::from_iter(
+            (0..50).map(|_| tokio::spawn(in_turns_of(UserId(1), spin(hog_turns.clone())))),
+        );
         let modest = in_turns_of(UserId(2), async move {
             let before = hog_turns.load(Ordering::Relaxed);
             for _ in 0..100 {

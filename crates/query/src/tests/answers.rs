@@ -13,8 +13,10 @@ const QUERIES: &[&str] = &[
     "SELECT count(*), max(amount) FROM line WHERE store = NULL",
     "SELECT * FROM line WHERE store = 3 AND receipt IN (3, 26, 49, 50)",
     "SELECT * FROM line WHERE (store = 3 AND receipt = 26) OR (store = 4 AND receipt = 4)",
-    "SELECT count(*) FROM line WHERE amount > 100.125 AND amount <= 200 AND sku < 300.5 AND day >= TIMESTAMP '2026-01-07 10:00:00'",
-    "SELECT count(*) FROM line WHERE sku < 3000000000 AND amount <> 5 AND note > 'a note that is not inline 5'",
+    "SELECT count(*) FROM line WHERE amount > 100.125 AND amount <= 200 AND sku < 300.5 AND day \
+     >= TIMESTAMP '2026-01-07 10:00:00'",
+    "SELECT count(*) FROM line WHERE sku < 3000000000 AND amount <> 5 AND note > 'a note that is \
+     not inline 5'",
     "SELECT name FROM tag WHERE NOT fresh",
     "SELECT note FROM line ORDER BY amount DESC, receipt, number",
     "SELECT note FROM line ORDER BY amount DESC, receipt, number LIMIT 7 OFFSET 3",
@@ -29,19 +31,28 @@ const QUERIES: &[&str] = &[
     "SELECT DISTINCT note, number FROM line",
     "SELECT store, number, sum(amount) FROM line GROUP BY ROLLUP (store, number)",
     "SELECT id, count(*) FROM nothing GROUP BY ROLLUP (id)",
-    "SELECT sku, array_agg(receipt ORDER BY receipt DESC), (array_agg(day ORDER BY receipt))[1] FROM line GROUP BY sku",
+    "SELECT sku, array_agg(receipt ORDER BY receipt DESC), (array_agg(day ORDER BY receipt))[1] \
+     FROM line GROUP BY sku",
     "SELECT DISTINCT ON (sku) sku, receipt FROM line ORDER BY sku, receipt",
-    "SELECT receipt, number, sum(amount) OVER (PARTITION BY store, receipt ORDER BY number) FROM line",
-    "SELECT receipt, number, rank() OVER (PARTITION BY sku ORDER BY amount), count(*) OVER (PARTITION BY day) FROM line",
-    "SELECT receipt, number, row_number() OVER (PARTITION BY store ORDER BY receipt, number) FROM line WHERE store = 2",
+    "SELECT receipt, number, sum(amount) OVER (PARTITION BY store, receipt ORDER BY number) FROM \
+     line",
+    "SELECT receipt, number, rank() OVER (PARTITION BY sku ORDER BY amount), count(*) OVER \
+     (PARTITION BY day) FROM line",
+    "SELECT receipt, number, row_number() OVER (PARTITION BY store ORDER BY receipt, number) FROM \
+     line WHERE store = 2",
     "SELECT receipt, number, lag(sku) OVER (ORDER BY receipt, number) FROM line",
-    "SELECT region, count(*), sum(amount), avg(amount) FROM line JOIN store USING (store) GROUP BY region",
+    "SELECT region, count(*), sum(amount), avg(amount) FROM line JOIN store USING (store) GROUP \
+     BY region",
     "SELECT count(*), sum(amount) FROM line JOIN product USING (sku) WHERE category = 'category 3'",
     "SELECT count(*), sum(amount) FROM line JOIN product USING (sku) WHERE category = 'none'",
     "SELECT day, count(*) FROM line JOIN product ON line.sku = price GROUP BY day",
-    "SELECT region, category, number, sum(amount) FROM line, product, store WHERE line.sku = product.sku AND line.store = store.store GROUP BY 1, 2, 3",
-    "SELECT customer, fresh, sum(price) FROM tag, line, receipt, product WHERE line.sku = product.sku AND tag.name = product.name AND line.store = receipt.store AND line.receipt = receipt.receipt AND customer > price GROUP BY 1, 2",
-    "SELECT region, sum(amount), count(*) FROM line JOIN store USING (store) WHERE receipt = 26 GROUP BY region",
+    "SELECT region, category, number, sum(amount) FROM line, product, store WHERE line.sku = \
+     product.sku AND line.store = store.store GROUP BY 1, 2, 3",
+    "SELECT customer, fresh, sum(price) FROM tag, line, receipt, product WHERE line.sku = \
+     product.sku AND tag.name = product.name AND line.store = receipt.store AND line.receipt = \
+     receipt.receipt AND customer > price GROUP BY 1, 2",
+    "SELECT region, sum(amount), count(*) FROM line JOIN store USING (store) WHERE receipt = 26 \
+     GROUP BY region",
     "SELECT note, sum(price), count(*) FROM line JOIN product USING (sku) GROUP BY note",
     "SELECT count(*) FROM store, product, nothing",
     "SELECT count(*) FROM store a, store b, tag",
@@ -54,16 +65,24 @@ const QUERIES: &[&str] = &[
     "SELECT a.store, b.store FROM store a FULL JOIN store b ON a.store > b.store + 15",
     "SELECT sku FROM product WHERE price = 3 OR sku IN (SELECT sku FROM line WHERE number = 1)",
     "SELECT sku FROM line UNION ALL SELECT sku FROM product UNION ALL SELECT -1",
-    "SELECT sku, count(*) FROM (SELECT sku FROM line WHERE store = 1 AND receipt = 1 UNION ALL SELECT max(sku) FROM product UNION ALL SELECT count(*) FROM line GROUP BY day) GROUP BY sku",
-    "SELECT sku FROM line UNION ALL SELECT a.store FROM store a FULL JOIN store b ON a.store > b.store + 15",
-    "SELECT count(*) FROM line WHERE store = 3 AND receipt = 26 GROUP BY ROLLUP (sku) UNION ALL SELECT sku FROM product",
+    "SELECT sku, count(*) FROM (SELECT sku FROM line WHERE store = 1 AND receipt = 1 UNION ALL \
+     SELECT max(sku) FROM product UNION ALL SELECT count(*) FROM line GROUP BY day) GROUP BY sku",
+    "SELECT sku FROM line UNION ALL SELECT a.store FROM store a FULL JOIN store b ON a.store > \
+     b.store + 15",
+    "SELECT count(*) FROM line WHERE store = 3 AND receipt = 26 GROUP BY ROLLUP (sku) UNION ALL \
+     SELECT sku FROM product",
     "SELECT sku FROM line EXCEPT SELECT sku FROM product",
     "SELECT sku FROM line INTERSECT SELECT price FROM product",
-    "SELECT count(*) FROM line WHERE day = (SELECT max(day) FROM line WHERE sku < (SELECT avg(sku) FROM product))",
-    "SELECT name, (SELECT count(*) FROM line WHERE line.sku = product.sku), (SELECT max(id) FROM nothing) FROM product",
-    "SELECT n, count(sku) FROM (VALUES (7), (8), (-1)) wanted (n) LEFT JOIN line ON sku = n GROUP BY n",
+    "SELECT count(*) FROM line WHERE day = (SELECT max(day) FROM line WHERE sku < (SELECT \
+     avg(sku) FROM product))",
+    "SELECT name, (SELECT count(*) FROM line WHERE line.sku = product.sku), (SELECT max(id) FROM \
+     nothing) FROM product",
+    "SELECT n, count(sku) FROM (VALUES (7), (8), (-1)) wanted (n) LEFT JOIN line ON sku = n GROUP \
+     BY n",
     "SELECT unnest(ARRAY[store, store * 2]) FROM store",
-    "WITH RECURSIVE chain (sku, depth) AS (SELECT sku, 0 FROM product WHERE sku > 590 UNION ALL SELECT price, depth + 1 FROM chain JOIN product USING (sku) WHERE depth < 3) SELECT * FROM chain",
+    "WITH RECURSIVE chain (sku, depth) AS (SELECT sku, 0 FROM product WHERE sku > 590 UNION ALL \
+     SELECT price, depth + 1 FROM chain JOIN product USING (sku) WHERE depth < 3) SELECT * FROM \
+     chain",
 ];
 
 /// Pairs of inputs, with the condition that joins them. `a.k` and `b.k` are always there.
@@ -130,7 +149,8 @@ async fn queries_of_every_kind() {
     }
 }
 
-/// Grouping by each side's key afterwards catches a join that claims its rows lie where they do not.
+/// Grouping by each side's key afterwards catches a join that claims its rows lie where they do
+/// not.
 #[tokio::test]
 async fn joins_of_every_kind() {
     let mut system = System::start(4, 4).await;
@@ -139,18 +159,21 @@ async fn joins_of_every_kind() {
         let engine = system.engine.tuned(tuning);
         for (a, b, on) in JOINS {
             let with = format!("WITH a AS ({a}), b AS ({b})");
-            for (kind, side) in
-                ["INNER", "LEFT", "RIGHT", "FULL"].into_iter().flat_map(|kind| [(kind, "a"), (kind, "b")])
+            for (kind, side) in ["INNER", "LEFT", "RIGHT", "FULL"]
+                .into_iter()
+                .flat_map(|kind| [(kind, "a"), (kind, "b")])
             {
                 let sql = format!(
-                    "{with} SELECT {side}.k, count(a.k), count(b.k) FROM a {kind} JOIN b ON {on} GROUP BY 1"
+                    "{with} SELECT {side}.k, count(a.k), count(b.k) FROM a {kind} JOIN b ON {on} \
+                     GROUP BY 1"
                 );
                 system.check(&engine, &sql).await;
             }
             for (outer, inner) in [("a", "b"), ("b", "a")] {
                 for not in ["", "NOT"] {
                     let sql = format!(
-                        "{with} SELECT k FROM {outer} WHERE {not} EXISTS (SELECT FROM {inner} WHERE {on})"
+                        "{with} SELECT k FROM {outer} WHERE {not} EXISTS (SELECT FROM {inner} \
+                         WHERE {on})"
                     );
                     system.check(&engine, &sql).await;
                 }
@@ -163,19 +186,25 @@ async fn joins_of_every_kind() {
 async fn cached_aggregates_follow_the_table() {
     let mut system = System::start(2, 2).await;
     shop::stock(&mut system, 60_000).await;
-    let (engine, sql) =
-        (&system.engine, "SELECT region, count(*) FROM line JOIN store USING (store) GROUP BY 1 ORDER BY 1");
+    let (engine, sql) = (
+        &system.engine,
+        "SELECT region, count(*) FROM line JOIN store USING (store) GROUP BY 1 ORDER BY 1",
+    );
     for _ in 0..3 {
         system.check(engine, sql).await;
     }
     let plan = system.explain(engine, sql, true).await;
-    assert!(plan.lines().any(|line| line.contains("Gather") && line.contains(": 0 rows read")), "{plan}");
+    assert!(
+        plan.lines().any(|line| line.contains("Gather") && line.contains(": 0 rows read")),
+        "{plan}"
+    );
 
     let total = "SELECT count(*) FROM line";
     for added in 0..3 {
         assert_eq!(system.ask(engine, total).await.unwrap(), [(60_000 + added).to_string()]);
         let row = format!(
-            "SELECT store, {added}::bigint - 10, number, sku, day, amount, note FROM line WHERE receipt = 1 AND number = 1"
+            "SELECT store, {added}::bigint - 10, number, sku, day, amount, note FROM line WHERE \
+             receipt = 1 AND number = 1"
         );
         assert_eq!(system.insert(engine, "line", &row).await.unwrap(), 1);
     }

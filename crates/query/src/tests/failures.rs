@@ -15,7 +15,8 @@ enum Fault {
     Pause,
 }
 
-/// The results are far larger than all that can be in flight, so the worker is lost with most of its rows unsent.
+/// The results are far larger than all that can be in flight, so the worker is lost with most of
+/// its rows unsent.
 async fn survives_midway(fault: Fault, tuning: Tuning, sql: &str) {
     let mut system = System::start(3, 3).await;
     shop::stock(&mut system, 400_000).await;
@@ -39,7 +40,8 @@ async fn survives_midway(fault: Fault, tuning: Tuning, sql: &str) {
 
 const REPEATED_ROWS: &str = "SELECT note, sku, day FROM line";
 const SORTED: &str = "SELECT note, receipt FROM line ORDER BY amount, receipt, number";
-const SHUFFLED: &str = "SELECT note, customer FROM line JOIN receipt ON line.receipt = receipt.receipt";
+const SHUFFLED: &str =
+    "SELECT note, customer FROM line JOIN receipt ON line.receipt = receipt.receipt";
 
 #[tokio::test]
 async fn a_scan_survives_after_rows_were_sent() {
@@ -97,7 +99,10 @@ async fn rows_that_would_differ_are_not_sent_early() {
     batches.extend(rows.try_collect::<Vec<_>>().await.unwrap());
     let keys: Vec<_> = batches.iter().map(|batch| batch.project(&[0, 1]).unwrap()).collect();
     let keys = text_of(&keys);
-    assert_eq!((keys.len(), keys.iter().collect::<std::collections::HashSet<_>>().len()), (400_000, 400_000));
+    assert_eq!(
+        (keys.len(), keys.iter().collect::<std::collections::HashSet<_>>().len()),
+        (400_000, 400_000)
+    );
 }
 
 #[tokio::test]
@@ -109,10 +114,16 @@ async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
     system.kill(WorkerId(4));
     for engine in engines.iter().cycle().take(20) {
         system
-            .check(engine, "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku")
+            .check(
+                engine,
+                "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku",
+            )
             .await;
         system
-            .check(engine, "SELECT category, sum(amount) FROM line JOIN product USING (sku) GROUP BY 1")
+            .check(
+                engine,
+                "SELECT category, sum(amount) FROM line JOIN product USING (sku) GROUP BY 1",
+            )
             .await;
     }
 }
@@ -140,17 +151,24 @@ async fn with_both_copies_lost_the_error_names_them() {
     system.kill(WorkerId(3));
     let (sql, exchanging) =
         ("SELECT note, count(*) FROM line GROUP BY note", system.engine.tuned(exchanging()));
-    let (direct, staged) = tokio::join!(system.ask(&system.engine, sql), system.ask(&exchanging, sql));
+    let (direct, staged) =
+        tokio::join!(system.ask(&system.engine, sql), system.ask(&exchanging, sql));
     for error in [direct.unwrap_err(), staged.unwrap_err()] {
         assert_eq!(error.state.code(), "58000");
-        assert!(error.message.contains("worker-2") && error.message.contains("worker-3"), "{error}");
+        assert!(
+            error.message.contains("worker-2") && error.message.contains("worker-3"),
+            "{error}"
+        );
     }
     let is_up = |sku: &i64| {
         let bucket = understudy_placement::bucket_of([&understudy_rows::Value::Integer(*sku)]);
         system.layout.slice(system.layout.slice_for(bucket)).primary < WorkerId(2)
     };
     system
-        .check(&system.engine, &format!("SELECT * FROM product WHERE sku = {}", (2..).find(is_up).unwrap()))
+        .check(
+            &system.engine,
+            &format!("SELECT * FROM product WHERE sku = {}", (2..).find(is_up).unwrap()),
+        )
         .await;
 }
 
@@ -160,7 +178,8 @@ async fn a_write_survives_a_worker() {
     shop::stock(&mut system, 200_000).await;
     let sql = "SELECT receipt * 4 + number AS id, note FROM line";
     system.create_as("copy", 1, &[0], &format!("{sql} WHERE receipt < 0")).await;
-    // Frozen before it starts, the worker fails the write only after the others have sent their rows.
+    // Frozen before it starts, the worker fails the write only after the others have sent their
+    // rows.
     let paused = system.pause(WorkerId(2));
     let resume = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
@@ -168,8 +187,9 @@ async fn a_write_survives_a_worker() {
     };
     let (written, ()) = tokio::join!(system.insert(&system.engine, "copy", sql), resume);
     assert_eq!(written.unwrap(), 200_000);
-    let summary =
-        |table: &str| format!("SELECT count(*), count(DISTINCT id), sum(length(note)) FROM ({table})");
+    let summary = |table: &str| {
+        format!("SELECT count(*), count(DISTINCT id), sum(length(note)) FROM ({table})")
+    };
     let found = system.ask(&system.engine, &summary("SELECT * FROM copy")).await.unwrap();
     assert_eq!(found, system.expected(&summary(sql)).await);
 }

@@ -7,7 +7,8 @@ use understudy_placement::GatewayId;
 use super::shop;
 use super::system::{System, eventually, exchanging, text_of};
 
-const ENDLESS: &str = "SELECT a.note, max(a.sku + b.sku + c.sku) FROM line a, line b, product c GROUP BY 1";
+const ENDLESS: &str =
+    "SELECT a.note, max(a.sku + b.sku + c.sku) FROM line a, line b, product c GROUP BY 1";
 
 #[tokio::test]
 async fn sorts_groupings_and_joins_spill_and_the_rest_is_refused() {
@@ -18,7 +19,8 @@ async fn sorts_groupings_and_joins_spill_and_the_rest_is_refused() {
     system
         .check(
             engine,
-            "SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM line GROUP BY note || receipt)",
+            "SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM line GROUP BY note || \
+             receipt)",
         )
         .await;
 

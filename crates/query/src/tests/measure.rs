@@ -39,10 +39,13 @@ async fn short_queries_sent_straight_and_as_stages() {
         "SELECT sum(amount) FROM line WHERE store = 3 AND receipt = 26",
         "SELECT count(*) FROM store",
         "SELECT day, sum(amount) FROM line WHERE store = 3 GROUP BY day ORDER BY day",
-        "SELECT region, sum(amount) FROM line JOIN store USING (store) GROUP BY region ORDER BY region",
+        "SELECT region, sum(amount) FROM line JOIN store USING (store) GROUP BY region ORDER BY \
+         region",
     ] {
-        let (straight, staged) =
-            (times(&system, &system.engine, sql, 201).await, times(&system, &staged, sql, 201).await);
+        let (straight, staged) = (
+            times(&system, &system.engine, sql, 201).await,
+            times(&system, &staged, sql, 201).await,
+        );
         println!(
             "median {:.2?} straight (worst {:.2?}), {:.2?} as stages: {sql}",
             straight[100], straight[200], staged[100]

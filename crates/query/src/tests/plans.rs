@@ -9,7 +9,9 @@ use super::system::{System, exchanging};
 fn moved(plan: &str, edge: &str) -> Vec<u64> {
     let lines = plan.lines().filter(|line| line.trim_start().starts_with(edge));
     lines
-        .map(|line| line.trim_end_matches(" rows moved").rsplit(' ').next().unwrap().parse().unwrap())
+        .map(|line| {
+            line.trim_end_matches(" rows moved").rsplit(' ').next().unwrap().parse().unwrap()
+        })
         .collect()
 }
 
@@ -19,26 +21,35 @@ async fn few_rows_move() {
     shop::stock(&mut system, 8_000).await;
     let (usual, exchanging) = (&system.engine, &system.engine.tuned(exchanging()));
 
-    let sql = "SELECT max(total) FROM (SELECT sum(amount) AS total FROM line JOIN receipt USING (store, receipt) GROUP BY store, receipt)";
+    let sql = "SELECT max(total) FROM (SELECT sum(amount) AS total FROM line JOIN receipt USING \
+               (store, receipt) GROUP BY store, receipt)";
     let plan = system.explain(exchanging, sql, true).await;
     assert_eq!(moved(&plan, "Gather"), [4], "{plan}");
     assert!(
-        !["Shuffle", "Broadcast", "broadcast from the gateway"].iter().any(|edge| plan.contains(edge)),
+        !["Shuffle", "Broadcast", "broadcast from the gateway"]
+            .iter()
+            .any(|edge| plan.contains(edge)),
         "{plan}"
     );
 
     let plan = system.explain(usual, "SELECT * FROM line ORDER BY amount LIMIT 5", true).await;
     assert_eq!(moved(&plan, "Gather"), [4 * 5], "{plan}");
 
-    let plan =
-        system.explain(usual, "SELECT sum(amount) FROM line WHERE store = 3 AND receipt = 26", true).await;
+    let plan = system
+        .explain(usual, "SELECT sum(amount) FROM line WHERE store = 3 AND receipt = 26", true)
+        .await;
     assert!(plan.contains("from 1 worker") && plan.contains("4 rows read"), "{plan}");
 
     let plan = system
-        .explain(usual, "SELECT note FROM line JOIN store USING (store) WHERE region = 'region 1'", true)
+        .explain(
+            usual,
+            "SELECT note FROM line JOIN store USING (store) WHERE region = 'region 1'",
+            true,
+        )
         .await;
     assert!(
-        plan.contains("broadcast from the gateway") && plan.contains("where store in (1, 5, 9, 13, 17)"),
+        plan.contains("broadcast from the gateway")
+            && plan.contains("where store in (1, 5, 9, 13, 17)"),
         "{plan}"
     );
 }
@@ -52,7 +63,8 @@ async fn the_keys_of_a_small_side_filter_the_large_one() {
         .tuned(Tuning { gather_rows: 0.0, ..Tuning::runtime_filters() })
         .with_reuse(Reuse::Forbidden);
 
-    let sql = "SELECT price, total FROM product JOIN (SELECT sku, sum(amount) AS total FROM line GROUP BY sku) USING (sku) WHERE category = 'category 3'";
+    let sql = "SELECT price, total FROM product JOIN (SELECT sku, sum(amount) AS total FROM line \
+               GROUP BY sku) USING (sku) WHERE category = 'category 3'";
     system.check(engine, sql).await;
     let unfiltered = &engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
     let (plan, plain) =
@@ -65,19 +77,22 @@ async fn the_keys_of_a_small_side_filter_the_large_one() {
     assert!(plan.contains("Runtime filter") && !plan.contains("Join"), "{plan}");
 }
 
-/// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by ours.
+/// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by
+/// ours.
 #[tokio::test]
 async fn a_shuffle_meets_stored_rows_by_the_storage_hash() {
     let mut system = System::patient(6, 3).await;
     shop::stock(&mut system, 8_000).await;
     let engine = &system.engine.tuned(exchanging());
-    let sql = "SELECT count(*) FROM line a JOIN line b ON a.store = b.receipt % 23 AND a.receipt = b.receipt AND a.number = b.number";
+    let sql = "SELECT count(*) FROM line a JOIN line b ON a.store = b.receipt % 23 AND a.receipt \
+               = b.receipt AND a.number = b.number";
     assert_eq!(system.ask(engine, sql).await.unwrap(), ["8000"]);
     let plan = system.explain(engine, sql, true).await;
     assert_eq!((moved(&plan, "Shuffle").len(), moved(&plan, "Gather")), (1, vec![6]), "{plan}");
 }
 
-/// Left to itself, the library would run these in one task, or give each branch only some of the workers.
+/// Left to itself, the library would run these in one task, or give each branch only some of the
+/// workers.
 #[tokio::test]
 async fn every_scan_visits_all_of_its_slices() {
     let mut system = System::patient(4, 2).await;
@@ -86,12 +101,15 @@ async fn every_scan_visits_all_of_its_slices() {
     for sql in [
         "SELECT count(*) FROM line WHERE sku NOT IN (SELECT price FROM product)",
         "SELECT count(*) FROM product a FULL JOIN store b ON a.sku < b.store",
-        "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT sku FROM product) GROUP BY sku",
+        "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT sku FROM product) GROUP \
+         BY sku",
     ] {
         system.check(engine, sql).await;
         let plan = system.explain(engine, sql, false).await;
         assert!(
-            plan.lines().filter(|line| line.contains(" from ")).all(|line| line.contains("from 4 workers")),
+            plan.lines()
+                .filter(|line| line.contains(" from "))
+                .all(|line| line.contains("from 4 workers")),
             "{plan}"
         );
     }

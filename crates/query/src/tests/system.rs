@@ -28,7 +28,9 @@ use understudy_dialect::{
 use understudy_host::{Host, real};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
-use understudy_transaction::{BulkAction, BulkWriter, CatalogEntry, Coordinator, ReadView, Transaction};
+use understudy_transaction::{
+    BulkAction, BulkWriter, CatalogEntry, Coordinator, ReadView, Transaction,
+};
 use understudy_worker::Worker;
 
 pub struct System {
@@ -60,7 +62,8 @@ impl Catalog for Tables {
                 hidden: false,
             })
         };
-        let columns = table.schema().fields().iter().map(column).collect::<Result<_, SqlError>>()?;
+        let columns =
+            table.schema().fields().iter().map(column).collect::<Result<_, SqlError>>()?;
         Ok(Some(Relation::Table {
             source: provider_as_source(table.clone()),
             columns,
@@ -72,13 +75,16 @@ impl Catalog for Tables {
 impl Tables {
     /// Binds and optimizes a query as the SQL layer does.
     fn plan(&self, state: &SessionState, sql: &str) -> LogicalPlan {
-        let bound =
-            parse_query(sql).and_then(|query| Binder::new(self, Default::default(), &[]).query(&query));
-        bound.and_then(|bound| optimize(state, &bound.plan)).unwrap_or_else(|error| panic!("{sql}: {error}"))
+        let bound = parse_query(sql)
+            .and_then(|query| Binder::new(self, Default::default(), &[]).query(&query));
+        bound
+            .and_then(|bound| optimize(state, &bound.plan))
+            .unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 }
 
-/// A node's protocol thread. Once this is dropped, none of its tasks runs again and its sockets close.
+/// A node's protocol thread. Once this is dropped, none of its tasks runs again and its sockets
+/// close.
 struct Process {
     runtime: Handle,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
@@ -111,7 +117,12 @@ pub fn exchanging() -> Tuning {
 }
 
 pub fn through_aggregators() -> Tuning {
-    Tuning { max_direct_tasks: 1, max_narrow_workers: 1, min_cached_broadcast_bytes: 0, ..Tuning::default() }
+    Tuning {
+        max_direct_tasks: 1,
+        max_narrow_workers: 1,
+        min_cached_broadcast_bytes: 0,
+        ..Tuning::default()
+    }
 }
 
 /// As in a wide system: every exchange takes several hops.
@@ -133,14 +144,22 @@ impl System {
         System::launch(workers, cluster_size, memory_bytes, false).await
     }
 
-    async fn launch(workers: usize, cluster_size: usize, memory_bytes: usize, patient: bool) -> System {
+    async fn launch(
+        workers: usize,
+        cluster_size: usize,
+        memory_bytes: usize,
+        patient: bool,
+    ) -> System {
         let directory = tempfile::tempdir().unwrap();
         let layout = Arc::new(Layout::even(workers, cluster_size).unwrap());
         let config = Config { members: 1, layout: layout.clone() };
         let gateway = NodeId::from(GatewayId(0));
-        let names: Vec<_> =
-            [CouncilId(0).into(), gateway].into_iter().chain(layout.workers().map(NodeId::from)).collect();
-        // An address of this system's own, so that no other test can take a port between choosing and using it.
+        let names: Vec<_> = [CouncilId(0).into(), gateway]
+            .into_iter()
+            .chain(layout.workers().map(NodeId::from))
+            .collect();
+        // An address of this system's own, so that no other test can take a port between choosing
+        // and using it.
         let [a, b, c, ..] = uuid::Uuid::new_v4().into_bytes();
         let address = |nth: usize| format!("127.{}.{b}.{}:{}", a | 1, c % 250 + 1, 21_000 + nth);
         let addresses: HashMap<_, _> =
@@ -161,7 +180,8 @@ impl System {
             };
             starting.push(process.runtime.spawn(async move {
                 std::fs::create_dir_all(&path).unwrap();
-                let host = real::open(node, &path, &peers.addresses[&node].clone(), peers).await.unwrap();
+                let host =
+                    real::open(node, &path, &peers.addresses[&node].clone(), peers).await.unwrap();
                 start_node(host, config, settings).await
             }));
             nodes.insert(node, process);
@@ -176,7 +196,8 @@ impl System {
         }
         let (engine, coordinator) = gateway.unwrap();
 
-        let plain = SessionStateBuilder::new().with_config(SessionConfig::new().with_target_partitions(2));
+        let plain =
+            SessionStateBuilder::new().with_config(SessionConfig::new().with_target_partitions(2));
         // The dialect's ordered aggregates sort their own input, and do not support this rule.
         let mut rules = PhysicalOptimizer::new().rules;
         rules.retain(|rule| rule.name() != "OptimizeAggregateOrder");
@@ -217,7 +238,8 @@ impl System {
         Paused(pause)
     }
 
-    /// Makes a table of a query's rows. Its key is its first `key` columns, and `distribution` some of those.
+    /// Makes a table of a query's rows. Its key is its first `key` columns, and `distribution` some
+    /// of those.
     pub async fn create_as(&mut self, name: &str, key: usize, distribution: &[usize], sql: &str) {
         let frame = self.reference.sql(sql).await.unwrap();
         let empty = RecordBatch::new_empty(frame.schema().inner().clone());
@@ -243,14 +265,19 @@ impl System {
             _ => ColumnType::Text,
         };
         let fields = batches[0].schema().fields().clone();
-        let column =
-            |(id, field)| Column { id: ColumnId(id), column_type: stored_as(field), missing: Value::Null };
-        let schema = fields.iter().map(|field| Field::new(field.name(), stored_as(field).arrow(), true));
+        let column = |(id, field)| Column {
+            id: ColumnId(id),
+            column_type: stored_as(field),
+            missing: Value::Null,
+        };
+        let schema =
+            fields.iter().map(|field| Field::new(field.name(), stored_as(field).arrow(), true));
         let schema = Arc::new(Schema::new(schema.collect::<Vec<_>>()));
         let convert = |batch: &RecordBatch| {
             let columns = batch.columns().iter().zip(schema.fields());
-            let columns = columns
-                .map(|(column, field)| datafusion::arrow::compute::cast(column, field.data_type()).unwrap());
+            let columns = columns.map(|(column, field)| {
+                datafusion::arrow::compute::cast(column, field.data_type()).unwrap()
+            });
             RecordBatch::try_new(schema.clone(), columns.collect()).unwrap()
         };
         let batches: Vec<_> = batches.iter().map(convert).collect();
@@ -258,8 +285,13 @@ impl System {
         let mut transaction = self.begin().await;
         let (id, columns) =
             (transaction.create_table().await.unwrap(), (0..).zip(&fields).map(column).collect());
-        let shape =
-            TableShape { id, columns, key: key.into(), distribution: distribution.into(), order: key.into() };
+        let shape = TableShape {
+            id,
+            columns,
+            key: key.into(),
+            distribution: distribution.into(),
+            order: key.into(),
+        };
         let shape = Arc::new(shape);
         transaction.change_catalog(
             name.to_owned(),
@@ -278,9 +310,10 @@ impl System {
         writer.finish().await.unwrap();
         transaction.commit().await.unwrap();
 
-        self.stored
-            .0
-            .insert(name.to_owned(), Arc::new(StoredTable::new(name, shape.clone(), schema.clone())));
+        self.stored.0.insert(
+            name.to_owned(),
+            Arc::new(StoredTable::new(name, shape.clone(), schema.clone())),
+        );
         let in_memory = Arc::new(MemTable::try_new(schema, vec![batches]).unwrap());
         self.reference.register_table(name, in_memory.clone()).unwrap();
         self.in_memory.0.insert(name.to_owned(), in_memory);
@@ -320,8 +353,11 @@ impl System {
             (self.stored.plan(self.engine.state(), sql), &self.shapes[table], self.begin().await);
         let grant = transaction.bulk_grant(shape).await?;
         let view = transaction.view(&reads(&plan)).await?;
-        let output =
-            Output { action: BulkAction::Insert, columns: (0..shape.columns.len()).collect(), when: None };
+        let output = Output {
+            action: BulkAction::Insert,
+            columns: (0..shape.columns.len()).collect(),
+            when: None,
+        };
         let written = engine.write(plan, vec![output], &mut transaction, grant, view).await?;
         transaction.commit().await?;
         Ok(written)
@@ -330,7 +366,8 @@ impl System {
     pub async fn expected(&self, sql: &str) -> Vec<String> {
         let state = self.reference.state();
         let plan = self.in_memory.plan(&state, sql);
-        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &state).await.expect(sql);
+        let plan =
+            DefaultPhysicalPlanner::default().create_physical_plan(&plan, &state).await.expect(sql);
         text_of(&collect(plan, state.task_ctx()).await.expect(sql))
     }
 
@@ -346,7 +383,8 @@ impl System {
             expected.sort();
         }
         if found != expected {
-            let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
+            let difference =
+                found.iter().zip(&expected).find(|(found, expected)| found != expected);
             let plan = self.explain(engine, sql, true).await;
             panic!(
                 "{sql}\ngave {} rows for {}, and first {difference:?}\n{plan}",
@@ -370,14 +408,16 @@ async fn start_node(host: Host, config: Config, settings: Settings) -> Started {
             Started::Council
         }
         NodeId::Worker(_) => {
-            let worker = Worker::start(host, understudy_worker::Settings::new(config)).await.unwrap();
+            let worker =
+                Worker::start(host, understudy_worker::Settings::new(config)).await.unwrap();
             Started::Worker(crate::serve(worker, settings))
         }
         _ => {
             let council = Client::new(&host, config);
             let incarnation = council.register().await.unwrap();
             let is_whole = |map: Arc<understudy_placement::Map>| {
-                let started = |slice| map.roles(slice).copies().filter(|copy| copy.incarnation.0 > 0).count();
+                let started =
+                    |slice| map.roles(slice).copies().filter(|copy| copy.incarnation.0 > 0).count();
                 map.layout.slices().iter().all(|slice| started(slice.id) == 2)
             };
             while !is_whole(council.refresh_map().await.unwrap()) {
@@ -400,7 +440,10 @@ pub fn text_of(batches: &[RecordBatch]) -> Vec<String> {
             .collect::<Vec<_>>()
             .join("|")
     };
-    batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |index| row(batch, index))).collect()
+    batches
+        .iter()
+        .flat_map(|batch| (0..batch.num_rows()).map(move |index| row(batch, index)))
+        .collect()
 }
 
 /// Waits for something that must happen. The limit is only there to end a test that has failed.

@@ -1,4 +1,5 @@
-//! A small table that the gateway has cached saves a round trip, and is never shown to a snapshot that it does not fit.
+//! A small table that the gateway has cached saves a round trip, and is never shown to a snapshot
+//! that it does not fit.
 
 use crate::{Engine, Tuning};
 use futures::TryStreamExt;
@@ -20,7 +21,10 @@ async fn shop() -> System {
 async fn warm(system: &System, engine: &Engine, sql: &str) {
     system.ask(engine, sql).await.unwrap();
     let plan = system.explain(engine, sql, true).await;
-    assert!(plan.contains("broadcast from the gateway") && plan.contains("from 0 workers"), "{plan}");
+    assert!(
+        plan.contains("broadcast from the gateway") && plan.contains("from 0 workers"),
+        "{plan}"
+    );
 }
 
 async fn add_store(system: &System, store: i32) {
@@ -39,7 +43,8 @@ async fn a_commit_is_seen_at_once_however_the_cache_is_validated() {
     let mut askers = Vec::new();
     for tuning in [Tuning::default(), through_aggregators(), staged] {
         // Each has an engine to itself, so that none learns of the change from another.
-        let (counting, listing) = (system.engine.tuned(tuning.clone()), system.engine.tuned(tuning));
+        let (counting, listing) =
+            (system.engine.tuned(tuning.clone()), system.engine.tuned(tuning));
         warm(&system, &counting, LABELLED).await;
         warm(&system, &listing, rows).await;
         assert_eq!(system.ask(&counting, LABELLED).await.unwrap(), ["8400|4"]);
@@ -57,7 +62,8 @@ async fn a_commit_is_seen_at_once_however_the_cache_is_validated() {
 #[tokio::test]
 async fn a_query_of_one_slice_hears_from_the_others() {
     let system = shop().await;
-    let sql = "SELECT count(*) FROM line JOIN store USING (store) WHERE line.store = 22 AND receipt = 22";
+    let sql =
+        "SELECT count(*) FROM line JOIN store USING (store) WHERE line.store = 22 AND receipt = 22";
     warm(&system, &system.engine, sql).await;
     assert_eq!(system.ask(&system.engine, sql).await.unwrap(), ["0"]);
     add_store(&system, 22).await;
@@ -80,7 +86,8 @@ async fn an_old_snapshot_does_not_see_newer_cached_rows() {
 async fn the_other_copy_validates_for_a_dead_worker() {
     // Only a patient system is sure to have cached the rows, and only the other hedges.
     for patient in [true, false] {
-        let mut system = if patient { System::patient(4, 4).await } else { System::start(4, 4).await };
+        let mut system =
+            if patient { System::patient(4, 4).await } else { System::start(4, 4).await };
         shop::stock(&mut system, 9_200).await;
         let unaware = system.engine.tuned(Tuning::default());
         for engine in [&system.engine, &unaware] {

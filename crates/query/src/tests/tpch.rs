@@ -39,26 +39,60 @@ pub fn text(number: usize) -> String {
         sql = sql.replace(&format!(":{}", index + 1), parameter);
     }
     match sql.trim().strip_prefix("create view").map(|rest| rest.split(';').collect::<Vec<_>>()) {
-        Some(statements) => format!("with {}) {}", statements[0].replacen(" as", " as (", 1), statements[1]),
+        Some(statements) => {
+            format!("with {}) {}", statements[0].replacen(" as", " as (", 1), statements[1])
+        }
         None => sql,
     }
 }
 
 pub async fn load(system: &mut System, scale: f64) {
-    fn all<E: std::fmt::Debug>(batches: impl Iterator<Item = Result<RecordBatch, E>>) -> Vec<RecordBatch> {
+    fn all<E: std::fmt::Debug>(
+        batches: impl Iterator<Item = Result<RecordBatch, E>>,
+    ) -> Vec<RecordBatch> {
         batches.map(Result::unwrap).collect()
     }
-    system.create("region", &[0], &[0], all(RegionArrow::new(RegionGenerator::new(scale, 1, 1)))).await;
-    system.create("nation", &[0], &[0], all(NationArrow::new(NationGenerator::new(scale, 1, 1)))).await;
-    system.create("supplier", &[0], &[0], all(SupplierArrow::new(SupplierGenerator::new(scale, 1, 1)))).await;
-    system.create("customer", &[0], &[0], all(CustomerArrow::new(CustomerGenerator::new(scale, 1, 1)))).await;
+    system
+        .create("region", &[0], &[0], all(RegionArrow::new(RegionGenerator::new(scale, 1, 1))))
+        .await;
+    system
+        .create("nation", &[0], &[0], all(NationArrow::new(NationGenerator::new(scale, 1, 1))))
+        .await;
+    system
+        .create(
+            "supplier",
+            &[0],
+            &[0],
+            all(SupplierArrow::new(SupplierGenerator::new(scale, 1, 1))),
+        )
+        .await;
+    system
+        .create(
+            "customer",
+            &[0],
+            &[0],
+            all(CustomerArrow::new(CustomerGenerator::new(scale, 1, 1))),
+        )
+        .await;
     system.create("part", &[0], &[0], all(PartArrow::new(PartGenerator::new(scale, 1, 1)))).await;
     system
-        .create("partsupp", &[0, 1], &[0], all(PartSuppArrow::new(PartSuppGenerator::new(scale, 1, 1))))
+        .create(
+            "partsupp",
+            &[0, 1],
+            &[0],
+            all(PartSuppArrow::new(PartSuppGenerator::new(scale, 1, 1))),
+        )
         .await;
-    system.create("orders", &[0], &[0], all(OrderArrow::new(OrderGenerator::new(scale, 1, 1)))).await;
     system
-        .create("lineitem", &[0, 3], &[0], all(LineItemArrow::new(LineItemGenerator::new(scale, 1, 1))))
+        .create("orders", &[0], &[0], all(OrderArrow::new(OrderGenerator::new(scale, 1, 1))))
+        .await;
+    system
+        .create(
+            "lineitem",
+            &[0, 3],
+            &[0],
+            all(LineItemArrow::new(LineItemGenerator::new(scale, 1, 1))),
+        )
         .await;
 }
 

@@ -23,10 +23,12 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::{Peers, Request};
 use crate::failure::Failure;
 
-/// A cached broadcast is kept for this long whatever the budget, so that the task for which it came finds it.
+/// A cached broadcast is kept for this long whatever the budget, so that the task for which it came
+/// finds it.
 const GRACE: Duration = Duration::from_secs(5);
 
-/// A probe waits behind a cached broadcast on its connection, so each must get enough of the network to pass quickly.
+/// A probe waits behind a cached broadcast on its connection, so each must get enough of the
+/// network to pass quickly.
 const SENT_AT_ONCE: usize = 2;
 
 pub(crate) type BroadcastHash = u128;
@@ -53,8 +55,8 @@ impl CachedBroadcast {
             return Ok(batches.clone());
         }
         let (mut decoder, mut rest) = (StreamDecoder::new(), Buffer::from(self.encoded.clone()));
-        let batches =
-            std::iter::from_fn(|| decoder.decode(&mut rest).transpose()).collect::<Result<_, _>>()?;
+        let batches = std::iter::from_fn(|| decoder.decode(&mut rest).transpose())
+            .collect::<Result<_, _>>()?;
         Ok(self.decoded.get_or_init(|| batches).clone())
     }
 }
@@ -68,7 +70,11 @@ pub(crate) struct BroadcastCache {
 
 impl BroadcastCache {
     pub fn new(budget_bytes: usize) -> BroadcastCache {
-        BroadcastCache { budget_bytes, cached: Mutex::default(), turns: Semaphore::new(SENT_AT_ONCE) }
+        BroadcastCache {
+            budget_bytes,
+            cached: Mutex::default(),
+            turns: Semaphore::new(SENT_AT_ONCE),
+        }
     }
 
     pub fn get(&self, name: BroadcastHash) -> Result<Arc<CachedBroadcast>, Failure> {
@@ -81,8 +87,10 @@ impl BroadcastCache {
     pub fn insert(&self, broadcast: Arc<CachedBroadcast>) {
         let mut cached = self.cached.lock();
         cached.insert(broadcast.name, (broadcast, Instant::now()));
-        let mut by_use: Vec<_> =
-            cached.iter().map(|(name, (broadcast, used))| (*used, *name, broadcast.encoded.len())).collect();
+        let mut by_use: Vec<_> = cached
+            .iter()
+            .map(|(name, (broadcast, used))| (*used, *name, broadcast.encoded.len()))
+            .collect();
         by_use.sort_unstable();
         let mut bytes: usize = by_use.iter().map(|(_, _, bytes)| bytes).sum();
         for (used, name, size) in by_use {

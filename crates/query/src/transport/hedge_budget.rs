@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use understudy_placement::MAX_CLUSTER_SIZE;
 
-/// Each task sent earns a part of a hedge, so that when everything is late hedging adds little to the load.
+/// Each task sent earns a part of a hedge, so that when everything is late hedging adds little to
+/// the load.
 const TASKS_PER_HEDGE: usize = 20;
 
 const MAX_HEDGES_SAVED: usize = 100;
@@ -27,7 +28,8 @@ impl HedgeBudget {
     /// Takes the tokens for one hedge, if there are enough. Hedging an intermediate aggregator asks
     /// its whole group, and counts as one hedge for each cluster's worth of tasks.
     pub fn spend(&self, tasks: usize) -> bool {
-        let subtract = |earned: usize| earned.checked_sub(TASKS_PER_HEDGE * tasks.div_ceil(MAX_CLUSTER_SIZE));
+        let subtract =
+            |earned: usize| earned.checked_sub(TASKS_PER_HEDGE * tasks.div_ceil(MAX_CLUSTER_SIZE));
         self.earned.try_update(Ordering::Relaxed, Ordering::Relaxed, subtract).is_ok()
     }
 }

@@ -1,7 +1,8 @@
 //! Where rows that other workers push wait for the task that reads them.
 //!
-//! A full mailbox holds its senders back, but only for a while. Tasks need not read their exchanges in one order, so a
-//! firm limit could deadlock. What comes in beyond it is charged to the memory pool like the rest.
+//! A full mailbox holds its senders back, but only for a while. Tasks need not read their exchanges
+//! in one order, so a firm limit could deadlock. What comes in beyond it is charged to the memory
+//! pool like the rest.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -25,7 +26,8 @@ const MAX_QUEUED_MESSAGES: usize = 64;
 const COMPLETED_REMEMBERED: usize = 256;
 const HOLD_BACK: Duration = Duration::from_secs(1);
 
-/// How long a message waits for its task to start. It may also have come after the task was stopped.
+/// How long a message waits for its task to start. It may also have come after the task was
+/// stopped.
 const TASK_EXPECTED_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,7 +85,8 @@ impl Mailboxes {
         Arc::new(Mailboxes { me, open: watch::Sender::default(), completed: Mutex::default() })
     }
 
-    /// The rows end only when every sender has said that it has finished. Once they are dropped, messages are discarded.
+    /// The rows end only when every sender has said that it has finished. Once they are dropped,
+    /// messages are discarded.
     pub fn open(
         self: &Arc<Self>,
         address: Address,
@@ -97,14 +100,15 @@ impl Mailboxes {
         let mailbox = Arc::new(Mailbox { messages, room, memory, unfinished_senders, latest });
         self.open.send_modify(|open| drop(open.insert(address, mailbox)));
         let me = self.me;
-        let messages = stream::try_unfold((received, senders), move |(mut received, senders)| async move {
-            if senders == 0 {
-                return Result::<_>::Ok(None);
-            }
-            let message: Message = received.recv().await.ok_or(Failure::Lost(me))?;
-            let batches = stream::iter(decode_batches(&message.batches)?).map(Ok);
-            Ok(Some((batches, (received, senders - usize::from(message.last)))))
-        });
+        let messages =
+            stream::try_unfold((received, senders), move |(mut received, senders)| async move {
+                if senders == 0 {
+                    return Result::<_>::Ok(None);
+                }
+                let message: Message = received.recv().await.ok_or(Failure::Lost(me))?;
+                let batches = stream::iter(decode_batches(&message.batches)?).map(Ok);
+                Ok(Some((batches, (received, senders - usize::from(message.last)))))
+            });
         (
             Opened { mailboxes: self.clone(), address, unfinished_senders: watched },
             messages.try_flatten().boxed(),
@@ -124,11 +128,15 @@ impl Mailboxes {
         let Some(mailbox) = self.find(address).await else {
             return if is_complete() { Ok(()) } else { Err(Failure::Lost(self.me)) };
         };
-        let place = timeout(HOLD_BACK, mailbox.room.clone().acquire_owned()).await.ok().and_then(Result::ok);
+        let place = timeout(HOLD_BACK, mailbox.room.clone().acquire_owned())
+            .await
+            .ok()
+            .and_then(Result::ok);
         let memory = mailbox.memory.new_empty();
         memory.try_grow(batches.len())?;
         let mut latest = mailbox.latest.lock();
-        let latest = latest.get_mut(sender).ok_or_else(|| Failure::internal("a message from a stranger"))?;
+        let latest =
+            latest.get_mut(sender).ok_or_else(|| Failure::internal("a message from a stranger"))?;
         if number <= *latest {
             return Ok(());
         }
@@ -147,7 +155,8 @@ impl Mailboxes {
 
     async fn find(&self, address: Address) -> Option<Arc<Mailbox>> {
         let mut open = self.open.subscribe();
-        let opened = timeout(TASK_EXPECTED_WITHIN, open.wait_for(|open| open.contains_key(&address))).await;
+        let opened =
+            timeout(TASK_EXPECTED_WITHIN, open.wait_for(|open| open.contains_key(&address))).await;
         Some(opened.ok()?.ok()?[&address].clone())
     }
 }
@@ -178,7 +187,8 @@ mod tests {
     use crate::transport::encode_compressed;
 
     #[tokio::test]
-    async fn a_resent_message_counts_once_even_after_its_mailbox_has_closed() -> Result<(), Failure> {
+    async fn a_resent_message_counts_once_even_after_its_mailbox_has_closed() -> Result<(), Failure>
+    {
         let mailboxes = Mailboxes::new(WorkerId(0));
         let address = Address { run: 1, fragment: 1, hop: 0, position: 0 };
         let memory = MemoryConsumer::new("messages").register(&RuntimeEnv::default().memory_pool);

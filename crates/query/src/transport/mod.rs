@@ -1,7 +1,8 @@
 //! How plans reach workers and rows come back, over the nodes' ordinary network.
 //!
-//! Rows are *pulled*, a page at a time, so a slow reader holds back its producers and nothing queues without
-//! bound. The reply to a plan is its first page: for a short query that is the whole conversation.
+//! Rows are *pulled*, a page at a time, so a slow reader holds back its producers and nothing
+//! queues without bound. The reply to a plan is its first page: for a short query that is the whole
+//! conversation.
 
 mod broadcast_cache;
 mod hedge_budget;

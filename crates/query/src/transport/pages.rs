@@ -19,7 +19,8 @@ use crate::failure::Failure;
 
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
 
-/// How long rows wait for a page to fill. A result that fits one page can be retried alone, so not too briefly.
+/// How long rows wait for a page to fill. A result that fits one page can be retried alone, so not
+/// too briefly.
 const LINGER: Duration = Duration::from_millis(100);
 
 /// Pages of about `page_bytes`, counted as sent by `sender`. The last says that it is.
@@ -50,7 +51,8 @@ pub(crate) fn paginate(
                         page.push(&batch)?;
                         rows_sent += batch.num_rows() as u64;
                         // Batches without columns take no room, and would never fill the page.
-                        if *deadline.get_or_insert_with(|| Instant::now() + LINGER) < Instant::now() {
+                        if *deadline.get_or_insert_with(|| Instant::now() + LINGER) < Instant::now()
+                        {
                             break;
                         }
                     }
@@ -63,7 +65,9 @@ pub(crate) fn paginate(
     })
 }
 
-pub(crate) fn encode_batches<'b>(batches: impl IntoIterator<Item = &'b RecordBatch>) -> Result<Bytes> {
+pub(crate) fn encode_batches<'b>(
+    batches: impl IntoIterator<Item = &'b RecordBatch>,
+) -> Result<Bytes> {
     let mut encoder = Encoder::default();
     batches.into_iter().try_for_each(|batch| encoder.push(batch))?;
     encoder.finish()
@@ -72,7 +76,8 @@ pub(crate) fn encode_batches<'b>(batches: impl IntoIterator<Item = &'b RecordBat
 /// For rows that cross the network several times.
 pub(crate) fn encode_compressed(batch: &RecordBatch) -> Result<Bytes> {
     const MIN_ROWS_TO_COMPRESS: usize = 256;
-    let compression = (batch.num_rows() >= MIN_ROWS_TO_COMPRESS).then_some(CompressionType::LZ4_FRAME);
+    let compression =
+        (batch.num_rows() >= MIN_ROWS_TO_COMPRESS).then_some(CompressionType::LZ4_FRAME);
     let options = IpcWriteOptions::default().try_with_compression(compression)?;
     let mut encoder =
         Encoder(Some(StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?));

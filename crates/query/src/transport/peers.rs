@@ -1,11 +1,11 @@
 //! Calls to workers that end even if the worker has been paused or cut off.
 //!
-//! A page may rightly take minutes, so a call has no deadline. Instead a worker that keeps us waiting is probed.
-//! One probe serves all callers. While it is overdue the worker is *suspect*, and new tasks go to other copies
-//! without waiting for the council to notice anything.
+//! A page may rightly take minutes, so a call has no deadline. Instead a worker that keeps us
+//! waiting is probed. One probe serves all callers. While it is overdue the worker is *suspect*,
+//! and new tasks go to other copies without waiting for the council to notice anything.
 //!
-//! It is *lost* only once the council has given it up, or it has no heartbeat either. Until then it may merely be busy,
-//! and running its tasks again would make everybody busier.
+//! It is *lost* only once the council has given it up, or it has no heartbeat either. Until then it
+//! may merely be busy, and running its tasks again would make everybody busier.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,7 +27,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
-/// The council is usually quicker. This is for a last copy, and for a worker that only this node cannot hear.
+/// The council is usually quicker. This is for a last copy, and for a worker that only this node
+/// cannot hear.
 const LOST_AFTER: Duration = Duration::from_secs(2);
 /// Among thousands of workers one is always late, and losing it may cost the work of all.
 const TIMEOUT_PER_WORKER: Duration = Duration::from_millis(4);
@@ -59,7 +60,11 @@ impl Peers {
     }
 
     /// Sends the request before returning.
-    pub fn call(self: &Arc<Self>, worker: WorkerId, request: &Request) -> BoxFuture<'static, Answer> {
+    pub fn call(
+        self: &Arc<Self>,
+        worker: WorkerId,
+        request: &Request,
+    ) -> BoxFuture<'static, Answer> {
         let answer = self.host.call::<_, Answer>(worker.into(), Service::Query, request);
         let peers = self.clone();
         Box::pin(async move {
@@ -78,7 +83,9 @@ impl Peers {
         for _ in 0..MAX_RESENDS {
             match self.host.call(worker.into(), Service::Query, request).await {
                 Ok(answer) => return answer,
-                Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => sleep(RESEND_PAUSE).await,
+                Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => {
+                    sleep(RESEND_PAUSE).await
+                }
                 Err(_) => break,
             }
         }
@@ -89,7 +96,8 @@ impl Peers {
         sleep(PROBE_INTERVAL).await;
         let waiting = self.waiting.clone();
         while self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err() {
-            sleep(PROBE_INTERVAL.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
+            sleep(PROBE_INTERVAL.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32))
+                .await;
         }
     }
 
@@ -108,7 +116,8 @@ impl Peers {
     async fn is_evicted(&self, worker: WorkerId) -> bool {
         // Only a gateway is told of every change to the map.
         if matches!(self.host.node, NodeId::Worker(_)) {
-            let slices = self.council.map().layout.slices_on(worker).map(|slice| slice.id).collect();
+            let slices =
+                self.council.map().layout.slices_on(worker).map(|slice| slice.id).collect();
             _ = timeout(PROBE_INTERVAL, self.council.refresh_slices(slices)).await;
         }
         let map = self.council.map();
@@ -135,7 +144,8 @@ impl Peers {
             let (verdict, is_lost) = watch::channel(false);
             let peers = self.clone();
             self.host.spawn(async move {
-                let ping = || peers.host.call::<_, Answer>(worker.into(), Service::Query, &Request::Ping);
+                let ping =
+                    || peers.host.call::<_, Answer>(worker.into(), Service::Query, &Request::Ping);
                 let answered = async {
                     while ping().await.is_err() {
                         sleep(PROBE_INTERVAL).await;

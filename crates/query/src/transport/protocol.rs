@@ -15,7 +15,8 @@ use crate::UserId;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
 
-/// Names one attempt at a query. The number is random, so a restarted gateway never takes it for its own.
+/// Names one attempt at a query. The number is random, so a restarted gateway never takes it for
+/// its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct QueryId {
     pub gateway: NodeId,
@@ -24,7 +25,8 @@ pub(crate) struct QueryId {
     pub user: UserId,
 }
 
-/// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before any reply.
+/// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before
+/// any reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct TaskHandle {
     pub query: QueryId,
@@ -149,8 +151,8 @@ pub(crate) struct Count {
 
 pub(crate) type Counts = BTreeMap<(FragmentId, WorkerId), Count>;
 
-/// The counts of one query that a node has made or received, and not yet passed on. Each page takes them
-/// along, so they reach the gateway with no messages of their own.
+/// The counts of one query that a node has made or received, and not yet passed on. Each page takes
+/// them along, so they reach the gateway with no messages of their own.
 #[derive(Default)]
 pub(crate) struct RowCounts(Mutex<Counts>);
 

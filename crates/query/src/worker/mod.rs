@@ -26,7 +26,8 @@ use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask};
 use crate::pools::PriorityPool;
 use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
-    Answer, CachedBroadcast, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, TaskHandle, paginate,
+    Answer, CachedBroadcast, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, TaskHandle,
+    paginate,
 };
 use stages::Stages;
 
@@ -43,7 +44,10 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     settings.memory_bytes -= cache_bytes;
     let node = Node::new(host.clone(), worker.council().clone(), settings, Vec::new());
     let server = Arc::new(Server {
-        registry: TaskRegistry::new(node.clone(), worker.council().map().layout.worker_count() as u32),
+        registry: TaskRegistry::new(
+            node.clone(),
+            worker.council().map().layout.worker_count() as u32,
+        ),
         node,
         mailboxes: Mailboxes::new(worker.id()),
         worker,
@@ -80,18 +84,26 @@ struct Server {
 }
 
 impl Server {
-    /// Handles are opened and closed before this returns, and so in the order in which the caller asked.
+    /// Handles are opened and closed before this returns, and so in the order in which the caller
+    /// asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
             Request::Run { handle, task, plan, broadcasts, page_bytes } => {
-                match broadcasts.into_iter().map(|name| self.node.broadcast_cache.get(name)).collect() {
+                match broadcasts
+                    .into_iter()
+                    .map(|name| self.node.broadcast_cache.get(name))
+                    .collect()
+                {
                     Ok(broadcasts) => self.run(handle, task, plan, broadcasts, page_bytes),
                     Err(missing) => futures::future::err(missing).boxed(),
                 }
             }
-            Request::Post { address, sequence, batches } => {
-                self.mailboxes.clone().deliver(address, sequence, batches).map_ok(|()| Reply::Done).boxed()
-            }
+            Request::Post { address, sequence, batches } => self
+                .mailboxes
+                .clone()
+                .deliver(address, sequence, batches)
+                .map_ok(|()| Reply::Done)
+                .boxed(),
             Request::HasBroadcast(name) => {
                 std::future::ready(self.node.broadcast_cache.get(name).map(|_| Reply::Done)).boxed()
             }
@@ -105,7 +117,8 @@ impl Server {
             Request::Open { handle, key, head, partition, pool, page_bytes } => {
                 let server = self.clone();
                 let batches = async move { server.stages().open(key, head, partition).await };
-                let (held, batches) = (self.registry.hold(handle), batches.try_flatten_stream().boxed());
+                let (held, batches) =
+                    (self.registry.hold(handle), batches.try_flatten_stream().boxed());
                 self.start(held, key.stage as FragmentId, pool, page_bytes, batches)
             }
             Request::ReadMaterialized { handle, rows, columns, pool } => {
@@ -121,7 +134,8 @@ impl Server {
             Request::Sample { table, view, slices, with_columns } => {
                 let pools = self.node.pools.clone();
                 let sampling = sample::take(self.worker.clone(), table, view, slices, with_columns);
-                async move { pools.run(PriorityPool::Quick, sampling).await.map(Reply::Sample) }.boxed()
+                async move { pools.run(PriorityPool::Quick, sampling).await.map(Reply::Sample) }
+                    .boxed()
             }
             Request::Ping => futures::future::ok(Reply::Done).boxed(),
         }
@@ -142,8 +156,11 @@ impl Server {
         let (server, open_handle) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;
-            let context =
-                node.context(node.config().with_extension(server.running(task, broadcasts, open_handle)));
+            let context = node.context(node.config().with_extension(server.running(
+                task,
+                broadcasts,
+                open_handle,
+            )));
             server
                 .templates
                 .get_or_init(PlanTemplates::default)
@@ -162,7 +179,8 @@ impl Server {
         page_bytes: usize,
         batches: Batches,
     ) -> BoxFuture<'static, Answer> {
-        let pages = paginate(batches, page_bytes, held.row_counts.clone(), (fragment, self.worker.id()));
+        let pages =
+            paginate(batches, page_bytes, held.row_counts.clone(), (fragment, self.worker.id()));
         let start = || held.handle.query.user.run(|| self.node.pools.stream(pool, pages));
         self.registry.keep_pages(held.handle, held.budget.run(start));
         self.registry.next_page(held.handle, self.worker.id()).boxed()

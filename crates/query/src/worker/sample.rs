@@ -1,4 +1,5 @@
-//! A glance at a table, for the planner: how many rows, and about how many different values in each column.
+//! A glance at a table, for the planner: how many rows, and about how many different values in each
+//! column.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,13 +23,17 @@ pub(super) async fn take(
     slices: Vec<(SliceId, Epoch)>,
     with_columns: bool,
 ) -> Result<Sample, Failure> {
-    // A view for no rows waits for no transaction. It may be wrong about those in doubt, which an estimate can bear.
-    let nothing = Condition { column: table.columns[table.key[0]].id, test: Test::OneOf(Vec::new()) };
+    // A view for no rows waits for no transaction. It may be wrong about those in doubt, which an
+    // estimate can bear.
+    let nothing =
+        Condition { column: table.columns[table.key[0]].id, test: Test::OneOf(Vec::new()) };
     let nothing = Filter { conditions: vec![nothing] };
     let mut parts = Vec::new();
     for &(slice, epoch) in &slices {
         let view = worker.open_view(slice, epoch, view.clone(), table.clone(), &nothing).await;
-        parts.extend(view.map_err(|error| Failure::reading(worker.id(), error))?.parts(&Filter::default()));
+        parts.extend(
+            view.map_err(|error| Failure::reading(worker.id(), error))?.parts(&Filter::default()),
+        );
     }
     let rows = parts.iter().map(|part| part.stored_rows() as u64).sum();
     let columns = if with_columns { columns(&table, &parts).await } else { Vec::new() };
@@ -42,12 +47,15 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         let mut values = Vec::new();
         for part in parts.iter().step_by(parts.len().div_ceil(PARTS_SAMPLED).max(1)) {
             // A damaged part is for a real query to report.
-            let Some(Ok(batch)) = part.scan(&[position], &Filter::default()).next() else { continue };
+            let Some(Ok(batch)) = part.scan(&[position], &Filter::default()).next() else {
+                continue;
+            };
             let rows = (0..batch.num_rows()).step_by(batch.num_rows().div_ceil(ROWS_PER_PART));
             values.extend(rows.filter_map(|row| value_at(batch.column(0), row).ok()));
             tokio::task::yield_now().await;
         }
-        let bounds = parts.iter().filter_map(|part| part.bounds(column.id)).flat_map(<[&Value; 2]>::from);
+        let bounds =
+            parts.iter().filter_map(|part| part.bounds(column.id)).flat_map(<[&Value; 2]>::from);
         let known = || values.iter().chain(bounds.clone()).filter(|value| !value.is_null());
         let mut counts = HashMap::new();
         values.iter().for_each(|value| *counts.entry(value).or_insert(0) += 1);

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::SessionState;
 use datafusion_distributed::{
-    DistributedExt, ExecuteTaskRequest, MaybeEncoded, ProducerHead, SetPlanRequest, WorkerQueryContext,
+    DistributedExt, ExecuteTaskRequest, MaybeEncoded, ProducerHead, SetPlanRequest,
+    WorkerQueryContext,
 };
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -39,16 +40,21 @@ pub(super) struct Stages {
 impl Stages {
     pub fn new(node: &Node) -> Stages {
         let library = datafusion_distributed::Worker::from_session_builder(session_for_task);
-        Stages { library: library.with_runtime_env(node.state().runtime_env().clone()), node: node.host.node }
+        Stages {
+            library: library.with_runtime_env(node.state().runtime_env().clone()),
+            node: node.host.node,
+        }
     }
 
     pub async fn open(&self, key: StageTask, head: Head, partition: usize) -> Result<Batches> {
         let producer_head = match head {
             Head::Whole => ProducerHead::None,
-            Head::Broadcast { partitions } => ProducerHead::BroadcastExec { output_partitions: partitions },
-            Head::Repartition { encoded } => {
-                ProducerHead::RepartitionExec { partitioning: MaybeEncoded::Encoded(encoded.into()) }
+            Head::Broadcast { partitions } => {
+                ProducerHead::BroadcastExec { output_partitions: partitions }
             }
+            Head::Repartition { encoded } => ProducerHead::RepartitionExec {
+                partitioning: MaybeEncoded::Encoded(encoded.into()),
+            },
         };
         let request = ExecuteTaskRequest {
             task_key: key.into(),
@@ -59,15 +65,17 @@ impl Stages {
         match (self.library.execute_task(request).await, self.node) {
             (Ok((mut streams, _)), _) => Ok(streams.swap_remove(0).boxed()),
             // The plan never came, or came to an earlier run of this process.
-            (Err(error), NodeId::Worker(me)) if error.to_string().contains("waiting for the plan") => {
+            (Err(error), NodeId::Worker(me))
+                if error.to_string().contains("waiting for the plan") =>
+            {
                 Err(Failure::Lost(me).into())
             }
             (Err(error), _) => Err(error),
         }
     }
 
-    /// Makes the library drop the plans of closed tasks, and the rows still queued in them, by asking it for a
-    /// task that does not exist.
+    /// Makes the library drop the plans of closed tasks, and the rows still queued in them, by
+    /// asking it for a task that does not exist.
     async fn tidy(&self) {
         for _ in 0..2 {
             tokio::time::sleep(TIDYING_INTERVAL).await;
@@ -100,7 +108,8 @@ impl Server {
         task_count: usize,
         plan: Bytes,
     ) -> BoxFuture<'static, Answer> {
-        let (held, server, pools) = (self.registry.hold(handle), self.clone(), self.node.pools.clone());
+        let (held, server, pools) =
+            (self.registry.hold(handle), self.clone(), self.node.pools.clone());
         let budget = held.budget.clone();
         let installing = async move {
             let running = server.running(task, Vec::new(), held);
@@ -113,15 +122,24 @@ impl Server {
                 query_start_time_ns: 0,
             };
             let tidier = server.clone();
-            let closed = running.closed().map(|_| tokio::spawn(async move { tidier.stages().tidy().await }));
+            let closed =
+                running.closed().map(|_| tokio::spawn(async move { tidier.stages().tidy().await }));
             let until_closed = closed.into_stream().filter_map(async |_| None).boxed();
-            let installing =
-                server.stages().library.coordinator_channel(HeaderMap::new(), request, until_closed);
+            let installing = server.stages().library.coordinator_channel(
+                HeaderMap::new(),
+                request,
+                until_closed,
+            );
             drop(INSTALLING.scope(running, installing).await?);
             Ok(Reply::Done)
         };
         budget
-            .attach(handle.query.user.attach(async move { pools.run(PriorityPool::Quick, installing).await }))
+            .attach(
+                handle
+                    .query
+                    .user
+                    .attach(async move { pools.run(PriorityPool::Quick, installing).await }),
+            )
             .boxed()
     }
 }

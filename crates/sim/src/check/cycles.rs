@@ -1,8 +1,10 @@
-//! Looks for a cycle of dependencies among the transactions on the lists, believing nothing but the clients.
+//! Looks for a cycle of dependencies among the transactions on the lists, believing nothing but the
+//! clients.
 //!
-//! Every element is appended once, so a list spells out the order of its writers. From that follow the edges:
-//! a writer precedes the next writer and its readers, a reader precedes the writer that it missed, and a
-//! transaction that has ended precedes any that begins later. Strict serializability means no cycle.
+//! Every element is appended once, so a list spells out the order of its writers. From that follow
+//! the edges: a writer precedes the next writer and its readers, a reader precedes the writer that
+//! it missed, and a transaction that has ended precedes any that begins later. Strict
+//! serializability means no cycle.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,18 +23,23 @@ pub fn check(history: &[Record]) -> Result<(), Violation> {
     for record in history {
         let mut lists = reads(record);
         // Its own appends are evidence of the order only once they have been acknowledged.
-        let is_own =
-            |element: &str| writers.get(element).is_some_and(|writer| writer.number == record.number);
+        let is_own = |element: &str| {
+            writers.get(element).is_some_and(|writer| writer.number == record.number)
+        };
         lists.iter_mut().for_each(|(_, seen)| seen.retain(|element| !is_own(element)));
         lists.extend(
-            appends(record).filter(|_| is_acknowledged(record)).map(|item| (item.key, item.elements())),
+            appends(record)
+                .filter(|_| is_acknowledged(record))
+                .map(|item| (item.key, item.elements())),
         );
         for (key, seen) in lists {
             let order = orders.entry(key).or_default();
             if seen.starts_with(order) {
                 *order = seen;
             } else if !order.starts_with(&seen) {
-                return Err(Violation::WrongAnswer(format!("list {key} was both {order:?} and {seen:?}")));
+                return Err(Violation::WrongAnswer(format!(
+                    "list {key} was both {order:?} and {seen:?}"
+                )));
             }
         }
     }
@@ -98,7 +105,11 @@ fn reads(record: &Record) -> Vec<(i64, Vec<&str>)> {
             for key in (0..LIST_COUNT).filter(|&key| selection.selects(&Item::new(key, 0, 0))) {
                 reads.push((
                     key,
-                    items.iter().find(|item| item.key == key).map(Item::elements).unwrap_or_default(),
+                    items
+                        .iter()
+                        .find(|item| item.key == key)
+                        .map(Item::elements)
+                        .unwrap_or_default(),
                 ));
             }
         }
@@ -116,10 +127,17 @@ fn search(
         return Ok(());
     }
     if let Some(start) = path.iter().position(|&earlier| earlier == at) {
-        return Err(Violation::Cycle(format!("transactions {:?} each precede the next", &path[start..])));
+        return Err(Violation::Cycle(format!(
+            "transactions {:?} each precede the next",
+            &path[start..]
+        )));
     }
     path.push(at);
-    graph.get(&at).into_iter().flatten().try_for_each(|&next| search(graph, next, path, cleared))?;
+    graph
+        .get(&at)
+        .into_iter()
+        .flatten()
+        .try_for_each(|&next| search(graph, next, path, cleared))?;
     cleared.extend(path.pop());
     Ok(())
 }

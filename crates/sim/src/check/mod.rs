@@ -16,7 +16,8 @@ use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, OPENING_BALANCE, Selection};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
-    /// Promises 1, 2 and 4: a lost commit, a stale copy and a dirty read all end as somebody's wrong answer.
+    /// Promises 1, 2 and 4: a lost commit, a stale copy and a dirty read all end as somebody's
+    /// wrong answer.
     #[error("wrong answer: {0}")]
     WrongAnswer(String),
     #[error("dependency cycle: {0}")]
@@ -36,7 +37,8 @@ pub enum Violation {
     Panic(String),
 }
 
-/// Checks all that the clients read. Commits in doubt have known outcomes only if the system `settled`.
+/// Checks all that the clients read. Commits in doubt have known outcomes only if the system
+/// `settled`.
 pub fn answers(history: &[Record], settled: bool) -> Result<(), Violation> {
     totals(history)?;
     cycles::check(history)?;
@@ -55,7 +57,9 @@ fn totals(history: &[Record]) -> Result<(), Violation> {
                 && total != ACCOUNT_COUNT * OPENING_BALANCE
             {
                 let number = record.number;
-                return Err(Violation::WrongAnswer(format!("transaction {number} found a total of {total}")));
+                return Err(Violation::WrongAnswer(format!(
+                    "transaction {number} found a total of {total}"
+                )));
             }
         }
     }

@@ -1,11 +1,12 @@
 //! Replays the commits one at a time on a plain map, and demands that this explains every read.
 //!
-//! The system supplies the order, as commit timestamps. They are a hint and are not trusted: whatever order
-//! explains all reads and agrees with real time proves that the history is strictly serializable, and a
-//! wrong hint can only fail the check.
+//! The system supplies the order, as commit timestamps. They are a hint and are not trusted:
+//! whatever order explains all reads and agrees with real time proves that the history is strictly
+//! serializable, and a wrong hint can only fail the check.
 //!
-//! A transaction that committed writes must have read the state just before its own. Any other, even one
-//! that failed, must have read some one state, no older than what was known to anybody before it began.
+//! A transaction that committed writes must have read the state just before its own. Any other,
+//! even one that failed, must have read some one state, no older than what was known to anybody
+//! before it began.
 
 use std::collections::BTreeMap;
 
@@ -45,14 +46,21 @@ pub fn check(
     let mut floor = 0;
     let is_listing = |step: &Step| matches!(step, Step::Listed(_));
     for record in history {
-        while let Some(earlier) = ended.first_entry().filter(|earlier| *earlier.key() < record.began) {
+        while let Some(earlier) =
+            ended.first_entry().filter(|earlier| *earlier.key() < record.began)
+        {
             floor = floor.max(earlier.remove());
         }
         let place = match places.get(&record.number) {
             Some(&place) if place <= floor => {
-                return Err(wrong(record, "it is ordered before something that ended before it began"));
+                return Err(wrong(
+                    record,
+                    "it is ordered before something that ended before it began",
+                ));
             }
-            Some(&place) if record.kind == Kind::Creating || record.steps.iter().any(is_listing) => {
+            Some(&place)
+                if record.kind == Kind::Creating || record.steps.iter().any(is_listing) =>
+            {
                 snapshot(record, &states[..place], floor).map(|_| place)?
             }
             Some(&place) => place,
@@ -78,7 +86,8 @@ fn snapshot(record: &Record, states: &[State], floor: usize) -> Result<usize, Vi
     })
 }
 
-/// The state after the transaction, and the first of its reads that this state would not have given.
+/// The state after the transaction, and the first of its reads that this state would not have
+/// given.
 fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<String>) {
     let (mut state, mut misread, mut overwritten) = (before.clone(), None, None);
     let mut savepoint = (state.clone(), None);
@@ -96,7 +105,8 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
                 misread = misread.or_else(|| difference(&state, nth, *table, keys, &items));
             }
             Step::Listed(items) if !committed => {
-                misread = misread.or_else(|| difference(&state, nth, CATALOG, &Selection::All, items));
+                misread =
+                    misread.or_else(|| difference(&state, nth, CATALOG, &Selection::All, items));
             }
             Step::Listed(_) => {}
             Step::Vacant { table, keys } if committed => {
@@ -123,12 +133,16 @@ fn difference(
     let rows = state.range((table, i64::MIN)..=(table, i64::MAX)).map(|(_, item)| item);
     let expected: Vec<_> = rows.filter(|item| selection.selects(item)).collect();
     (!expected.iter().copied().eq(items)).then(|| {
-        let missing: Vec<_> = expected.iter().filter(|item| !items.contains(item)).take(3).collect();
+        let missing: Vec<_> =
+            expected.iter().filter(|item| !items.contains(item)).take(3).collect();
         let extra: Vec<_> = items.iter().filter(|item| !expected.contains(item)).take(3).collect();
         format!("step {nth} on {table} lacked {missing:?} and should not have seen {extra:?}")
     })
 }
 
 fn wrong(record: &Record, problem: &str) -> Violation {
-    Violation::WrongAnswer(format!("transaction {} ({:?}): {problem}", record.number, record.ending))
+    Violation::WrongAnswer(format!(
+        "transaction {} ({:?}): {problem}",
+        record.number, record.ending
+    ))
 }

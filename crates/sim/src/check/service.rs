@@ -1,5 +1,5 @@
-//! Promise 3: while the faults are ones that the system tolerates, clients get no error that they would not
-//! have got anyway, and small requests stall only briefly.
+//! Promise 3: while the faults are ones that the system tolerates, clients get no error that they
+//! would not have got anyway, and small requests stall only briefly.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,9 +36,12 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
     // are rolled back, and may be run again.
     let was_rolled_back_for_silence = |record: &Record, error: &TransactionError| {
         let round_at = |moment| lossy_rounds.iter().rfind(|(began, _)| *began <= moment);
-        let mut rounds = [Some(record.began), record.ended].into_iter().flatten().filter_map(round_at);
+        let mut rounds =
+            [Some(record.began), record.ended].into_iter().flatten().filter_map(round_at);
         let held_locks = record.id.is_some();
-        held_locks && error.sqlstate() == "40001" && rounds.any(|(_, nodes)| nodes.contains(&record.gateway))
+        held_locks
+            && error.sqlstate() == "40001"
+            && rounds.any(|(_, nodes)| nodes.contains(&record.gateway))
     };
     for record in history {
         if let Ending::Failed(error) = &record.ending
@@ -50,11 +53,14 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
         }
     }
     if let Some(number) = delayed_snapshots.first() {
-        return Err(Violation::Stalled(format!("the snapshot of transaction {number} waited for another")));
+        return Err(Violation::Stalled(format!(
+            "the snapshot of transaction {number} waited for another"
+        )));
     }
     for Wait { from, to } in waits.iter().filter(|_| plan.regime == Regime::Tolerated) {
         let during = allowances.iter().filter(|(start, end, _)| start <= to && from <= end);
-        let (wait, limit) = (*to - *from, during.map(|(.., limit)| *limit).max().unwrap_or(HEALTHY_LIMIT));
+        let (wait, limit) =
+            (*to - *from, during.map(|(.., limit)| *limit).max().unwrap_or(HEALTHY_LIMIT));
         if wait >= limit {
             return Err(Violation::Stalled(format!(
                 "a small request took {wait:?}, and the limit was {limit:?}"
@@ -64,17 +70,20 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
     Ok(())
 }
 
-/// The transactions that fell with a lender: a slice lent each of them rows of a commit that then failed, for a fair
-/// reason or for this one.
+/// The transactions that fell with a lender: a slice lent each of them rows of a commit that then
+/// failed, for a fair reason or for this one.
 fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
     let failed_with = |record: &Record, state: &str| {
         record.id.and_then(observer::failure_of).is_some_and(|failure| failure == state)
     };
     let failed_fairly = |record: &&Record| match &record.ending {
-        Ending::Failed(error) => is_fair(error, record.kind, plan) && failed_with(record, error.sqlstate()),
+        Ending::Failed(error) => {
+            is_fair(error, record.kind, plan) && failed_with(record, error.sqlstate())
+        }
         // Its client did not stay to hear why.
         Ending::InDoubt => {
-            record.kind == Kind::Contended && failed_with(record, TransactionError::Deadlock.sqlstate())
+            record.kind == Kind::Contended
+                && failed_with(record, TransactionError::Deadlock.sqlstate())
         }
         _ => false,
     };
@@ -84,7 +93,8 @@ fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
         _ => false,
     };
     let borrowers = Vec::from_iter(history.iter().filter(may_have_fallen));
-    let (mut lenders, mut fallen) = (Vec::from_iter(history.iter().filter(failed_fairly)), BTreeSet::new());
+    let (mut lenders, mut fallen) =
+        (Vec::from_iter(history.iter().filter(failed_fairly)), BTreeSet::new());
     while let Some(lender) = lenders.pop() {
         for &borrower in &borrowers {
             let has_borrowed =
@@ -106,7 +116,9 @@ fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {
     match error {
         Conflict { .. } | Deadlock => kind == Kind::Contended,
         Council(CouncilError::Conflict { .. }) => kind != Kind::Uncontended,
-        Council(CouncilError::TargetUsed | CouncilError::Overtaken) if kind == Kind::Contended => true,
+        Council(CouncilError::TargetUsed | CouncilError::Overtaken) if kind == Kind::Contended => {
+            true
+        }
         // A correction may take a key that a batch was about to insert.
         DuplicateKey { .. } => kind == Kind::Contended,
         Misuse(_) | ChangedTwice { .. } | TryOtherCopy { .. } | Cancelled => false,

@@ -25,7 +25,8 @@ fn at(timestamp: u64) -> Ending {
 
 const READ_ONLY: Ending = Ending::Committed(None);
 
-/// Whether the replay and the search for cycles accept transactions given as (began, ended, steps, ending).
+/// Whether the replay and the search for cycles accept transactions given as (began, ended, steps,
+/// ending).
 fn accepted<const N: usize>(transactions: [(u64, u64, Vec<Step>, Ending); N]) -> (bool, bool) {
     let record = |(number, (began, ended, steps, ending))| Record {
         number,
@@ -51,7 +52,8 @@ fn a_read_may_miss_a_commit_only_while_they_overlap() {
 #[test]
 fn a_later_read_never_sees_less_than_an_earlier_one() {
     let writer = (1, 9, vec![read(0, ""), put(0, "1 ")], at(1));
-    let (earlier, later) = ((2, 3, vec![read(0, "1 ")], READ_ONLY), (4, 5, vec![read(0, "")], READ_ONLY));
+    let (earlier, later) =
+        ((2, 3, vec![read(0, "1 ")], READ_ONLY), (4, 5, vec![read(0, "")], READ_ONLY));
     assert_eq!(accepted([writer, earlier, later]), (false, false));
 }
 
@@ -72,5 +74,8 @@ fn a_read_of_an_abandoned_write_is_refused() {
 fn half_a_commit_is_refused() {
     let writer = (1, 3, vec![read(0, ""), put(0, "1 "), read(1, ""), put(1, "2 ")], at(1));
     let (torn, whole) = (vec![read(0, "1 "), read(1, "")], vec![read(1, "2 ")]);
-    assert_eq!(accepted([writer, (2, 4, torn, READ_ONLY), (5, 6, whole, READ_ONLY)]), (false, false));
+    assert_eq!(
+        accepted([writer, (2, 4, torn, READ_ONLY), (5, 6, whole, READ_ONLY)]),
+        (false, false)
+    );
 }

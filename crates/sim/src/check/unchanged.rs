@@ -1,4 +1,5 @@
-//! A gateway answers from the rows that it has kept of a table if the council says that nothing has changed them.
+//! A gateway answers from the rows that it has kept of a table if the council says that nothing has
+//! changed them.
 
 use std::collections::BTreeSet;
 
@@ -25,7 +26,8 @@ pub fn unchanged(history: &[Record], claims: &[Unchanged]) -> Result<(), Violati
         }
     }
     for claim @ &Unchanged { table, after, upto } in claims {
-        if let Some((_, at)) = commits.range(..=(table, upto)).next_back().filter(|&&it| it > (table, after))
+        if let Some((_, at)) =
+            commits.range(..=(table, upto)).next_back().filter(|&&it| it > (table, after))
         {
             return Err(Violation::WrongAnswer(format!("{claim:?} overlooks a commit at {at:?}")));
         }

@@ -104,7 +104,9 @@ pub async fn act_on_totals(session: &mut Session) -> Result<()> {
     session.select(target, Selection::All).await?;
     pause(session).await;
     let keys = session.dice.shuffled(0..4);
-    for (account, change) in session.lock(ACCOUNTS, &keys[..2]).await?.into_iter().flatten().zip([-1, 1]) {
+    for (account, change) in
+        session.lock(ACCOUNTS, &keys[..2]).await?.into_iter().flatten().zip([-1, 1])
+    {
         session.put(ACCOUNTS, Item { amount: account.amount + change, ..account });
     }
     Ok(())

@@ -1,4 +1,5 @@
-//! Transactions made of random statements. They mean nothing, but the serial replay can judge them all the same.
+//! Transactions made of random statements. They mean nothing, but the serial replay can judge them
+//! all the same.
 
 use tokio::time::timeout;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
@@ -22,7 +23,9 @@ pub async fn medley(session: &mut Session) -> Result<()> {
                 session.roll_back_to_savepoint().await?;
             }
             _ => match statement(session).await {
-                Err(TransactionError::DuplicateKey { .. } | TransactionError::Deadlock) if has_savepoint => {
+                Err(TransactionError::DuplicateKey { .. } | TransactionError::Deadlock)
+                    if has_savepoint =>
+                {
                     session.roll_back_to_savepoint().await?;
                 }
                 outcome => outcome?,

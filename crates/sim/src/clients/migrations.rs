@@ -1,4 +1,5 @@
-//! Transactions that mix DDL with locking reads, plain reads and writes, on very few rows and names.
+//! Transactions that mix DDL with locking reads, plain reads and writes, on very few rows and
+//! names.
 //!
 //! A statement that waits for a lock usually gets the row of a transaction that also changed the
 //! catalog, and what its own transaction looks up next must agree with that row.
@@ -102,7 +103,9 @@ async fn withdraw(session: &mut Session) -> Result<()> {
 
 async fn change_definitions(session: &mut Session) -> Result<()> {
     let name = session.dice.below(TABLE_NAMES);
-    let Some(table) = session.look_up(name).await? else { return replace_table(session, name).await };
+    let Some(table) = session.look_up(name).await? else {
+        return replace_table(session, name).await;
+    };
     if session.dice.percent(40) {
         session.lock_where(table, &Selection::All, LockMode::Exclusive).await?;
     }

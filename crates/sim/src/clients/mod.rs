@@ -1,7 +1,7 @@
 //! The clients: their pace, the first rows, and the last look at all of them.
 //!
-//! Work costs real time and waiting does not. So clients run flat out around each fault, where the bugs
-//! are, and only tick over in between.
+//! Work costs real time and waiting does not. So clients run flat out around each fault, where the
+//! bugs are, and only tick over in between.
 
 mod fills;
 mod medley;
@@ -22,7 +22,9 @@ use crate::check::{Unchanged, Violation};
 use crate::history::{Kind, Wait};
 use crate::query::Copies;
 use crate::system::{System, TIMEOUT, eventually, run_on};
-use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, FIXED, Item, OPENING_BALANCE, Selection, shape};
+use crate::tables::{
+    ACCOUNT_COUNT, ACCOUNTS, CANARIES, FIXED, Item, OPENING_BALANCE, Selection, shape,
+};
 use crate::tempo::Pace;
 use session::Session;
 
@@ -76,7 +78,11 @@ async fn ask_what_has_changed(system: Arc<System>, gateway: Coordinator) {
     let (mut pace, council) = (system.tempo.0.subscribe(), gateway.council());
     while next_turn(&system, &mut pace, 6_000).await {
         let Ok(snapshot) = council.timestamp().await else { continue };
-        if council.declare_reads(None, &FIXED.map(Resource::table), snapshot.timestamp).await.is_err() {
+        if council
+            .declare_reads(None, &FIXED.map(Resource::table), snapshot.timestamp)
+            .await
+            .is_err()
+        {
             continue;
         }
         let changed = council.last_changed(FIXED.to_vec()).await.into_iter().flatten();
@@ -105,7 +111,8 @@ pub async fn load(system: &Arc<System>) -> Result<(), Violation> {
     let load = async move {
         let keys: Vec<_> = (0..ACCOUNT_COUNT).collect();
         session.lock(ACCOUNTS, &keys).await?;
-        keys.into_iter().for_each(|key| session.put(ACCOUNTS, Item::new(key, key % 3, OPENING_BALANCE)));
+        keys.into_iter()
+            .for_each(|key| session.put(ACCOUNTS, Item::new(key, key % 3, OPENING_BALANCE)));
         session.finish(Ok(())).await
     };
     let loaded = run_on(gateway.host(), load).await.map_err(Violation::NoConvergence)?;
@@ -128,7 +135,9 @@ pub async fn audit(system: &Arc<System>) -> Result<(), Violation> {
             let statements = read_everything(&mut session).await;
             session.finish(statements).await
         };
-        run_on(gateway.host(), audit).await?.map_err(|error| format!("the rows cannot be read: {error}"))
+        run_on(gateway.host(), audit)
+            .await?
+            .map_err(|error| format!("the rows cannot be read: {error}"))
     })
     .await
 }

@@ -59,7 +59,8 @@ impl Session {
         self.transaction.bulk_grant(&shape(table)).await.map(drop)
     }
 
-    /// As SQL does before it answers. If the catalog is refreshed, what is read from it next is right.
+    /// As SQL does before it answers. If the catalog is refreshed, what is read from it next is
+    /// right.
     async fn declare_catalog_reads(&mut self) -> Result<()> {
         let declared = self.transaction.declare_catalog_reads().await;
         if self.transaction.take_catalog_refresh() { Ok(()) } else { declared }
@@ -69,7 +70,8 @@ impl Session {
         self.system.history.set_kind(self.number, Kind::Contended);
     }
 
-    /// Now and then a client dawdles, so that a whole fault can come and go in the middle of its transaction.
+    /// Now and then a client dawdles, so that a whole fault can come and go in the middle of its
+    /// transaction.
     pub async fn think(&self) {
         if self.dice.percent(5) {
             self.dice.sleep_ms(0..=self.dice.pick(&[30, 300, 300, 2_000])).await;
@@ -86,7 +88,12 @@ impl Session {
         items
     }
 
-    fn note_keyed(&self, table: TableId, keys: &[i64], rows: Vec<Option<Row>>) -> Vec<Option<Item>> {
+    fn note_keyed(
+        &self,
+        table: TableId,
+        keys: &[i64],
+        rows: Vec<Option<Row>>,
+    ) -> Vec<Option<Item>> {
         let items: Vec<_> = rows.into_iter().map(|row| row.map(Item::from_row)).collect();
         let mut found: Vec<_> = items.iter().flatten().cloned().collect();
         found.sort();
@@ -108,7 +115,11 @@ impl Session {
     }
 
     /// As an `UPDATE` does.
-    pub async fn lock_to_change(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
+    pub async fn lock_to_change(
+        &mut self,
+        table: TableId,
+        keys: &[i64],
+    ) -> Result<Vec<Option<Item>>> {
         self.lock_to_withdraw(table, keys, i64::MIN).await
     }
 
@@ -144,7 +155,12 @@ impl Session {
         Ok(found)
     }
 
-    pub async fn lock_where(&mut self, table: TableId, selection: &Selection, mode: LockMode) -> Result<()> {
+    pub async fn lock_where(
+        &mut self,
+        table: TableId,
+        selection: &Selection,
+        mode: LockMode,
+    ) -> Result<()> {
         self.transaction.next_statement().await?;
         self.transaction.lock_where(&shape(table), &selection.filter(), mode).await
     }
@@ -170,7 +186,12 @@ impl Session {
         Ok(self.note_read(table, selection, items.collect()))
     }
 
-    pub async fn query(&mut self, table: TableId, selection: Selection, copies: Copies) -> Result<Vec<Item>> {
+    pub async fn query(
+        &mut self,
+        table: TableId,
+        selection: Selection,
+        copies: Copies,
+    ) -> Result<Vec<Item>> {
         self.transaction.next_statement().await?;
         let view = self.transaction.view(&[(shape(table), selection.filter())]).await?;
         let scan = Scan {
@@ -187,7 +208,12 @@ impl Session {
     }
 
     /// One bulk statement. If the worker that produces its rows is lost, the gateway runs it again.
-    pub async fn bulk(&mut self, table: TableId, action: BulkAction, items: Vec<Item>) -> Result<()> {
+    pub async fn bulk(
+        &mut self,
+        table: TableId,
+        action: BulkAction,
+        items: Vec<Item>,
+    ) -> Result<()> {
         self.transaction.next_statement().await?;
         let grant = self.transaction.bulk_grant(&shape(table)).await?;
         let view = self.transaction.view(&[]).await?;
@@ -205,7 +231,12 @@ impl Session {
             let keys = Selection::Keys(items.iter().map(|item| item.key).collect());
             self.note(Step::Vacant { table, keys });
         }
-        assert_eq!(written, items.len() as u64, "transaction {} got a wrong row count", self.number);
+        assert_eq!(
+            written,
+            items.len() as u64,
+            "transaction {} got a wrong row count",
+            self.number
+        );
         for item in items {
             let key = item.key;
             self.note(if action == BulkAction::Delete {
@@ -269,7 +300,8 @@ impl Session {
     }
 
     /// Takes the snapshot, and checks that this waits for nothing but the council's timestamp. So
-    /// it must be done no later than a timestamp that is asked for just after it, whatever the faults.
+    /// it must be done no later than a timestamp that is asked for just after it, whatever the
+    /// faults.
     pub async fn take_snapshot(&mut self) -> Result<()> {
         let mut snapshot = pin!(self.transaction.next_statement());
         tokio::select! {

@@ -1,4 +1,5 @@
-//! What the clients do. Each workload is built to show one kind of anomaly, on few enough rows to collide.
+//! What the clients do. Each workload is built to show one kind of anomaly, on few enough rows to
+//! collide.
 
 use tokio::time::timeout;
 use understudy_rows::TableId;
@@ -10,7 +11,9 @@ use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
 use crate::history::Kind;
 use crate::plan::Workload;
-use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection};
+use crate::tables::{
+    ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection,
+};
 
 pub const BANDS: i64 = 3;
 const SHIFT_COUNT: i64 = 16;
@@ -121,7 +124,8 @@ async fn append(session: &mut Session) -> Result<()> {
         if session.dice.percent(40) {
             session.get(LISTS, &[key]).await?;
         } else {
-            let mut item = session.lock(LISTS, &[key]).await?.remove(0).unwrap_or(Item::new(key, 0, 0));
+            let mut item =
+                session.lock(LISTS, &[key]).await?.remove(0).unwrap_or(Item::new(key, 0, 0));
             item.list += &format!("{} ", session.system.unique());
             session.put(LISTS, item);
         }
@@ -157,8 +161,11 @@ async fn rota(session: &mut Session) -> Result<()> {
         session.lock_where(SHIFTS, &Selection::Band(band), LockMode::Shared).await?;
     }
     let on_duty = session.select(SHIFTS, Selection::Band(band)).await?;
-    let key =
-        if on_duty.len() > 2 { session.dice.pick(&on_duty).key } else { session.dice.below(SHIFT_COUNT) };
+    let key = if on_duty.len() > 2 {
+        session.dice.pick(&on_duty).key
+    } else {
+        session.dice.below(SHIFT_COUNT)
+    };
     session.lock(SHIFTS, &[key]).await?;
     match on_duty.len() {
         0..=2 => session.put(SHIFTS, Item::new(key, band, session.system.unique())),
@@ -202,7 +209,8 @@ async fn bulk_statement(session: &mut Session) -> Result<()> {
     if items.len() > 60 || session.dice.percent(20) {
         return session.bulk(SALES, BulkAction::Delete, items).await;
     }
-    let (amount, band) = (session.system.unique(), session.dice.pick(&[band, band, (band + 1) % BANDS]));
+    let (amount, band) =
+        (session.system.unique(), session.dice.pick(&[band, band, (band + 1) % BANDS]));
     items.retain(|_| session.dice.percent(80));
     items.iter_mut().for_each(|item| (item.amount, item.band) = (amount, band));
     session.bulk(SALES, BulkAction::Replace, items).await
@@ -239,7 +247,9 @@ async fn correction(session: &mut Session, table: TableId) -> Result<()> {
 
 async fn linger(session: &mut Session) -> Result<()> {
     for _ in 0..3 {
-        session.select(session.dice.pick(&[ACCOUNTS, ACCOUNTS, SALES, LISTS]), Selection::All).await?;
+        session
+            .select(session.dice.pick(&[ACCOUNTS, ACCOUNTS, SALES, LISTS]), Selection::All)
+            .await?;
         session.dice.sleep_ms(0..=session.dice.pick(&[50, 500, 3_000])).await;
     }
     Ok(())

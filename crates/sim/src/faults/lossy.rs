@@ -25,7 +25,8 @@ impl Faults {
     pub(super) async fn lossy_machine(&self) {
         let (system, leader) = (&self.system, self.system.leader().await);
         let any_worker = self.dice.pick(&system.worker_nodes());
-        let machine = system.plan.machine_of(leader.filter(|_| self.dice.percent(30)).unwrap_or(any_worker));
+        let machine =
+            system.plan.machine_of(leader.filter(|_| self.dice.percent(30)).unwrap_or(any_worker));
         let mut nodes = system.nodes();
         nodes.retain(|&node| system.plan.machine_of(node) == machine);
         note("lossy machine", None);
@@ -79,7 +80,8 @@ impl Faults {
             self.wait(200..=400).await;
             let Ok(map) = self.system.operator.refresh_map().await else { continue };
             let roles = || layout.slices().iter().map(|slice| (slice.id, map.roles(slice.id)));
-            let wrong = roles().filter(|(_, roles)| roles.standby.is_none() && is_lossy(roles.acting.worker));
+            let wrong = roles()
+                .filter(|(_, roles)| roles.standby.is_none() && is_lossy(roles.acting.worker));
             left_with_lossy_copy.extend(wrong.map(|(slice, _)| slice));
             observer::count("lossy machine: looks at the map");
             if roles().any(|(_, roles)| roles.copies().any(|copy| is_lossy(copy.worker))) {

@@ -30,8 +30,13 @@ use crate::system::System;
 
 pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
     let (world, dice) = (system.world.clone(), system.dice.clone());
-    let mut faults =
-        Faults { system: system.clone(), world, dice, backups: BTreeMap::new(), lag_ms: Cell::new(0) };
+    let mut faults = Faults {
+        system: system.clone(),
+        world,
+        dice,
+        backups: BTreeMap::new(),
+        lag_ms: Cell::new(0),
+    };
     for _ in 0..faults.dice.roll(1..=3) {
         if faults.dice.percent(1) {
             // Long enough for deep compactions, and for the council to trim its own log.
@@ -94,7 +99,8 @@ impl Faults {
     async fn ambush(&self) -> Option<NodeId> {
         let mut node = None;
         for _ in 0..self.dice.pick(&[1, 2, 4, 8, 16]) {
-            let Ok(Ok(next)) = timeout(Duration::from_millis(500), observer::next_probe("")).await else {
+            let Ok(Ok(next)) = timeout(Duration::from_millis(500), observer::next_probe("")).await
+            else {
                 break;
             };
             node = Some(next);
@@ -154,7 +160,11 @@ impl Faults {
         let old = self.dice.percent(60);
         note(if old { "old disk" } else { "empty disk" }, Some(node));
         self.world.kill(node);
-        self.world.disk(node).restore(if old { self.backups[&node].clone() } else { DiskImage::default() });
+        self.world.disk(node).restore(if old {
+            self.backups[&node].clone()
+        } else {
+            DiskImage::default()
+        });
     }
 
     /// Flips a bit in a few of the node's files, avoiding the zeros with which a log is prewritten.
@@ -215,9 +225,11 @@ impl Faults {
         self.world.disk(node).set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
     }
 
-    /// Cuts the node off from `others`: both ways, or only in what it sends, or only in what it hears.
+    /// Cuts the node off from `others`: both ways, or only in what it sends, or only in what it
+    /// hears.
     fn cut_off(&self, node: NodeId, others: &[NodeId]) {
-        let (mute, deaf) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let (mute, deaf) =
+            self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         let whole = others.len() >= self.system.nodes().len();
         let kind = if whole { "partition" } else { "partial partition" };
         note(if mute && deaf { kind } else { "one-way partition" }, Some(node));
@@ -234,7 +246,8 @@ impl Faults {
 
     /// The workers of some cluster, in any order.
     fn some_cluster(&self) -> Vec<NodeId> {
-        self.dice.shuffled(self.dice.pick(self.system.layout.clusters()).into_iter().map(NodeId::from))
+        self.dice
+            .shuffled(self.dice.pick(self.system.layout.clusters()).into_iter().map(NodeId::from))
     }
 
     fn heal_network(&self) {

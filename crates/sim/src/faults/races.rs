@@ -41,11 +41,14 @@ impl Faults {
     async fn blackout_with_one_lost(&self) -> Result<(), Violation> {
         let mut clusters = self.dice.shuffled(self.system.layout.clusters());
         clusters.truncate(self.dice.pick(&[1, usize::MAX]));
-        let lost: Vec<NodeId> = clusters.iter().map(|cluster| self.dice.pick(cluster).into()).collect();
+        let lost: Vec<NodeId> =
+            clusters.iter().map(|cluster| self.dice.pick(cluster).into()).collect();
         if self.dice.percent(60) {
             let longest_sync_ms = self.dice.pick(&[20, 100]);
             let others = self.system.worker_nodes().into_iter().filter(|node| !lost.contains(node));
-            others.filter(|_| self.dice.percent(80)).for_each(|node| self.slow_disk(node, longest_sync_ms));
+            others
+                .filter(|_| self.dice.percent(80))
+                .for_each(|node| self.slow_disk(node, longest_sync_ms));
             self.work(50..=400).await;
         }
         note("every process at once, and one worker never returns", Some(lost[0]));
@@ -66,7 +69,8 @@ impl Faults {
     pub(super) async fn commits_held_up(&self) {
         self.slow_disk(self.some_cluster()[0], 400);
         self.work(800..=1_500).await;
-        // Changes to the catalog now stay prepared for long enough to be in the way of other commits.
+        // Changes to the catalog now stay prepared for long enough to be in the way of other
+        // commits.
         self.system.council_nodes().into_iter().for_each(|member| self.slow_disk(member, 60));
         self.work(1_000..=2_000).await;
         self.system.council_nodes().into_iter().for_each(|member| self.pause(member));
@@ -75,10 +79,18 @@ impl Faults {
 
     async fn demand_service(&self) -> Result<(), Violation> {
         eventually(async || {
-            let touches =
-                self.system.layout.slices().iter().map(|slice| clients::touch(&self.system, slice.id));
-            let outcomes = try_join_all(touches).await.map_err(|violation| violation.to_string())?;
-            outcomes.into_iter().collect::<Result<(), _>>().map_err(|error| format!("with one down, {error}"))
+            let touches = self
+                .system
+                .layout
+                .slices()
+                .iter()
+                .map(|slice| clients::touch(&self.system, slice.id));
+            let outcomes =
+                try_join_all(touches).await.map_err(|violation| violation.to_string())?;
+            outcomes
+                .into_iter()
+                .collect::<Result<(), _>>()
+                .map_err(|error| format!("with one down, {error}"))
         })
         .await
     }
@@ -87,7 +99,9 @@ impl Faults {
     async fn two_down(&self) -> Result<(), Violation> {
         let down = &self.some_cluster()[..2];
         note("two down in a cluster", None);
-        down.iter().for_each(|&node| if self.dice.percent(70) { self.crash(node) } else { self.pause(node) });
+        down.iter().for_each(|&node| {
+            if self.dice.percent(70) { self.crash(node) } else { self.pause(node) }
+        });
         let judge = async |slice: &Slice| {
             let start = Instant::now();
             let outcome = clients::touch(&self.system, slice.id).await?;
@@ -110,7 +124,8 @@ impl Faults {
         try_join_all(self.system.layout.slices().iter().map(judge)).await.map(drop)
     }
 
-    /// A worker that cannot hear its peers reports them all as failed. It must not be left holding the only copies.
+    /// A worker that cannot hear its peers reports them all as failed. It must not be left holding
+    /// the only copies.
     async fn flaky_accuser(&self) -> Result<(), Violation> {
         let cluster = self.some_cluster();
         note("a flaky worker accuses its peers", Some(cluster[0]));
@@ -136,7 +151,8 @@ impl Faults {
         let cluster = self.some_cluster();
         note("the last copy returns on an old disk", Some(cluster[1]));
         self.crash(cluster[0]);
-        // At times so soon that it has committed nothing alone, and the copy that it evicted is still good.
+        // At times so soon that it has committed nothing alone, and the copy that it evicted is
+        // still good.
         let alone_ms = self.dice.pick(&[100..=200, 100..=200, 2..=8]);
         self.work(alone_ms.clone()).await;
         let disk = self.world.disk(cluster[1]);
@@ -149,13 +165,15 @@ impl Faults {
         self.wait(500..=2_000).await;
         self.revive(cluster[0]);
         self.work(100..=200).await;
-        // Where the old disk lacked nothing it was rightly believed. The peer needs time to copy those slices.
+        // Where the old disk lacked nothing it was rightly believed. The peer needs time to copy
+        // those slices.
         sleep(Duration::from_secs(4)).await;
         self.world.kill(cluster[1]);
         disk.restore(current);
     }
 
-    /// A bare majority records a removal. One of them loses its disk, and meets the members that never heard.
+    /// A bare majority records a removal. One of them loses its disk, and meets the members that
+    /// never heard.
     async fn council_forgets(&self) {
         let leader = self.system.leader().await;
         let mut members = self.dice.shuffled(self.system.council_nodes());
@@ -177,7 +195,8 @@ impl Faults {
         self.wait(2_000..=5_000).await;
     }
 
-    /// A worker is deposed without hearing of it, while gateways can still reach it, and then meets its peers again.
+    /// A worker is deposed without hearing of it, while gateways can still reach it, and then meets
+    /// its peers again.
     async fn deposed_primary(&self) {
         let cluster = self.some_cluster();
         note("a deposed primary still hears gateways", Some(cluster[0]));
@@ -195,7 +214,8 @@ impl Faults {
         self.work(100..=300).await;
     }
 
-    /// The council's leader is replaced while it sleeps, and wakes to a gateway that can reach nobody else.
+    /// The council's leader is replaced while it sleeps, and wakes to a gateway that can reach
+    /// nobody else.
     async fn deposed_leader(&self) {
         let Some(leader) = self.system.leader().await else { return };
         note("a deposed leader still hears a gateway", Some(leader));
@@ -228,8 +248,11 @@ impl Faults {
         let undoing = observer::next_probe("transaction: rows are undone");
         let Ok(Ok(NodeId::Worker(worker))) = timeout(UNDO_AWAITED, undoing).await else { return };
         let layout = &self.system.layout;
-        let victims =
-            if self.dice.percent(50) { &[worker] } else { layout.members(layout.cluster_of(worker)) };
+        let victims = if self.dice.percent(50) {
+            &[worker]
+        } else {
+            layout.members(layout.cluster_of(worker))
+        };
         note("crashes during undo", Some(worker.into()));
         for _ in 0..2 {
             self.dice.sleep_ms(0..=self.dice.pick(&[0, 3, 30])).await;
@@ -238,7 +261,8 @@ impl Faults {
         }
     }
 
-    /// The survivor's request to promote its returning peer is held up, while that peer goes away again.
+    /// The survivor's request to promote its returning peer is held up, while that peer goes away
+    /// again.
     async fn delayed_promotion(&self) {
         let cluster = self.some_cluster();
         note("a promotion is delayed", None);
@@ -261,7 +285,8 @@ impl Faults {
         self.wait_any_time().await;
     }
 
-    /// A gateway sleeps through the settling of its transactions, and perhaps the horizon, and then carries on.
+    /// A gateway sleeps through the settling of its transactions, and perhaps the horizon, and then
+    /// carries on.
     async fn paused_gateway(&self) {
         let gateway: NodeId = self.dice.pick(&self.system.gateway_nodes());
         note("a gateway is taken for dead", Some(gateway));

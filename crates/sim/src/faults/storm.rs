@@ -31,8 +31,8 @@ impl Faults {
         }
     }
 
-    /// Cuts all power in the thick of it, and then takes the council at its word: any worker whose peers it
-    /// names as current can lose its disk, and no acknowledged commit with it.
+    /// Cuts all power in the thick of it, and then takes the council at its word: any worker whose
+    /// peers it names as current can lose its disk, and no acknowledged commit with it.
     async fn lose_a_spare_disk(&self) -> Option<NodeId> {
         self.system.nodes().into_iter().for_each(|node| self.world.cut_power(node));
         self.heal_network();
@@ -52,8 +52,9 @@ impl Faults {
         Some(spare)
     }
 
-    /// A last copy that restarts after its witness has lost its disk cannot be told from an old one, and rightly
-    /// waits for an operator. This one knows that no other disk was touched, and speaks for no other copy.
+    /// A last copy that restarts after its witness has lost its disk cannot be told from an old
+    /// one, and rightly waits for an operator. This one knows that no other disk was touched, and
+    /// speaks for no other copy.
     async fn vouch_for_those_witnessed_by(&self, swapped: NodeId) {
         self.end_faults().await;
         if timeout(OPERATOR_DELAY, self.system.until_whole()).await.is_ok() {
@@ -82,7 +83,9 @@ impl Faults {
             }
             5 => self.pause(node),
             6 => self.cut_off(node, &everyone),
-            7 | 8 => self.cut_off(node, &self.dice.shuffled(everyone)[..self.dice.roll(1..=4) as usize]),
+            7 | 8 => {
+                self.cut_off(node, &self.dice.shuffled(everyone)[..self.dice.roll(1..=4) as usize])
+            }
             9 => {
                 let sides = self.dice.shuffled(everyone);
                 let (left, right) = sides.split_at(sides.len() / 2);
@@ -103,7 +106,10 @@ impl Faults {
             16 => {
                 note("every process at once", None);
                 everyone.iter().for_each(|&node| self.crash(node));
-                everyone.iter().filter(|_| self.dice.percent(90)).for_each(|&node| self.revive(node));
+                everyone
+                    .iter()
+                    .filter(|_| self.dice.percent(90))
+                    .for_each(|&node| self.revive(node));
             }
             17..=19 => {
                 everyone.iter().for_each(|&node| self.revive(node));

@@ -1,5 +1,6 @@
-//! A round of faults that the system promises to hide: one worker in a cluster, a minority of the council,
-//! or a whole machine's worth of both. Each blow comes with the longest stall that it may cause.
+//! A round of faults that the system promises to hide: one worker in a cluster, a minority of the
+//! council, or a whole machine's worth of both. Each blow comes with the longest stall that it may
+//! cause.
 
 use std::time::Duration;
 
@@ -42,7 +43,8 @@ impl Faults {
     fn strike_workers(&self) -> (Vec<NodeId>, Duration) {
         let mut clusters = self.dice.shuffled(self.system.layout.clusters());
         clusters.truncate(self.dice.pick(&[1, usize::MAX]));
-        let victims: Vec<_> = clusters.iter().map(|cluster| self.dice.pick(cluster).into()).collect();
+        let victims: Vec<_> =
+            clusters.iter().map(|cluster| self.dice.pick(cluster).into()).collect();
         let blow = self.dice.roll(0..=10);
         for &victim in &victims {
             match blow {
@@ -68,7 +70,8 @@ impl Faults {
 
     /// Brings dead workers back, and kills them again while they recover or catch up.
     async fn strike_again(&self, victims: &[NodeId]) {
-        let dead: Vec<_> = victims.iter().copied().filter(|&victim| !self.world.is_running(victim)).collect();
+        let dead: Vec<_> =
+            victims.iter().copied().filter(|&victim| !self.world.is_running(victim)).collect();
         while !dead.is_empty() && self.dice.percent(40) {
             self.wait_any_time().await;
             dead.iter().for_each(|&victim| self.revive(victim));
@@ -107,10 +110,14 @@ impl Faults {
         AFTER_A_KILL
     }
 
-    /// Damage lies hidden until the file is read. The restart reads the log, and the comparison the segments.
+    /// Damage lies hidden until the file is read. The restart reads the log, and the comparison the
+    /// segments.
     pub(super) async fn damage(&self) -> Result<Duration, Violation> {
-        let nodes =
-            if self.dice.percent(80) { self.system.worker_nodes() } else { self.system.council_nodes() };
+        let nodes = if self.dice.percent(80) {
+            self.system.worker_nodes()
+        } else {
+            self.system.council_nodes()
+        };
         let victim = self.dice.pick(&nodes);
         for _ in 0..self.dice.pick(&[1, 1, 20]) {
             self.flip_bits(victim);

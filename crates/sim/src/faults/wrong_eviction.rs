@@ -37,7 +37,10 @@ impl Faults {
             3 | 4 => {
                 note("a survivor hears gateways but no worker", Some(survivor));
                 self.work(0..=50).await;
-                self.system.worker_nodes().into_iter().for_each(|other| self.world.cut(survivor, other));
+                self.system
+                    .worker_nodes()
+                    .into_iter()
+                    .for_each(|other| self.world.cut(survivor, other));
                 self.work(50..=self.dice.pick(&[300, 3_000])).await;
             }
             _ => {}

@@ -1,5 +1,6 @@
 //! Whose reads may take locks. A lock delays a table's writers, so it is for those who could have
-//! delayed them by writing. This goes by the session's own user, even inside a view or a constraint.
+//! delayed them by writing. This goes by the session's own user, even inside a view or a
+//! constraint.
 
 use std::sync::Arc;
 

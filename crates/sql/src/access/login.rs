@@ -30,7 +30,8 @@ pub struct Account {
 }
 
 impl Account {
-    /// Sees every change that has committed. Only the administrator's can be had without the council.
+    /// Sees every change that has committed. Only the administrator's can be had without the
+    /// council.
     pub(crate) async fn load(council: &Client, user: &str) -> Result<Option<Account>> {
         let up_to_date = council.timestamp();
         if user == ADMINISTRATOR {
@@ -41,7 +42,8 @@ impl Account {
         let catalog = &council.latest_catalog();
         let Some(role) = Role::find(catalog, user)? else { return Ok(None) };
         let actor = Actor::of(catalog, &role.id)?;
-        let may_connect = actor.holds(&Object::Database.rights(catalog)?).include(Privileges::CONNECT);
+        let may_connect =
+            actor.holds(&Object::Database.rights(catalog)?).include(Privileges::CONNECT);
         let settings = RoleSettings::of(catalog, role.id.oid)?;
         Ok(Some(Account {
             verifier: catalog.decoded(role.id.password_key())?,
@@ -53,7 +55,8 @@ impl Account {
         }))
     }
 
-    /// To be asked after the password has been proved, so that a stranger learns nothing from the answer.
+    /// To be asked after the password has been proved, so that a stranger learns nothing from the
+    /// answer.
     pub fn may_log_in(&self) -> Result<()> {
         if !self.role.can_login {
             let message = format!("role \"{}\" is not permitted to log in", self.role.id.name);

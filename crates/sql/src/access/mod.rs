@@ -7,9 +7,10 @@
 //! | `settings/OID` | its [`RoleSettings`], apart for the same reason |
 //! | `rights/OBJECT` | the [`Rights`] of a relation, a schema or the database, unless they are the default |
 //!
-//! Privileges are checked when a statement is planned, and the entries that the check read join the plan's
-//! dependencies. So a kept plan is as safe as a new one, a change of rights is as transactional as any other, and
-//! running a statement costs a few more look-ups in the catalog. The administrator has no entry and costs none.
+//! Privileges are checked when a statement is planned, and the entries that the check read join the
+//! plan's dependencies. So a kept plan is as safe as a new one, a change of rights is as
+//! transactional as any other, and running a statement costs a few more look-ups in the catalog.
+//! The administrator has no entry and costs none.
 
 mod locks;
 mod login;
@@ -30,7 +31,8 @@ pub use settings::RoleSettings;
 pub use shown::shown_access;
 
 pub fn put(transaction: &mut Transaction, key: String, value: &impl serde::Serialize) {
-    transaction.change_catalog(key, Some(CatalogEntry { value: codec::encode(value), table: None }));
+    transaction
+        .change_catalog(key, Some(CatalogEntry { value: codec::encode(value), table: None }));
 }
 
 pub fn denied(what: impl std::fmt::Display) -> SqlError {

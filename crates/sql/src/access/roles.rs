@@ -8,8 +8,8 @@ use super::rights::Rights;
 use crate::catalog::{Entries, Oid, decode};
 use crate::syntax::Privileges;
 
-/// The superuser that every system has. Its password is among the credentials, so that no statement, restore or
-/// outage of the council can lock the operator out.
+/// The superuser that every system has. Its password is among the credentials, so that no
+/// statement, restore or outage of the council can lock the operator out.
 pub const ADMINISTRATOR: &str = "understudy";
 
 /// The name finds a role's entry. The oid keeps a later role of that name from inheriting anything.
@@ -50,7 +50,12 @@ impl RoleId {
 
 impl Role {
     pub fn administrator() -> Role {
-        Role { id: RoleId::administrator(), can_login: true, is_superuser: true, member_of: Vec::new() }
+        Role {
+            id: RoleId::administrator(),
+            can_login: true,
+            is_superuser: true,
+            member_of: Vec::new(),
+        }
     }
 
     pub fn key(name: &str) -> String {
@@ -58,12 +63,17 @@ impl Role {
     }
 
     pub fn find(catalog: &impl Entries, name: &str) -> Result<Option<Role>> {
-        if name == ADMINISTRATOR { Ok(Some(Role::administrator())) } else { catalog.decoded(Role::key(name)) }
+        if name == ADMINISTRATOR {
+            Ok(Some(Role::administrator()))
+        } else {
+            catalog.decoded(Role::key(name))
+        }
     }
 
     pub fn require(catalog: &impl Entries, name: &str) -> Result<Role> {
-        Role::find(catalog, name)?
-            .ok_or_else(|| SqlState::UNDEFINED_OBJECT.error(format!("role \"{name}\" does not exist")))
+        Role::find(catalog, name)?.ok_or_else(|| {
+            SqlState::UNDEFINED_OBJECT.error(format!("role \"{name}\" does not exist"))
+        })
     }
 }
 
@@ -79,7 +89,8 @@ impl Actor {
     }
 
     pub fn of(catalog: &impl Entries, id: &RoleId) -> Result<Actor> {
-        let (mut actor, mut unvisited) = (Actor { is_superuser: false, roles: Vec::new() }, vec![id.clone()]);
+        let (mut actor, mut unvisited) =
+            (Actor { is_superuser: false, roles: Vec::new() }, vec![id.clone()]);
         while let Some(next) = unvisited.pop() {
             if let Some(role) = Role::find(catalog, &next.name)?
                 && role.id == next
@@ -103,8 +114,10 @@ impl Actor {
     }
 
     pub fn holds(&self, rights: &Rights) -> Privileges {
-        let applies = |oid: &Oid| self.roles.iter().any(|role| oid == role || *oid == RoleId::PUBLIC);
-        let granted = rights.grants.iter().filter(|(to, _)| applies(to)).map(|(_, privileges)| *privileges);
+        let applies =
+            |oid: &Oid| self.roles.iter().any(|role| oid == role || *oid == RoleId::PUBLIC);
+        let granted =
+            rights.grants.iter().filter(|(to, _)| applies(to)).map(|(_, privileges)| *privileges);
         if self.acts_for(&rights.owner) {
             Privileges::ALL
         } else {

@@ -41,8 +41,12 @@ impl RoleSettings {
     /// What a new session of this role is to set. Later ones win, in PostgreSQL's order.
     pub fn at_login(&self, catalog: &impl Entries) -> Result<Assignments> {
         let all = RoleSettings::of(catalog, RoleId::PUBLIC)?;
-        let levels =
-            [&all.variables, &all.variables_in_database, &self.variables, &self.variables_in_database];
+        let levels = [
+            &all.variables,
+            &all.variables_in_database,
+            &self.variables,
+            &self.variables_in_database,
+        ];
         Ok(levels.into_iter().flatten().cloned().collect())
     }
 }

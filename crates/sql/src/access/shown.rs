@@ -22,7 +22,9 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
     let mut variables = Vec::new();
     let mut settings_of = |role| -> Result<_> {
         let settings = RoleSettings::of(catalog, role)?;
-        for (in_database, set) in [(false, &settings.variables), (true, &settings.variables_in_database)] {
+        for (in_database, set) in
+            [(false, &settings.variables), (true, &settings.variables_in_database)]
+        {
             let assignments = set.iter().map(|(name, value)| format!("{name}={value}")).collect();
             let shown = shown::RoleVariables { role: role.0, in_database, assignments };
             variables.extend((!set.is_empty()).then_some(shown));
@@ -48,9 +50,10 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
     };
     let created = catalog::schemas(catalog)?.into_iter().map(|(name, _)| name);
     for schema in created.chain(BUILT_IN_SCHEMAS.map(str::to_owned)) {
-        access
-            .schemas
-            .insert(schema.clone(), object_access(Object::Schema(&schema), Privileges::OF_SCHEMAS)?);
+        access.schemas.insert(
+            schema.clone(),
+            object_access(Object::Schema(&schema), Privileges::OF_SCHEMAS)?,
+        );
     }
     for relation in relations {
         let object_access = match relation.is_temporary() {

@@ -1,7 +1,8 @@
 //! What sessions are doing, for those who watch or stop them.
 //!
-//! Each session keeps its own [`Activity`] up to date, under a lock that only a watcher ever contends for. A
-//! gateway knows only its own sessions. The [`SystemMonitor`] gathers the other nodes' [`Report`]s into system tables.
+//! Each session keeps its own [`Activity`] up to date, under a lock that only a watcher ever
+//! contends for. A gateway knows only its own sessions. The [`SystemMonitor`] gathers the other
+//! nodes' [`Report`]s into system tables.
 
 mod registry;
 mod report;
@@ -54,7 +55,11 @@ enum Kind {
 }
 
 impl Activity {
-    pub fn new(identity: Arc<Identity>, interrupt: Arc<Interrupt>, variables: Variables) -> Activity {
+    pub fn new(
+        identity: Arc<Identity>,
+        interrupt: Arc<Interrupt>,
+        variables: Variables,
+    ) -> Activity {
         let (connected, (termination, queueing)) = (now(), Default::default());
         let state = Mutex::new(State {
             idle_status: Some(TransactionStatus::Idle),
@@ -77,7 +82,9 @@ impl Activity {
         self.end_statement(waits);
         let kind = match &*statement.command {
             Command::Select { .. } | Command::CopyTo { .. } => Some(Kind::Query),
-            Command::Change(_) | Command::ModifyingWith(_) | Command::CopyFrom { .. } => Some(Kind::Change),
+            Command::Change(_) | Command::ModifyingWith(_) | Command::CopyFrom { .. } => {
+                Some(Kind::Change)
+            }
             _ => None,
         };
         let (now, state) = (now(), &mut *self.state.lock());
@@ -91,7 +98,8 @@ impl Activity {
         self.state.lock().plan = Some(plan.clone());
     }
 
-    /// A statement's rows are sent after it has been run, so it lasts until whatever the session does next.
+    /// A statement's rows are sent after it has been run, so it lasts until whatever the session
+    /// does next.
     pub fn end_statement(&self, waits: &LatencyHistograms) {
         let state = &mut *self.state.lock();
         state.plan = None;
@@ -106,7 +114,8 @@ impl Activity {
         let state = &mut *self.state.lock();
         if state.idle_status.replace(status) != Some(status) {
             (state.changed, state.variables) = (now(), variables.clone());
-            state.transaction_began = state.transaction_began.filter(|_| status != TransactionStatus::Idle);
+            state.transaction_began =
+                state.transaction_began.filter(|_| status != TransactionStatus::Idle);
         }
     }
 }

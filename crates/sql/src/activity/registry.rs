@@ -49,10 +49,16 @@ impl SessionRegistry {
     ///
     /// A session is added here before other gateways are asked for their counts. So two logins
     /// that race for a role's last connection may both be refused, but are never both admitted.
-    pub async fn register(&self, key: CancelKey, activity: &Arc<Activity>, account: &Account) -> Result<()> {
+    pub async fn register(
+        &self,
+        key: CancelKey,
+        activity: &Arc<Activity>,
+        account: &Account,
+    ) -> Result<()> {
         let role = &account.role.id;
         let too_many = || {
-            SqlState::TOO_MANY_CONNECTIONS.error(format!("too many connections for role \"{}\"", role.name))
+            SqlState::TOO_MANY_CONNECTIONS
+                .error(format!("too many connections for role \"{}\"", role.name))
         };
         let spare = {
             let mut sessions = self.sessions.lock();
@@ -61,8 +67,10 @@ impl SessionRegistry {
                 return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
             }
             let spare = |limit: u32| (limit as usize).checked_sub(count_of(&sessions, role) + 1);
-            let spare =
-                account.connection_limit.map(|limit| spare(limit).ok_or_else(too_many)).transpose()?;
+            let spare = account
+                .connection_limit
+                .map(|limit| spare(limit).ok_or_else(too_many))
+                .transpose()?;
             sessions.insert(key.process_id, (key.secret, activity.clone()));
             spare
         };
@@ -79,7 +87,8 @@ impl SessionRegistry {
         count_of(&self.sessions.lock(), role)
     }
 
-    /// Fails the statement that the session is running, if any, with `57014`. A wrong key does nothing.
+    /// Fails the statement that the session is running, if any, with `57014`. A wrong key does
+    /// nothing.
     pub fn cancel(&self, key: CancelKey) {
         if let Some((secret, activity)) = self.sessions.lock().get(&key.process_id)
             && *secret == key.secret
@@ -112,10 +121,11 @@ impl SessionRegistry {
     /// Whether there is such a session here.
     pub fn apply_signal(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
         let Some(activity) = self.activity(process_id) else { return Ok(false) };
-        if !from.acts_for(&activity.identity.role) || (activity.identity.is_superuser && !from.is_superuser) {
-            return Err(
-                SqlState::INSUFFICIENT_PRIVILEGE.error("permission denied to stop another user's session")
-            );
+        if !from.acts_for(&activity.identity.role)
+            || (activity.identity.is_superuser && !from.is_superuser)
+        {
+            return Err(SqlState::INSUFFICIENT_PRIVILEGE
+                .error("permission denied to stop another user's session"));
         }
         tracing::info!(process_id, terminates, "a session is told to stop");
         if terminates {
@@ -132,11 +142,14 @@ impl LiveSystem for SessionRegistry {
         self.monitor().map(|monitor| monitor.tables(viewer)).unwrap_or_default()
     }
 
-    /// A function cannot await, so for another gateway's session this holds up its thread for a round trip.
+    /// A function cannot await, so for another gateway's session this holds up its thread for a
+    /// round trip.
     fn signal(&self, signal: Signal) -> Result<bool> {
         let is_elsewhere =
             gateway_of(signal.process_id).is_some_and(|gateway| self.host.node != gateway.into());
-        let Some(monitor) = self.monitor().filter(|_| is_elsewhere) else { return self.apply_signal(signal) };
+        let Some(monitor) = self.monitor().filter(|_| is_elsewhere) else {
+            return self.apply_signal(signal);
+        };
         let (sender, receiver) = std::sync::mpsc::channel();
         let wait = || {
             self.host.spawn(async move { drop(sender.send(monitor.signal(signal).await)) });

@@ -86,7 +86,8 @@ impl SessionRegistry {
     /// Shows the text of a statement only if `viewer` acts for its user.
     pub fn report(&self, services: &Services, viewer: &Actor) -> Report {
         let open = services.coordinator().open_transactions().into_iter();
-        let mut open: BTreeMap<_, _> = open.filter_map(|open| Some((open.session?, open))).collect();
+        let mut open: BTreeMap<_, _> =
+            open.filter_map(|open| Some((open.session?, open))).collect();
         let gateway = services.host().node;
         let describe = |activity: &Activity| {
             let (identity, state) = (&activity.identity, activity.state.lock().clone());
@@ -105,7 +106,8 @@ impl SessionRegistry {
                 process_id: identity.process_id,
                 gateway,
                 role: identity.role.clone(),
-                application: application[..application.floor_char_boundary(MAX_TEXT_BYTES)].to_owned(),
+                application: application[..application.floor_char_boundary(MAX_TEXT_BYTES)]
+                    .to_owned(),
                 state: words.to_owned(),
                 is_queued: activity.queueing.is_waiting(),
                 text: if viewer.acts_for(&identity.role) { text } else { HIDDEN_TEXT }.to_owned(),
@@ -121,9 +123,16 @@ impl SessionRegistry {
         Report { gateway, sessions, waits: self.waits.copy() }
     }
 
-    /// The plan of the statement that a session is running, if it has one and `viewer` acts for its user.
-    pub async fn plan_of(&self, services: &Services, process_id: i32, viewer: &Actor) -> Result<Vec<String>> {
-        let activity = self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
+    /// The plan of the statement that a session is running, if it has one and `viewer` acts for its
+    /// user.
+    pub async fn plan_of(
+        &self,
+        services: &Services,
+        process_id: i32,
+        viewer: &Actor,
+    ) -> Result<Vec<String>> {
+        let activity =
+            self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
         let Some(plan) = activity.and_then(|activity| activity.state.lock().plan.clone()) else {
             return Ok(Vec::new());
         };

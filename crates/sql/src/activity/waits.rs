@@ -49,8 +49,9 @@ impl Histogram {
 
     /// Each bucket's bound in seconds, and the count that is in it alone.
     pub fn buckets(&self) -> Vec<(f64, u64)> {
-        let bound =
-            |at| if at + 1 == BUCKETS { f64::INFINITY } else { (FIRST_BOUND_MICROS << at) as f64 / 1e6 };
+        let bound = |at| {
+            if at + 1 == BUCKETS { f64::INFINITY } else { (FIRST_BOUND_MICROS << at) as f64 / 1e6 }
+        };
         self.counts.iter().enumerate().map(|(at, count)| (bound(at), count.load(Relaxed))).collect()
     }
 

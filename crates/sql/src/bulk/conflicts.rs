@@ -7,8 +7,8 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, ExprFuncBuilder, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, WindowFrame, WindowFrameBound,
-    WindowFrameUnits, ident, lit, when,
+    Expr, ExprFuncBuilder, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, WindowFrame,
+    WindowFrameBound, WindowFrameUnits, ident, lit, when,
 };
 use understudy_dialect::{BoundQuery, Result, SqlError, Typed, sort_key};
 use understudy_query::{new_row_id, require};
@@ -40,8 +40,10 @@ pub fn numbered(state: &SessionState, rows: LogicalPlan, are_ordered: bool) -> R
         columns.push(new_row_id());
         return project(rows, columns);
     }
-    let number = Expr::from(WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new()));
-    columns.push(datafusion::logical_expr::cast(ident("ordinal"), arrow::datatypes::DataType::Int64));
+    let number =
+        Expr::from(WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new()));
+    columns
+        .push(datafusion::logical_expr::cast(ident("ordinal"), arrow::datatypes::DataType::Int64));
     project(LogicalPlanBuilder::new(rows).window([number.alias("ordinal")])?.build()?, columns)
 }
 
@@ -50,7 +52,10 @@ impl Conflicts {
     pub fn with_comparable_keys(&self, query: BoundQuery) -> Result<LogicalPlan> {
         let mut columns = columns_of(&query.plan);
         for &KeyColumn { position, .. } in self.arbiters.iter().flatten() {
-            let value = Typed { expr: columns[position].clone(), sql_type: query.columns[position].sql_type };
+            let value = Typed {
+                expr: columns[position].clone(),
+                sql_type: query.columns[position].sql_type,
+            };
             columns[position] = sort_key(&value)?;
         }
         project(query.plan, columns)
@@ -59,8 +64,8 @@ impl Conflicts {
     /// For `DO NOTHING`: drops each row that conflicts with an earlier row that is itself inserted.
     ///
     /// With several arbiters that is a chain of questions, since a row that loses under one arbiter
-    /// frees its key under another. Each round drops the rows that conflict with a certain winner. A
-    /// chain that outlasts the rounds is refused, not guessed at.
+    /// frees its key under another. Each round drops the rows that conflict with a certain winner.
+    /// A chain that outlasts the rounds is refused, not guessed at.
     pub fn keep_first(&self, state: &SessionState, mut rows: LogicalPlan) -> Result<LogicalPlan> {
         let columns = columns_of(&rows);
         let rounds = match self.arbiters.len() {
@@ -74,8 +79,10 @@ impl Conflicts {
             let mut plan = plan.project(columns.iter().cloned().chain([is_first.alias("wins")]))?;
             let mut may_win = lit(true);
             for (nth, key) in self.arbiters.iter().enumerate() {
-                let any =
-                    WindowFunction::new(state.aggregate_functions()["bool_or"].clone(), vec![ident("wins")]);
+                let any = WindowFunction::new(
+                    state.aggregate_functions()["bool_or"].clone(),
+                    vec![ident("wins")],
+                );
                 let is_taken = Expr::from(any).partition_by(values_of(key, &columns)).build()?;
                 plan = plan.window([is_taken.alias(format!("taken {nth}"))])?;
                 may_win = may_win.and(is_exempt(key, &columns).or(!ident(format!("taken {nth}"))));
@@ -90,12 +97,17 @@ impl Conflicts {
         Ok(plan.filter(is_kept)?.project(columns)?.build()?)
     }
 
-    /// For `DO UPDATE`: fails if a row conflicts with an earlier one for which `acts` holds, and which
-    /// has therefore been inserted or has updated the row that both conflict with.
-    pub fn refuse_repeats(&self, state: &SessionState, rows: LogicalPlan, acts: Expr) -> Result<LogicalPlan> {
+    /// For `DO UPDATE`: fails if a row conflicts with an earlier one for which `acts` holds, and
+    /// which has therefore been inserted or has updated the row that both conflict with.
+    pub fn refuse_repeats(
+        &self,
+        state: &SessionState,
+        rows: LogicalPlan,
+        acts: Expr,
+    ) -> Result<LogicalPlan> {
         let columns = columns_of(&rows);
-        let mut plan =
-            LogicalPlanBuilder::new(rows).project(columns.iter().cloned().chain([acts.alias("acts")]))?;
+        let mut plan = LogicalPlanBuilder::new(rows)
+            .project(columns.iter().cloned().chain([acts.alias("acts")]))?;
         let mut is_first = lit(true);
         for (nth, key) in self.arbiters.iter().enumerate() {
             let [start, end] =
@@ -110,7 +122,8 @@ impl Conflicts {
                 end,
             ));
             plan = plan.window([earlier.build()?.alias(format!("earlier {nth}"))])?;
-            is_first = is_first.and(is_exempt(key, &columns).or(ident(format!("earlier {nth}")).eq(lit(0))));
+            is_first = is_first
+                .and(is_exempt(key, &columns).or(ident(format!("earlier {nth}")).eq(lit(0))));
         }
         Ok(plan.filter(or_fail(is_first, affected_twice(UPSERT)))?.project(columns)?.build()?)
     }
@@ -122,14 +135,20 @@ impl Conflicts {
     }
 
     /// Also returns the condition that no earlier row conflicts with a row.
-    fn ranked(&self, state: &SessionState, rows: LogicalPlan) -> Result<(LogicalPlanBuilder, Expr)> {
+    fn ranked(
+        &self,
+        state: &SessionState,
+        rows: LogicalPlan,
+    ) -> Result<(LogicalPlanBuilder, Expr)> {
         let columns = columns_of(&rows);
         let (mut plan, mut is_first) = (LogicalPlanBuilder::new(rows), lit(true));
         for (nth, key) in self.arbiters.iter().enumerate() {
-            let number = WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new());
+            let number =
+                WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new());
             let place = self.over(number, key, &columns);
             plan = plan.window([place.build()?.alias(format!("place {nth}"))])?;
-            is_first = is_first.and(is_exempt(key, &columns).or(ident(format!("place {nth}")).eq(lit(1))));
+            is_first =
+                is_first.and(is_exempt(key, &columns).or(ident(format!("place {nth}")).eq(lit(1))));
         }
         Ok((plan, is_first))
     }

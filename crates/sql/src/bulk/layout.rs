@@ -1,14 +1,16 @@
 //! From the result of a lowered query to the rows that are written.
 //!
-//! The plans here end in the same columns: the new row, checked against the table's constraints; then, as
-//! needed, what `RETURNING` carries from other tables, the old key, a flag for each kind of write, and
-//! what a [`Transition`] needs.
+//! The plans here end in the same columns: the new row, checked against the table's constraints;
+//! then, as needed, what `RETURNING` carries from other tables, the old key, a flag for each kind
+//! of write, and what a [`Transition`] needs.
 
 use std::sync::Arc;
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{Case, WindowFunction};
-use datafusion::logical_expr::{Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use datafusion::logical_expr::{
+    Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit,
+};
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlType, packed};
 use understudy_query::{Output, new_row_id, require};
 use understudy_rows::ColumnId;
@@ -117,8 +119,12 @@ impl Lowered {
     ) -> Result<Lowered> {
         let key = &table.shape.key;
         let old = columns_of(&selected.plan);
-        let moves = |arm: &SelectedArm| matches!(arm, SelectedArm::Update(set) if set.iter().any(|(at, _)| key.contains(at)));
-        let needs_row = returning.is_some() || selected.arms.iter().any(|arm| !arm.values().is_empty());
+        let moves = |arm: &SelectedArm| {
+            matches!(arm, SelectedArm::Update(set)
+                if set.iter().any(|(at, _)| key.contains(at)))
+        };
+        let needs_row =
+            returning.is_some() || selected.arms.iter().any(|arm| !arm.values().is_empty());
         let width = if needs_row { table.columns.len() } else { 0 };
         let mut columns: Vec<Expr> =
             (0..width).map(|position| selected.new_value(&table, &old, position)).collect();
@@ -136,7 +142,8 @@ impl Lowered {
             };
             if selected.arms.iter().any(takes) {
                 let when = selected.is_in(&old, takes).map(|flag| append(&mut columns, [flag])[0]);
-                let columns = if action == BulkAction::Delete { old_key.clone() } else { row.clone() };
+                let columns =
+                    if action == BulkAction::Delete { old_key.clone() } else { row.clone() };
                 outputs.push(Output { action, columns, when });
             }
         }
@@ -144,7 +151,8 @@ impl Lowered {
         let referenced = selected.columns_acted_on(compiler.scope, &table)?;
         let transition = (!referenced.is_empty()).then(|| {
             let is_delete = |arm: &SelectedArm| matches!(arm, SelectedArm::Delete);
-            let is_deleted = selected.is_in(&old, is_delete).unwrap_or(lit(is_delete(&selected.arms[0])));
+            let is_deleted =
+                selected.is_in(&old, is_delete).unwrap_or(lit(is_delete(&selected.arms[0])));
             let mut positions = append(&mut columns, [is_deleted]);
             for position in referenced.iter().map(|&id| table.definition.position_of(id)) {
                 let value = packed(old[position].clone(), table.columns[position].sql_type);
@@ -167,7 +175,8 @@ impl Lowered {
         }
         let mut plan = project(plan, columns)?;
         let moves_keys = selected.arms.iter().any(moves);
-        // A slice ignores a second change of a row, which is enough unless the rows are used for more.
+        // A slice ignores a second change of a row, which is enough unless the rows are used for
+        // more.
         if repeated_key == RepeatedKey::ChangeOnce
             && (moves_keys || returning.is_some() || transition.is_some())
         {
@@ -178,7 +187,8 @@ impl Lowered {
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
-            is_arbitrated_by_key: repeated_key == RepeatedKey::Fail(UPSERT) && selected.conflicts.is_none(),
+            is_arbitrated_by_key: repeated_key == RepeatedKey::Fail(UPSERT)
+                && selected.conflicts.is_none(),
             transition,
             table,
             outputs,
@@ -206,9 +216,9 @@ impl Selected {
                 SelectedArm::Delete => key.on_delete != ReferentialAction::NoAction,
                 SelectedArm::Update(set) => {
                     key.on_update != ReferentialAction::NoAction
-                        && set
-                            .iter()
-                            .any(|&(at, _)| key.referenced.contains(&table.definition.columns[at].id))
+                        && set.iter().any(|&(at, _)| {
+                            key.referenced.contains(&table.definition.columns[at].id)
+                        })
                 }
                 SelectedArm::Insert(_) | SelectedArm::Nothing => false,
             };
@@ -273,10 +283,11 @@ pub fn whole_rows(
     project(given, (0..table.columns.len()).map(column).collect::<Result<_>>()?)
 }
 
-/// Makes a plan that starts with a row of the table fail where the values at `assigned` break a constraint.
+/// Makes a plan that starts with a row of the table fail where the values at `assigned` break a
+/// constraint.
 ///
-/// The tests wrap a column instead of being a filter, which the optimizer could move below a join, to rows
-/// that would never have been written.
+/// The tests wrap a column instead of being a filter, which the optimizer could move below a join,
+/// to rows that would never have been written.
 pub fn checked(
     compiler: &mut Compiler,
     table: &Table,
@@ -290,8 +301,8 @@ pub fn checked(
     for (own, column) in table.definition.columns.iter().zip(&mut columns) {
         *column = own.precision.into_iter().fold(column.clone(), understudy_dialect::rounded);
     }
-    let not_null =
-        (0..table.columns.len()).filter(|at| table.definition.columns[*at].not_null && assigned.contains(at));
+    let not_null = (0..table.columns.len())
+        .filter(|at| table.definition.columns[*at].not_null && assigned.contains(at));
     let mut tests: Vec<(Expr, SqlError)> = not_null
         .map(|position| (columns[position].clone().is_not_null(), table.null_violation(position)))
         .collect();
@@ -311,25 +322,31 @@ pub fn checked(
     } else {
         table.shape.key.clone()
     };
-    let naming =
-        naming.into_iter().filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
+    let naming = naming
+        .into_iter()
+        .filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
     let naming: Vec<_> = naming.map(|at| (&*table.columns[at].name, columns[at].clone())).collect();
-    // The planner can only tell where rows already are from distribution columns that are left as they were.
-    let wrapped = (0..table.columns.len()).find(|at| !table.shape.distribution.contains(at)).unwrap_or(0);
+    // The planner can only tell where rows already are from distribution columns that are left as
+    // they were.
+    let wrapped =
+        (0..table.columns.len()).find(|at| !table.shape.distribution.contains(at)).unwrap_or(0);
     columns[wrapped] = require(columns[wrapped].clone(), tests, naming);
     project(rows, columns)
 }
 
 fn one_for_each(state: &SessionState, rows: LogicalPlan, key: &[usize]) -> Result<LogicalPlan> {
     let columns = columns_of(&rows);
-    let row_number =
-        state.window_functions().get("row_number").ok_or_else(|| SqlError::internal("no row_number"))?;
+    let row_number = state
+        .window_functions()
+        .get("row_number")
+        .ok_or_else(|| SqlError::internal("no row_number"))?;
     let place = Expr::from(WindowFunction::new(row_number.clone(), Vec::new()))
         .partition_by(key.iter().map(|&position| columns[position].clone()).collect())
         .build()?;
 
-    let first =
-        LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(ident("place").eq(lit(1)))?;
+    let first = LogicalPlanBuilder::new(rows)
+        .window([place.alias("place")])?
+        .filter(ident("place").eq(lit(1)))?;
     Ok(first.project(columns)?.build()?)
 }
 
@@ -354,6 +371,7 @@ pub(super) fn column_at(position: usize) -> Expr {
 }
 
 pub fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
-    let named = columns.into_iter().enumerate().map(|(position, column)| column.alias(name_at(position)));
+    let named =
+        columns.into_iter().enumerate().map(|(position, column)| column.alias(name_at(position)));
     Ok(LogicalPlanBuilder::new(input).project(named)?.build()?)
 }

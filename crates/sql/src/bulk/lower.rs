@@ -1,9 +1,10 @@
 //! From `INSERT`, `UPDATE`, `DELETE` and `MERGE` to one `SELECT`.
 //!
-//! All but a plain `INSERT` are taken as a `MERGE`: a join that finds the table's rows, and a list of arms of
-//! which each row takes the first that applies. `UPDATE` and `DELETE` have a single arm. `ON CONFLICT` joins
-//! the proposed rows to the table by key, and adds an arm that inserts those with no match. The query selects
-//! the old row, the number of its arm, and each arm's new values, which are computed only for its own rows.
+//! All but a plain `INSERT` are taken as a `MERGE`: a join that finds the table's rows, and a list
+//! of arms of which each row takes the first that applies. `UPDATE` and `DELETE` have a single arm.
+//! `ON CONFLICT` joins the proposed rows to the table by key, and adds an arm that inserts those
+//! with no match. The query selects the old row, the number of its arm, and each arm's new values,
+//! which are computed only for its own rows.
 
 use std::sync::Arc;
 
@@ -42,19 +43,29 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     };
     match &change.action {
         Action::Insert { columns, overrides, source, conflict } => {
-            let rows = proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
-            let Some(targets::Arbitration { arm, arbiters }) =
-                targets::arbitration(&mut compiler.planner, (&table, &change.alias), conflict.as_ref())?
+            let rows =
+                proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
+            let Some(targets::Arbitration { arm, arbiters }) = targets::arbitration(
+                &mut compiler.planner,
+                (&table, &change.alias),
+                conflict.as_ref(),
+            )?
             else {
-                let returning =
-                    Returning::bind(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
+                let returning = Returning::bind(
+                    compiler,
+                    &change.returning,
+                    &[(&change.alias, &table.columns)],
+                )?;
                 return Lowered::inserting(compiler, table, rows, returning);
             };
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
-            let mut rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
-            let (mut columns, does_nothing) = (table.columns.clone(), matches!(arm.effect, Effect::Nothing));
+            let mut rows =
+                checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
+            let (mut columns, does_nothing) =
+                (table.columns.clone(), matches!(arm.effect, Effect::Nothing));
             let is_source_ordered = source.as_deref().is_none_or(has_order);
-            // A slice itself notices two changes of one primary key, but not a row that `WHERE` passes over.
+            // A slice itself notices two changes of one primary key, but not a row that `WHERE`
+            // passes over.
             let compares_rows = does_nothing
                 || !matches!(arbiters[..], [Arbiter::PrimaryKey])
                 || (arm.condition.is_some() && is_source_ordered);
@@ -83,13 +94,15 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             };
             let condition = build::all(others.iter().map(is_free).collect::<Result<Vec<_>>>()?);
 
-            let values = table.positions(&[])?.into_iter().map(|at| table.column_at(EXCLUDED, at)).collect();
+            let values =
+                table.positions(&[])?.into_iter().map(|at| table.column_at(EXCLUDED, at)).collect();
             let insert = Arm {
                 matched: false,
                 condition: None,
                 effect: Effect::Insert { columns: Vec::new(), values },
             };
-            let repeated_key = if does_nothing { RepeatedKey::InsertOne } else { RepeatedKey::Fail(UPSERT) };
+            let repeated_key =
+                if does_nothing { RepeatedKey::InsertOne } else { RepeatedKey::Fail(UPSERT) };
             Lowering {
                 arbiters: if compares_rows { arbiters } else { Vec::new() },
                 is_source_ordered,
@@ -108,8 +121,12 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             )
         }
         Action::Merge { source, on, arms } => {
-            let from =
-                build::join((**source).clone(), target, on.clone(), arms.iter().any(|arm| !arm.matched));
+            let from = build::join(
+                (**source).clone(),
+                target,
+                on.clone(),
+                arms.iter().any(|arm| !arm.matched),
+            );
             for arm in arms {
                 if let Effect::Insert { columns, values } = &arm.effect {
                     targets::leave_generated(
@@ -134,7 +151,8 @@ fn has_order(query: &ast::Query) -> bool {
             }
             body = left;
         }
-        matches!(body, ast::SetExpr::Values(_)) || body.as_select().is_some_and(|it| it.from.is_empty())
+        matches!(body, ast::SetExpr::Values(_))
+            || body.as_select().is_some_and(|it| it.from.is_empty())
     }
     query.order_by.is_some() || is_list(&query.body)
 }
@@ -182,7 +200,8 @@ fn proposed_rows(
     whole_rows(compiler, table, planned.plan, &pattern)
 }
 
-/// An arm for rows with no match cannot see the target, so a name that both tables have is the source's.
+/// An arm for rows with no match cannot see the target, so a name that both tables have is the
+/// source's.
 fn without_target(mut arm: Arm, table: &Table, source: &ast::TableWithJoins) -> Arm {
     let source_name = match &source.relation {
         ast::TableFactor::Derived { alias: Some(alias), .. }
@@ -191,12 +210,18 @@ fn without_target(mut arm: Arm, table: &Table, source: &ast::TableWithJoins) -> 
         }
         _ => build::plain_table(source).map(|(_, alias)| alias),
     };
-    if let (false, Some(source_name)) = (arm.matched, source_name.filter(|_| source.joins.is_empty())) {
-        let values =
-            if let Effect::Insert { values, .. } = &mut arm.effect { &mut values[..] } else { &mut [] };
+    if let (false, Some(source_name)) =
+        (arm.matched, source_name.filter(|_| source.joins.is_empty()))
+    {
+        let values = if let Effect::Insert { values, .. } = &mut arm.effect {
+            &mut values[..]
+        } else {
+            &mut []
+        };
         for expr in values.iter_mut().chain(&mut arm.condition) {
             build::replace_columns(expr, |qualifier, name| {
-                (qualifier.is_none() && table.find(name).is_some()).then(|| build::column(&source_name, name))
+                (qualifier.is_none() && table.find(name).is_some())
+                    .then(|| build::column(&source_name, name))
             });
         }
     }
@@ -245,11 +270,14 @@ impl Lowering<'_> {
         let arm_number = arm_number.map(|number| list.push(number, None));
         let conflicts = self.select_conflicts(&mut list)?;
         let first_carried = list.items.len();
-        let returning = self.change.returning.iter().map(|item| self.carry(item, first_carried, &mut list));
+        let returning =
+            self.change.returning.iter().map(|item| self.carry(item, first_carried, &mut list));
         let returning: Vec<_> = returning.collect::<Result<_>>()?;
 
-        let query =
-            build::within(self.change.with.as_ref(), build::select(list.items, self.from, self.condition));
+        let query = build::within(
+            self.change.with.as_ref(),
+            build::select(list.items, self.from, self.condition),
+        );
         let planned = compiler.planner.assignments(self.change.verb(), &query, &list.targets)?;
         let carried = planned.columns[first_carried..].iter().enumerate();
         let carried: Vec<_> = carried
@@ -275,21 +303,25 @@ impl Lowering<'_> {
             return Ok(None);
         }
         let ordinal = list.push(build::hidden_column(EXCLUDED, ORDINAL), None);
-        let mut conflicts = Conflicts { arbiters: Vec::new(), ordinal, are_ordered: self.is_source_ordered };
+        let mut conflicts =
+            Conflicts { arbiters: Vec::new(), ordinal, are_ordered: self.is_source_ordered };
         for arbiter in &self.arbiters {
             let select = |(part, nulls_are_distinct)| KeyColumn {
                 position: list.push(part, None),
                 nulls_are_distinct,
             };
-            conflicts.arbiters.push(arbiter.key(&self.table, EXCLUDED)?.into_iter().map(select).collect());
+            conflicts
+                .arbiters
+                .push(arbiter.key(&self.table, EXCLUDED)?.into_iter().map(select).collect());
         }
         Ok(Some(conflicts))
     }
 
     /// Null for a row that no arm takes. Not needed where one arm takes all.
     fn arm_number(&self) -> Option<Expr> {
-        if let [Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete }] =
-            self.arms[..]
+        if let [
+            Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete },
+        ] = self.arms[..]
         {
             return None;
         }
@@ -301,18 +333,28 @@ impl Lowering<'_> {
             } else {
                 Expr::IsNull(key_column.clone())
             };
-            let applies =
-                arm.condition.clone().map_or(side.clone(), |condition| build::case([(side, condition)]));
+            let applies = arm
+                .condition
+                .clone()
+                .map_or(side.clone(), |condition| build::case([(side, condition)]));
             (applies, build::number(number))
         };
         // Each of the arms' values asks for it again.
-        Some(understudy_dialect::computed_once(build::case(self.arms.iter().enumerate().map(branch))))
+        Some(understudy_dialect::computed_once(build::case(
+            self.arms.iter().enumerate().map(branch),
+        )))
     }
 
-    fn select_arm(&self, arm: &Arm, number: Option<(&Expr, usize)>, list: &mut List) -> Result<SelectedArm> {
+    fn select_arm(
+        &self,
+        arm: &Arm,
+        number: Option<(&Expr, usize)>,
+        list: &mut List,
+    ) -> Result<SelectedArm> {
         let table = &self.table;
         let mut select = |(position, value): (usize, Expr)| {
-            // A literal or parameter must stay bare to take the column's type, and a column cannot fail.
+            // A literal or parameter must stay bare to take the column's type, and a column cannot
+            // fail.
             let is_bare = matches!(build::unnested(&value), Expr::Value(_))
                 || build::column_reference(&value).is_some();
             let guarded = match number.filter(|_| !is_bare) {
@@ -327,22 +369,30 @@ impl Lowering<'_> {
         Ok(match &arm.effect {
             Effect::Nothing => SelectedArm::Nothing,
             Effect::Delete => SelectedArm::Delete,
-            Effect::Update(written) => {
-                SelectedArm::Update(targets::assigned(table, written)?.into_iter().map(select).collect())
-            }
+            Effect::Update(written) => SelectedArm::Update(
+                targets::assigned(table, written)?.into_iter().map(select).collect(),
+            ),
             Effect::Insert { columns, values } => {
                 let pattern = RowPattern::new(table, columns, values.len())?;
                 let row = pattern.complete(values)?.cloned().enumerate();
                 SelectedArm::Insert(
-                    row.filter(|(position, _)| Some(*position) != table.row_id()).map(&mut select).collect(),
+                    row.filter(|(position, _)| Some(*position) != table.row_id())
+                        .map(&mut select)
+                        .collect(),
                 )
             }
         })
     }
 
-    /// `RETURNING` sees the new row, so it is computed after the query. This adds to the query's list the
-    /// columns that an item takes from the other tables, and makes the item take them from there.
-    fn carry(&self, item: &SelectItem, first_carried: usize, list: &mut List) -> Result<SelectItem> {
+    /// `RETURNING` sees the new row, so it is computed after the query. This adds to the query's
+    /// list the columns that an item takes from the other tables, and makes the item take them from
+    /// there.
+    fn carry(
+        &self,
+        item: &SelectItem,
+        first_carried: usize,
+        list: &mut List,
+    ) -> Result<SelectItem> {
         let has_others = match &self.change.action {
             Action::Insert { .. } => false,
             Action::Search { from, .. } => !from.is_empty(),
@@ -354,9 +404,10 @@ impl Lowering<'_> {
                 (expr.clone(), build::ident(&understudy_dialect::column_name(&expr)))
             }
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias),
-            SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _)
-                if understudy_dialect::name_parts(&name) == [&*self.change.alias] =>
-            {
+            SelectItem::QualifiedWildcard(
+                ast::SelectItemQualifiedWildcardKind::ObjectName(name),
+                _,
+            ) if understudy_dialect::name_parts(&name) == [&*self.change.alias] => {
                 return Ok(item.clone());
             }
             _ => return Err(SqlError::unsupported("RETURNING all the columns of a joined table")),
@@ -367,7 +418,10 @@ impl Lowering<'_> {
                 None if self.table.find(name).is_none() => Expr::Identifier(build::ident(name)),
                 _ => return None,
             };
-            Some(build::hidden_column(CARRIED, &(list.push(other, None) - first_carried).to_string()))
+            Some(build::hidden_column(
+                CARRIED,
+                &(list.push(other, None) - first_carried).to_string(),
+            ))
         });
         Ok(SelectItem::ExprWithAlias { expr, alias })
     }

@@ -86,6 +86,7 @@ fn label(index: usize) -> String {
 }
 
 pub fn described(columns: Vec<ResultColumn>) -> Vec<RelationColumn> {
-    let described = |ResultColumn { name, sql_type }| RelationColumn { name, sql_type, hidden: false };
+    let described =
+        |ResultColumn { name, sql_type }| RelationColumn { name, sql_type, hidden: false };
     columns.into_iter().map(described).collect()
 }

@@ -19,7 +19,11 @@ pub struct Returning {
 
 impl Returning {
     /// `None` for an empty list. The columns of `tables` are the first of the lowered plan's.
-    pub fn bind(compiler: &mut Compiler, items: &[SelectItem], tables: &Tables) -> Result<Option<Returning>> {
+    pub fn bind(
+        compiler: &mut Compiler,
+        items: &[SelectItem],
+        tables: &Tables,
+    ) -> Result<Option<Returning>> {
         let (mut columns, mut exprs) = (Vec::new(), Vec::new());
         for (name, expr) in named_items(items, tables)? {
             let bound = compiler.planner.expression(&expr, tables, None)?;
@@ -44,8 +48,13 @@ impl Returning {
     }
 }
 
-/// Replaces each column in an expression that was bound over `tables`, given its position among theirs.
-pub(super) fn by_position(expr: Expr, tables: &Tables, column: impl Fn(usize) -> Expr) -> Result<Expr> {
+/// Replaces each column in an expression that was bound over `tables`, given its position among
+/// theirs.
+pub(super) fn by_position(
+    expr: Expr,
+    tables: &Tables,
+    column: impl Fn(usize) -> Expr,
+) -> Result<Expr> {
     let replaced = expr.transform_up(|expr| match &expr {
         Expr::Column(used) => Ok(Transformed::yes(column(locate(tables, used)?.0))),
         _ => Ok(Transformed::no(expr)),

@@ -24,7 +24,8 @@ impl BulkWrite {
         // A plain `DELETE` gives only keys.
         let has_rows = lowered.returning.is_some()
             || lowered.outputs.iter().any(|output| output.action != BulkAction::Delete);
-        let plan = if has_rows { lowered.table.pack(lowered.plan.clone())? } else { lowered.plan.clone() };
+        let plan =
+            if has_rows { lowered.table.pack(lowered.plan.clone())? } else { lowered.plan.clone() };
         Ok(BulkWrite { query: Query::optimize(state, &plan)?, lowered })
     }
 

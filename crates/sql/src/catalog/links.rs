@@ -1,4 +1,5 @@
-//! What the catalog stores of the things that tie a row to others: indexes, foreign keys and sequences.
+//! What the catalog stores of the things that tie a row to others: indexes, foreign keys and
+//! sequences.
 
 use serde::{Deserialize, Serialize};
 use understudy_dialect::{SqlText, SqlType};
@@ -58,7 +59,11 @@ impl Index {
 
     /// Its columns, if it holds those of every row and nothing computed.
     pub fn plain_columns(&self) -> Option<Vec<ColumnId>> {
-        self.keys.iter().map(IndexKey::column).collect::<Option<_>>().filter(|_| self.predicate.is_none())
+        self.keys
+            .iter()
+            .map(IndexKey::column)
+            .collect::<Option<_>>()
+            .filter(|_| self.predicate.is_none())
     }
 }
 

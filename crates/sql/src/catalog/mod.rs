@@ -9,11 +9,12 @@
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
-//! Roles and rights have entries too, as do counters: see [`access`](crate::access) and [`sequences`](crate::sequences).
+//! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
+//! [`sequences`](crate::sequences).
 //!
-//! A name is an entry of its own so that a view can follow a table through a rename, and so that two
-//! transactions that take one name conflict. Temporary relations are here too, in a schema for each session,
-//! which makes them transactional like any other.
+//! A name is an entry of its own so that a view can follow a table through a rename, and so that
+//! two transactions that take one name conflict. Temporary relations are here too, in a schema for
+//! each session, which makes them transactional like any other.
 
 mod links;
 mod objects;
@@ -30,7 +31,8 @@ use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
 pub use objects::{
-    Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition, rename_columns,
+    Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition,
+    rename_columns,
 };
 pub use packing::stored_value;
 pub use table::{Table, as_known};
@@ -39,7 +41,8 @@ pub use view_options::ViewOptions;
 pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 
 /// These exist without an entry, and cannot be dropped.
-pub const BUILT_IN_SCHEMAS: [&str; 4] = ["public", "pg_catalog", "information_schema", "understudy"];
+pub const BUILT_IN_SCHEMAS: [&str; 4] =
+    ["public", "pg_catalog", "information_schema", "understudy"];
 
 pub fn schema_key(schema: &str) -> String {
     format!("schema/{}", quote_identifier(schema))
@@ -71,7 +74,8 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
 }
 
-/// Every relation. The transaction is not taken to rely on these, or on those of the next four functions.
+/// Every relation. The transaction is not taken to rely on these, or on those of the next four
+/// functions.
 pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
     catalog.scan("relation/").map(|(_, entry)| decode(&entry.value)).collect()
 }
@@ -83,10 +87,14 @@ pub fn relations_in(catalog: &Catalog, schema: &str) -> Result<Vec<Relation>> {
 }
 
 /// The relations of the temporary schemas that `is_wanted` accepts.
-pub fn temporary_relations(catalog: &Catalog, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Relation>> {
+pub fn temporary_relations(
+    catalog: &Catalog,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<Vec<Relation>> {
     // A temporary schema's name needs no quotes, so it ends at the key's first dot.
-    let is_in_wanted =
-        |key: &str| key["name/".len()..].split_once('.').is_some_and(|(schema, _)| is_wanted(schema));
+    let is_in_wanted = |key: &str| {
+        key["name/".len()..].split_once('.').is_some_and(|(schema, _)| is_wanted(schema))
+    };
     let prefix = format!("name/{TEMPORARY_PREFIX}");
     let names = catalog.scan(&prefix).filter(|(key, _)| is_in_wanted(key));
     names.map(|(_, name)| relation(catalog, decode(&name.value)?)).collect()
@@ -95,14 +103,17 @@ pub fn temporary_relations(catalog: &Catalog, is_wanted: impl Fn(&str) -> bool) 
 /// The views, materialized or not, whose queries name a relation.
 pub fn views_of(catalog: &Catalog, used: Oid) -> Result<Vec<Relation>> {
     let prefix = uses_prefix(used);
-    let view = |key: &str| relation(catalog, Oid(key[prefix.len()..].parse().map_err(SqlError::internal)?));
+    let view = |key: &str| {
+        relation(catalog, Oid(key[prefix.len()..].parse().map_err(SqlError::internal)?))
+    };
     catalog.scan(&prefix).map(|(key, _)| view(key)).collect()
 }
 
 /// Every sequence. Entries that own rows are tables, and are passed over without being decoded.
 pub fn sequences(catalog: &Catalog) -> Result<Vec<Relation>> {
     let rowless = catalog.scan("relation/").filter(|(_, entry)| entry.table.is_none());
-    let mut relations = rowless.map(|(_, entry)| decode(&entry.value)).collect::<Result<Vec<Relation>>>()?;
+    let mut relations =
+        rowless.map(|(_, entry)| decode(&entry.value)).collect::<Result<Vec<Relation>>>()?;
     relations.retain(|relation| relation.sequence().is_some());
     Ok(relations)
 }
@@ -158,13 +169,16 @@ pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option
 /// Those of an object and of its columns.
 pub fn remove_comments(transaction: &mut Transaction, oid: Oid) {
     let prefix = comment_key(Subject::Object(oid));
-    let keys: Vec<_> = transaction.catalog().scan(&prefix).map(|(key, _)| key.to_string()).collect();
+    let keys: Vec<_> =
+        transaction.catalog().scan(&prefix).map(|(key, _)| key.to_string()).collect();
     keys.into_iter().for_each(|key| transaction.change_catalog(key, None));
 }
 
 pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
-    transaction
-        .change_catalog(schema_key(schema), Some(CatalogEntry { value: codec::encode(&oid), table: None }));
+    transaction.change_catalog(
+        schema_key(schema),
+        Some(CatalogEntry { value: codec::encode(&oid), table: None }),
+    );
 }
 
 /// Adds a relation, or changes one that keeps its name.
@@ -185,7 +199,11 @@ pub fn store(transaction: &mut Transaction, relation: &Relation) {
 }
 
 pub fn remove(transaction: &mut Transaction, relation: &Relation) {
-    transaction.change_catalog_for(audience(relation), name_key(&relation.schema, &relation.name), None);
+    transaction.change_catalog_for(
+        audience(relation),
+        name_key(&relation.schema, &relation.name),
+        None,
+    );
     transaction.change_catalog_for(audience(relation), relation_key(relation.oid), None);
     set_uses(transaction, relation, None);
 }
@@ -208,8 +226,10 @@ fn audience(relation: &Relation) -> Audience {
 /// Gives a table other rows, and changes nothing else about it.
 pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
     let audience = if relation.is_temporary() { Audience::OwnSession } else { Audience::Users };
-    let entry =
-        CatalogEntry { value: codec::encode(relation), table: relation.table().map(|table| table.id) };
+    let entry = CatalogEntry {
+        value: codec::encode(relation),
+        table: relation.table().map(|table| table.id),
+    };
     transaction.change_catalog_for(audience, relation_key(relation.oid), Some(entry));
 }
 

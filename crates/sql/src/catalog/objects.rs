@@ -1,14 +1,16 @@
 //! What the catalog stores of a table or a view.
 //!
-//! Expressions and queries are stored as text, beside the names that their columns and tables had when they
-//! were written. They are bound by those names ever after, so a rename rewrites nothing, and a column added
-//! later never appears in an old view's `*`. Their literals are fixed too (`scope/stored_sql.rs`).
+//! Expressions and queries are stored as text, beside the names that their columns and tables had
+//! when they were written. They are bound by those names ever after, so a rename rewrites nothing,
+//! and a column added later never appears in an old view's `*`. Their literals are fixed too
+//! (`scope/stored_sql.rs`).
 
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use understudy_dialect::{
-    self as dialect, Result, SqlError, SqlState, SqlText, SqlType, ast, identifier, quote_identifier,
+    self as dialect, Result, SqlError, SqlState, SqlText, SqlType, ast, identifier,
+    quote_identifier,
 };
 use understudy_rows::{ColumnId, TableId, Value};
 
@@ -51,7 +53,8 @@ pub struct TableDefinition {
     pub id: TableId,
     pub columns: Vec<ColumnDefinition>,
     pub next_column: ColumnId,
-    /// The name of the primary key's constraint. A table without one has a hidden column in its key.
+    /// The name of the primary key's constraint. A table without one has a hidden column in its
+    /// key.
     pub key_name: Option<String>,
     pub key: Vec<ColumnId>,
     pub distribution: Vec<ColumnId>,
@@ -148,7 +151,9 @@ impl Relation {
     pub fn expect_kind(&self, kind: Kind) -> Result<()> {
         match self.kind() == kind {
             true => Ok(()),
-            false => Err(SqlState::WRONG_OBJECT_TYPE.error(format!("\"{}\" is not a {kind}", self.name))),
+            false => {
+                Err(SqlState::WRONG_OBJECT_TYPE.error(format!("\"{}\" is not a {kind}", self.name)))
+            }
         }
     }
 
@@ -212,7 +217,8 @@ impl TableDefinition {
     pub fn unique_sets(&self) -> impl Iterator<Item = (&str, Vec<ColumnId>)> {
         let unique = self.indexes.iter().filter(|index| index.is_unique());
         let key = self.key_name.as_deref().map(|name| (name, self.key.clone()));
-        key.into_iter().chain(unique.filter_map(|index| Some((&*index.name, index.plain_columns()?))))
+        key.into_iter()
+            .chain(unique.filter_map(|index| Some((&*index.name, index.plain_columns()?))))
     }
 
     pub fn has_constraint(&self, name: &str) -> bool {
@@ -228,7 +234,10 @@ impl TableDefinition {
 
 /// Returns an expression over one table with each column under the name that `new_name` gives it.
 /// The table's own name is left out, since it may change.
-pub fn rename_columns<'n>(text: &SqlText, new_name: impl Fn(&str) -> Option<&'n str>) -> Result<SqlText> {
+pub fn rename_columns<'n>(
+    text: &SqlText,
+    new_name: impl Fn(&str) -> Option<&'n str>,
+) -> Result<SqlText> {
     let mut edits = Vec::new();
     let _ = ast::visit_expressions(&text.expression()?, |expr| {
         let parts = match expr {
@@ -254,5 +263,6 @@ pub fn rename_columns<'n>(text: &SqlText, new_name: impl Fn(&str) -> Option<&'n 
 }
 
 fn is_reserved(word: &ast::Ident) -> bool {
-    word.quote_style.is_none() && dialect::reserved_words().any(|it| word.value.eq_ignore_ascii_case(it))
+    word.quote_style.is_none()
+        && dialect::reserved_words().any(|it| word.value.eq_ignore_ascii_case(it))
 }

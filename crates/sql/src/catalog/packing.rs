@@ -1,7 +1,8 @@
 //! The two kinds of column whose stored values are not quite those that a query computes.
 //!
-//! Storage has no arrays, so one is *packed* as its text, and the planner unpacks it as it is scanned. Only the bulk
-//! path does this, and so a table with an array never takes the keyed one. A time with a precision is rounded.
+//! Storage has no arrays, so one is *packed* as its text, and the planner unpacks it as it is
+//! scanned. Only the bulk path does this, and so a table with an array never takes the keyed one. A
+//! time with a precision is rounded.
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};

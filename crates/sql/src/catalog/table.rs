@@ -66,8 +66,9 @@ impl Table {
     }
 
     pub fn source(&self) -> Arc<dyn TableSource> {
-        let field =
-            |column: &RelationColumn| Field::new(&column.name, column.sql_type.packed().arrow(), true);
+        let field = |column: &RelationColumn| {
+            Field::new(&column.name, column.sql_type.packed().arrow(), true)
+        };
         let schema = Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()));
         let keys = self.definition.indexes.iter().flat_map(|index| &index.keys);
         let table = StoredTable::new(&self.name, self.shape.clone(), schema);
@@ -90,22 +91,28 @@ impl Table {
         })
     }
 
-    /// The positions of a list of columns, in which none may repeat. An empty list is every visible column.
+    /// The positions of a list of columns, in which none may repeat. An empty list is every visible
+    /// column.
     pub fn positions(&self, names: &[String]) -> Result<Vec<usize>> {
         if names.is_empty() {
-            return Ok((0..self.columns.len()).filter(|&position| !self.columns[position].hidden).collect());
+            return Ok((0..self.columns.len())
+                .filter(|&position| !self.columns[position].hidden)
+                .collect());
         }
         let position = |(index, name): (usize, &String)| match names[..index].contains(name) {
-            true => {
-                Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")))
-            }
+            true => Err(SqlState::DUPLICATE_COLUMN
+                .error(format!("column \"{name}\" specified more than once"))),
             false => self.position(name),
         };
         names.iter().enumerate().map(position).collect()
     }
 
     pub fn ids(&self, names: &[String]) -> Result<Vec<ColumnId>> {
-        Ok(self.positions(names)?.into_iter().map(|position| self.definition.columns[position].id).collect())
+        Ok(self
+            .positions(names)?
+            .into_iter()
+            .map(|position| self.definition.columns[position].id)
+            .collect())
     }
 
     /// Whether a change to one of its rows can violate a `UNIQUE` constraint or a foreign key.
@@ -116,7 +123,10 @@ impl Table {
 
     /// A column as the target of an assignment.
     pub fn target(&self, position: usize) -> ResultColumn {
-        ResultColumn { name: self.columns[position].name.clone(), sql_type: self.columns[position].sql_type }
+        ResultColumn {
+            name: self.columns[position].name.clone(),
+            sql_type: self.columns[position].sql_type,
+        }
     }
 
     /// A name that finds this table whatever the search path, and that no `WITH` query can hide.
@@ -159,7 +169,10 @@ impl Table {
     }
 
     pub fn default_of(&self, position: usize) -> Result<ast::Expr> {
-        self.definition.columns[position].default.as_ref().map_or(Ok(build::null()), SqlText::expression)
+        self.definition.columns[position]
+            .default
+            .as_ref()
+            .map_or(Ok(build::null()), SqlText::expression)
     }
 
     /// A check's condition, and the table's columns by the names that it knows them by.
@@ -193,7 +206,11 @@ impl Table {
 
     fn key_names(&self) -> String {
         let columns = self.shape.key.iter().map(|&position| &self.columns[position]);
-        columns.filter(|column| !column.hidden).map(|column| &*column.name).collect::<Vec<_>>().join(", ")
+        columns
+            .filter(|column| !column.hidden)
+            .map(|column| &*column.name)
+            .collect::<Vec<_>>()
+            .join(", ")
     }
 
     pub fn null_violation(&self, position: usize) -> SqlError {

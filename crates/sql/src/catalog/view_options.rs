@@ -29,7 +29,10 @@ impl ViewOptions {
     pub fn store(self, transaction: &mut Transaction, view: Oid) {
         let key = ViewOptions::key(view);
         if self != ViewOptions::default() {
-            transaction.change_catalog(key, Some(CatalogEntry { value: codec::encode(&self), table: None }));
+            transaction.change_catalog(
+                key,
+                Some(CatalogEntry { value: codec::encode(&self), table: None }),
+            );
         } else if transaction.catalog().peek(&key).is_some() {
             transaction.change_catalog(key, None);
         }
@@ -52,8 +55,10 @@ impl ViewOptions {
     }
 
     pub fn shown(self) -> Vec<String> {
-        let options =
-            [("security_barrier", self.security_barrier), ("security_invoker", self.security_invoker)];
+        let options = [
+            ("security_barrier", self.security_barrier),
+            ("security_invoker", self.security_invoker),
+        ];
         options.into_iter().filter_map(|(name, value)| Some(format!("{name}={}", value?))).collect()
     }
 }

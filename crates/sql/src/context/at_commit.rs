@@ -5,7 +5,8 @@ use understudy_rows::{ColumnId, Value};
 
 use crate::catalog::{Oid, Table};
 
-/// Rolling back to a savepoint removes nothing from here. Each step allows for what it names being gone.
+/// Rolling back to a savepoint removes nothing from here. Each step allows for what it names being
+/// gone.
 #[derive(Default)]
 pub struct AtCommit {
     /// The checks of deferred foreign keys.
@@ -47,6 +48,8 @@ pub struct Bound {
 impl Bounds {
     /// The bounds on the columns that the table still has.
     pub fn within<'b>(&'b self, table: &'b Table) -> impl Iterator<Item = &'b Bound> {
-        self.0.iter().filter(|bound| table.definition.columns.iter().any(|column| column.id == bound.column))
+        self.0
+            .iter()
+            .filter(|bound| table.definition.columns.iter().any(|column| column.id == bound.column))
     }
 }

@@ -41,15 +41,16 @@ impl ClientState {
         let mut variables = Variables::new(&identity.user, identity.is_superuser);
         for (name, value) in parameters {
             match name.as_str() {
-                "options" => {
-                    options(value)?.iter().try_for_each(|(name, value)| variables.set(name, value))?
-                }
+                "options" => options(value)?
+                    .iter()
+                    .try_for_each(|(name, value)| variables.set(name, value))?,
                 "replication" => return Err(SqlError::unsupported("the replication protocol")),
                 _ => variables.set(name, value)?,
             }
         }
         let identity = Arc::new(identity);
-        let activity = Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone()));
+        let activity =
+            Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone()));
         Ok(ClientState {
             memory: Memory::new(&activity),
             activity,
@@ -70,14 +71,20 @@ impl ClientState {
             user: self.identity.user.clone(),
             role: self.identity.role.oid,
             search_path: self.variables.search_path.clone(),
-            temporary_schema: self.has_temporary_schema.then(|| self.identity.temporary_schema.clone()),
+            temporary_schema: self
+                .has_temporary_schema
+                .then(|| self.identity.temporary_schema.clone()),
             time_zone: self.variables.time_zone,
             prepared_in: self.prepared_in,
         }
     }
 
     pub fn notice(&mut self, message: String) {
-        self.add_notice("NOTICE", &["warning", "error"], SqlState::SUCCESSFUL_COMPLETION.error(message));
+        self.add_notice(
+            "NOTICE",
+            &["warning", "error"],
+            SqlState::SUCCESSFUL_COMPLETION.error(message),
+        );
     }
 
     pub fn report_truncation(&mut self, long_names: &[String]) {
@@ -113,27 +120,34 @@ impl ClientState {
         texts: Vec<Vec<String>>,
         tag: &str,
     ) -> Result<Rows> {
-        let arrays =
-            texts.into_iter().map(|texts| Arc::new(StringViewArray::from_iter_values(texts)) as ArrayRef);
-        let batch = RecordBatch::try_from_iter(columns.iter().map(|column| &column.name).zip(arrays))?;
+        let arrays = texts
+            .into_iter()
+            .map(|texts| Arc::new(StringViewArray::from_iter_values(texts)) as ArrayRef);
+        let batch =
+            RecordBatch::try_from_iter(columns.iter().map(|column| &column.name).zip(arrays))?;
         Ok(self.rows(columns, one_batch(batch), Tag::Fixed(tag.to_owned())))
     }
 
     fn add_notice(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
-        if !self.variables.get("client_min_messages").is_ok_and(|(_, least)| silenced_by.contains(&least)) {
+        if !self
+            .variables
+            .get("client_min_messages")
+            .is_ok_and(|(_, least)| silenced_by.contains(&least))
+        {
             self.notices.push(Notice { severity, report });
         }
     }
 }
 
-/// The settings in a login's `options`: words of the form `-c name=value` or `--name=value`, in which a
-/// backslash protects a space.
+/// The settings in a login's `options`: words of the form `-c name=value` or `--name=value`, in
+/// which a backslash protects a space.
 fn options(text: &str) -> Result<Vec<(String, String)>> {
     let protected = text.replace("\\\\", "\u{1}").replace("\\ ", "\u{2}");
     let setting = |word: &str| {
         let word = word.replace('\u{1}', "\\").replace('\u{2}', " ");
-        let (name, value) = (word.trim_start_matches("--").trim_start_matches("-c").split_once('='))
-            .ok_or_else(|| SqlError::unsupported(format!("the start-up option \"{word}\"")))?;
+        let (name, value) =
+            (word.trim_start_matches("--").trim_start_matches("-c").split_once('='))
+                .ok_or_else(|| SqlError::unsupported(format!("the start-up option \"{word}\"")))?;
         Ok((name.replace('-', "_"), value.to_owned()))
     };
     protected.split_ascii_whitespace().filter(|word| *word != "-c").map(setting).collect()

@@ -66,7 +66,8 @@ impl StatementContext<'_> {
             Some("exchanging") => &self.services.engine().tuned(Tuning::exchanging()),
             _ => self.services.engine(),
         };
-        let queueing = self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
+        let queueing =
+            self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
         engine.watched(&queueing.of_user(UserId(self.client.identity.role.oid.0))).with_reuse(reuse)
     }
 
@@ -103,6 +104,8 @@ impl StatementContext<'_> {
     /// Optimizes a plan that the statement has built for itself.
     pub async fn optimize(&self, plan: LogicalPlan) -> Result<Query> {
         let services = self.services.clone();
-        self.services.on_planning_thread(move || Query::optimize(services.engine().state(), &plan)).await
+        self.services
+            .on_planning_thread(move || Query::optimize(services.engine().state(), &plan))
+            .await
     }
 }

@@ -1,8 +1,9 @@
 //! The catalog's part in a backup and in a restore. No statement reaches any of this.
 //!
-//! An [`Image`] is every entry of the catalog as it is stored, so whatever the catalog learns to hold is backed up
-//! without a change here. Objects keep their oids. Only tables' ids are made anew, since the workers of the new
-//! system may remember having dropped a table of the same number.
+//! An [`Image`] is every entry of the catalog as it is stored, so whatever the catalog learns to
+//! hold is backed up without a change here. Objects keep their oids. Only tables' ids are made
+//! anew, since the workers of the new system may remember having dropped a table of the same
+//! number.
 
 use std::sync::Arc;
 
@@ -43,13 +44,15 @@ impl Database {
             transaction.next_statement().await.map_err(failed)?;
             remove_within(&mut transaction, |schema| schema.starts_with(TEMPORARY_PREFIX))?;
             let catalog = transaction.catalog();
-            let entries = catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
+            let entries =
+                catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
             let entries = Vec::from_iter(entries);
             // A backup is a reader like any other: no commit may be backdated behind its back.
             entries.iter().for_each(|(key, _)| catalog.rely_on(key));
             let mut all = tables_of(transaction)?;
-            let reads =
-                Vec::from_iter(all.tables.iter().map(|table| (table.shape.clone(), Filter::default())));
+            let reads = Vec::from_iter(
+                all.tables.iter().map(|table| (table.shape.clone(), Filter::default())),
+            );
             let view = all.transaction.view(&reads).await;
             if !all.transaction.take_catalog_refresh() {
                 let next_id = self.council().allocate_ids(1).await.map_err(failed)?.end;
@@ -69,7 +72,11 @@ impl Database {
         let mut transaction = self.0.services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         // Counters outlast their sequences.
-        if transaction.catalog().scan("").any(|(key, _)| !key.starts_with(crate::sequences::COUNTERS)) {
+        if transaction
+            .catalog()
+            .scan("")
+            .any(|(key, _)| !key.starts_with(crate::sequences::COUNTERS))
+        {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }

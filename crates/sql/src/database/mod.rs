@@ -31,8 +31,8 @@ use crate::statements::sweep_schemas;
 /// A system holds one database.
 const DATABASE_NAME: &str = "understudy";
 
-/// The part of a gateway's memory that operators may reserve, and beyond which they spill. The rest is for
-/// sessions, plans, and batches on their way.
+/// The part of a gateway's memory that operators may reserve, and beyond which they spill. The rest
+/// is for sessions, plans, and batches on their way.
 const QUERY_POOL_PERCENT: usize = 75;
 
 /// What an operator may choose about a gateway's statements.
@@ -44,8 +44,8 @@ pub struct Settings {
     pub spill_directory: PathBuf,
     /// The free space that they must leave.
     pub disk_reserve: u64,
-    /// The memory of the workers together, which bounds how much a `COPY` sends them at once, and how many large
-    /// queries they are given.
+    /// The memory of the workers together, which bounds how much a `COPY` sends them at once, and
+    /// how many large queries they are given.
     pub all_workers_bytes: u64,
     /// How many sessions the gateway serves. Superusers may open a few more.
     pub max_connections: usize,
@@ -105,7 +105,8 @@ impl Database {
         )
         .for_workers_with(all_workers_bytes);
         let registry = Arc::new(SessionRegistry::new(host.clone(), max_connections));
-        let services = Services::new(coordinator, engine, registry.clone(), threads, all_workers_bytes);
+        let services =
+            Services::new(coordinator, engine, registry.clone(), threads, all_workers_bytes);
         let database = Database(Arc::new(Shared {
             services,
             plans: Arc::new(PlanCache::new(memory_bytes)),
@@ -133,7 +134,8 @@ impl Database {
         let NodeId::Gateway(gateway) = self.host().node else {
             unreachable!("only a gateway has a database")
         };
-        // The ids go round, and must pass over those of sessions that have lasted since the last time.
+        // The ids go round, and must pass over those of sessions that have lasted since the last
+        // time.
         let (connection, process_id) = loop {
             let connection = self.0.connections.fetch_add(1, Ordering::Relaxed);
             if self.0.registry.activity(process_id(gateway, connection)).is_none() {
@@ -152,7 +154,8 @@ impl Database {
             last_values: Mutex::default(),
         };
         let interrupt = Arc::new(Interrupt::default());
-        let parameters = [&self.0.default_variables[..], &account.variables, &login.parameters].concat();
+        let parameters =
+            [&self.0.default_variables[..], &account.variables, &login.parameters].concat();
         let Shared { services, plans, registry, .. } = &*self.0;
         let session = Session::new(
             services.clone(),
@@ -182,7 +185,8 @@ impl Database {
         self.0.registry.cancel(key);
     }
 
-    /// Cancels or terminates a session of this gateway, and returns whether there is such a session.
+    /// Cancels or terminates a session of this gateway, and returns whether there is such a
+    /// session.
     pub fn apply_signal(&self, signal: Signal) -> Result<bool> {
         self.0.registry.apply_signal(signal)
     }

@@ -44,46 +44,54 @@ enum OnConflict {
 
 impl Insert {
     pub fn compile(compiler: &mut Compiler, change: &Change) -> Result<Option<Insert>> {
-        let Action::Insert { columns, overrides, source, conflict } = &change.action else { return Ok(None) };
-        let Some(written) = source.as_deref().map_or(Some(vec![&[][..]]), build::rows_of_values) else {
+        let Action::Insert { columns, overrides, source, conflict } = &change.action else {
+            return Ok(None);
+        };
+        let Some(written) = source.as_deref().map_or(Some(vec![&[][..]]), build::rows_of_values)
+        else {
             return Ok(None);
         };
         let table = compiler.scope.writable_table(&change.table, change.privileges())?;
         let row = targets::RowPattern::new(&table, columns, written[0].len())?;
         targets::leave_generated(&table, row.overridden(&written).filter(|_| !overrides))?;
         let scope = compiler.scope;
-        let assigned: Vec<_> = (0..table.columns.len()).map(|position| table.target(position)).collect();
+        let assigned: Vec<_> =
+            (0..table.columns.len()).map(|position| table.target(position)).collect();
         let mut compile = |cells| -> Result<Vec<CompiledExpression>> {
             row.complete(cells)?
                 .zip(&assigned)
                 .map(|(cell, target)| compiler.compile(cell, &[], Some(target)))
                 .collect()
         };
-        let rows = Arc::new(
-            scope.with_waiting(true, || written.into_iter().map(&mut compile).collect::<Result<_>>())?,
-        );
+        let rows =
+            Arc::new(scope.with_waiting(true, || {
+                written.into_iter().map(&mut compile).collect::<Result<_>>()
+            })?);
         let may_wait = scope.notes.lock().uses_sequences;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
-        let on_conflict =
-            match targets::arbitration(&mut compiler.planner, (&table, &change.alias), conflict.as_ref())? {
-                None => OnConflict::Fail,
-                Some(targets::Arbitration { arbiters, .. })
-                    if !matches!(arbiters[..], [targets::Arbiter::PrimaryKey]) =>
-                {
-                    return Ok(None);
-                }
-                Some(targets::Arbitration { arm, .. }) => match &arm.effect {
-                    Effect::Update(written) => OnConflict::Update {
-                        assignments: Assignments::compile(compiler, &table, written, &both)?,
-                        condition: arm
-                            .condition
-                            .as_ref()
-                            .map(|condition| compiler.condition(condition, &both))
-                            .transpose()?,
-                    },
-                    _ => OnConflict::Skip,
+        let on_conflict = match targets::arbitration(
+            &mut compiler.planner,
+            (&table, &change.alias),
+            conflict.as_ref(),
+        )? {
+            None => OnConflict::Fail,
+            Some(targets::Arbitration { arbiters, .. })
+                if !matches!(arbiters[..], [targets::Arbiter::PrimaryKey]) =>
+            {
+                return Ok(None);
+            }
+            Some(targets::Arbitration { arm, .. }) => match &arm.effect {
+                Effect::Update(written) => OnConflict::Update {
+                    assignments: Assignments::compile(compiler, &table, written, &both)?,
+                    condition: arm
+                        .condition
+                        .as_ref()
+                        .map(|condition| compiler.condition(condition, &both))
+                        .transpose()?,
                 },
-            };
+                _ => OnConflict::Skip,
+            },
+        };
         let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
         Ok(Some(Insert {
             constraints: RowConstraints::compile(compiler, table.clone())?,
@@ -104,7 +112,9 @@ impl Insert {
         let proposed = self.proposed(arguments).await?;
         let mut changed_rows = table.has_cross_row_constraints().then(Vec::new);
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
-        let Some(present) = unless_too_large(transaction.lock(shape, &keys).await)? else { return Ok(None) };
+        let Some(present) = unless_too_large(transaction.lock(shape, &keys).await)? else {
+            return Ok(None);
+        };
         let (mut taken, mut count, mut shown, mut conflicts) =
             (HashSet::default(), 0, Vec::new(), Vec::new());
         for ((row, key), present) in proposed.into_iter().zip(&keys).zip(present) {
@@ -117,17 +127,23 @@ impl Insert {
                         .for_each(|changed_rows| changed_rows.push((None, Some(row.clone()))));
                     transaction.put(shape, row);
                 }
-                (OnConflict::Fail, ..) => return Err(table.duplicate_key(key, arguments.context.time_zone)),
+                (OnConflict::Fail, ..) => {
+                    return Err(table.duplicate_key(key, arguments.context.time_zone));
+                }
                 (OnConflict::Skip, ..) => {}
                 (OnConflict::Update { .. }, None, false) => return Err(affected_twice(UPSERT)),
-                (OnConflict::Update { .. }, Some(present), _) => conflicts.push([row, present].concat()),
+                (OnConflict::Update { .. }, Some(present), _) => {
+                    conflicts.push([row, present].concat())
+                }
             }
         }
         if let OnConflict::Update { condition, assignments } = &self.on_conflict {
-            let outcomes = condition.as_ref().map(|it| it.values(&conflicts, arguments)).transpose()?;
+            let outcomes =
+                condition.as_ref().map(|it| it.values(&conflicts, arguments)).transpose()?;
             let (mut updated, mut outcomes) = (HashSet::default(), outcomes.into_iter().flatten());
             for pair in std::mem::take(&mut conflicts) {
-                // A row that has been updated may not be met again, even if `WHERE` would pass over it.
+                // A row that has been updated may not be met again, even if `WHERE` would pass over
+                // it.
                 let key = shape.key_of(&pair);
                 if updated.contains(&key) {
                     return Err(affected_twice(UPSERT));
@@ -137,7 +153,13 @@ impl Insert {
                 }
             }
             assignments
-                .apply(transaction, &self.constraints, &mut conflicts, changed_rows.as_mut(), arguments)
+                .apply(
+                    transaction,
+                    &self.constraints,
+                    &mut conflicts,
+                    changed_rows.as_mut(),
+                    arguments,
+                )
                 .await?;
             count += conflicts.len() as u64;
             if self.returning.is_some() {
@@ -158,7 +180,8 @@ impl Insert {
         let mut rows = if self.may_wait {
             let (expressions, values, context) =
                 (self.rows.clone(), arguments.values.to_vec(), arguments.context);
-            run_blocking(move || rows_of(&expressions, Arguments { values: &values, context })).await?
+            run_blocking(move || rows_of(&expressions, Arguments { values: &values, context }))
+                .await?
         } else {
             rows_of(&self.rows, arguments)?
         };

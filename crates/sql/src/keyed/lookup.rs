@@ -85,7 +85,8 @@ impl Lookup {
             residual_conditions: Vec::new(),
         };
         let parts = build::conjuncts(condition);
-        let mut terms = parts.iter().map(|part| lookup.term(compiler, part)).collect::<Result<Vec<_>>>()?;
+        let mut terms =
+            parts.iter().map(|part| lookup.term(compiler, part)).collect::<Result<Vec<_>>>()?;
         let shape = lookup.table.shape.clone();
         let (mut chosen, covered) =
             choose(&terms, |term| term.positions.iter().all(|at| shape.key.contains(at)));
@@ -125,7 +126,11 @@ impl Lookup {
         match build::column_reference(expr)? {
             (Some(table), _) if table != self.alias => None,
             (None, name)
-                if self.source.iter().flat_map(|source| &source.columns).any(|own| own.name == name) =>
+                if self
+                    .source
+                    .iter()
+                    .flat_map(|source| &source.columns)
+                    .any(|own| own.name == name) =>
             {
                 None
             }
@@ -135,7 +140,9 @@ impl Lookup {
 
     fn term(&self, compiler: &mut Compiler, part: &Expr) -> Result<Option<Term>> {
         let (columns, choices) = match part {
-            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } if self.column(right).is_some() => {
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
+                if self.column(right).is_some() =>
+            {
                 (right, std::slice::from_ref(&**left))
             }
             Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
@@ -145,14 +152,16 @@ impl Lookup {
             Expr::InList { expr, list, negated: false } => (expr, list.as_slice()),
             _ => return Ok(None),
         };
-        let positions: Option<Vec<_>> = members(columns).iter().map(|column| self.column(column)).collect();
+        let positions: Option<Vec<_>> =
+            members(columns).iter().map(|column| self.column(column)).collect();
         let Some(positions) = positions else { return Ok(None) };
         let is_array = matches!(part, Expr::AnyOp { .. });
         let (tables, mut is_exact, mut listed) = (self.tables(), true, Vec::new());
         for choice in choices {
             let mut expressions = Vec::new();
             for (value, &position) in members(choice).iter().zip(&positions) {
-                let Some((compiled, exact)) = self.comparand(compiler, &tables, value, position, is_array)?
+                let Some((compiled, exact)) =
+                    self.comparand(compiler, &tables, value, position, is_array)?
                 else {
                     return Ok(None);
                 };
@@ -164,8 +173,11 @@ impl Lookup {
             }
             listed.push(expressions);
         }
-        let choices =
-            if is_array { Choices::Array(listed.remove(0).remove(0)) } else { Choices::Listed(listed) };
+        let choices = if is_array {
+            Choices::Array(listed.remove(0).remove(0))
+        } else {
+            Choices::Listed(listed)
+        };
         Ok(Some(Term { positions, choices, is_exact }))
     }
 
@@ -181,16 +193,21 @@ impl Lookup {
         is_array: bool,
     ) -> Result<Option<(CompiledExpression, bool)>> {
         let column = self.table.columns[position].sql_type;
-        let compared_as =
-            if matches!(column, SqlType::Varchar(_)) { SqlType::Text } else { column.unconstrained() };
+        let compared_as = if matches!(column, SqlType::Varchar(_)) {
+            SqlType::Text
+        } else {
+            column.unconstrained()
+        };
         let sql_type = if is_array { compared_as.array() } else { compared_as };
         let inferred = ResultColumn { name: self.table.columns[position].name.clone(), sql_type };
         if parameter_index(value).is_some() {
             compiler.planner.expression(value, &[], Some(&inferred))?;
         }
-        let is_string = matches!(value, Expr::Value(literal) if matches!(literal.value, ast::Value::SingleQuotedString(_)));
+        let is_string = matches!(value, Expr::Value(literal)
+            if matches!(literal.value, ast::Value::SingleQuotedString(_)));
         let compiled = compiler.compile(value, tables, is_string.then_some(&inferred))?;
-        let Some(from) = (if is_array { compiled.sql_type.element() } else { Some(compiled.sql_type) })
+        let Some(from) =
+            (if is_array { compiled.sql_type.element() } else { Some(compiled.sql_type) })
         else {
             return Ok(None);
         };
@@ -224,14 +241,19 @@ impl Lookup {
     ) -> Result<Option<Vec<Row>>> {
         let shape = &self.table.shape;
         let mut rows = if self.has_whole_key {
-            let sources =
-                self.source.as_ref().map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
+            let sources = self
+                .source
+                .as_ref()
+                .map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
             let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
             let found = match access {
                 Access::Lock(_) => transaction.lock(shape, &keys).await,
                 Access::Borrow(succeeds_on) => {
-                    let joined = |(nth, row): &(usize, Row)| [&sources[origins[*nth]][..], row].concat();
-                    let test = |versions: &[(usize, Row)]| succeeds_on(versions.iter().map(joined).collect());
+                    let joined =
+                        |(nth, row): &(usize, Row)| [&sources[origins[*nth]][..], row].concat();
+                    let test = |versions: &[(usize, Row)]| {
+                        succeeds_on(versions.iter().map(joined).collect())
+                    };
                     transaction.borrow(shape, &keys, &test).await
                 }
                 Access::Read => transaction.get(shape, &keys).await,
@@ -254,7 +276,9 @@ impl Lookup {
                 None => return Ok(None),
             }
         };
-        self.residual_conditions.iter().try_for_each(|condition| condition.retain(&mut rows, arguments))?;
+        self.residual_conditions
+            .iter()
+            .try_for_each(|condition| condition.retain(&mut rows, arguments))?;
         if self.has_whole_key && rows.len() > 1 {
             let mut seen = HashSet::default();
             rows.retain(|row| seen.insert(shape.key_of(&row[self.offset()..])));
@@ -262,8 +286,13 @@ impl Lookup {
         Ok(Some(rows))
     }
 
-    /// Every key that the terms allow, and for each the index of the source's row that it came from.
-    fn keys(&self, sources: &[Row], arguments: Arguments) -> Result<Option<(Vec<usize>, Vec<Key>)>> {
+    /// Every key that the terms allow, and for each the index of the source's row that it came
+    /// from.
+    fn keys(
+        &self,
+        sources: &[Row],
+        arguments: Arguments,
+    ) -> Result<Option<(Vec<usize>, Vec<Key>)>> {
         let key = &self.table.shape.key;
         let mut keys: Vec<_> =
             (0..sources.len()).map(|origin| (origin, vec![Value::Null; key.len()])).collect();
@@ -273,13 +302,22 @@ impl Lookup {
                 return Ok(None);
             }
             let mut bytes = FetchedBytes::default();
-            let slots: Vec<_> =
-                term.positions.iter().filter_map(|at| key.iter().position(|part| part == at)).collect();
+            let slots: Vec<_> = term
+                .positions
+                .iter()
+                .filter_map(|at| key.iter().position(|part| part == at))
+                .collect();
             let mut extended = Vec::with_capacity(keys.len() * choices.len());
             for (origin, start) in keys {
-                for (choice, mut key) in choices.iter().zip(std::iter::repeat_n(start, choices.len())) {
-                    slots.iter().zip(choice).for_each(|(&slot, values)| key[slot] = values[origin].clone());
-                    // Each key is sent to a worker, and its row is joined to a copy of the source's.
+                for (choice, mut key) in
+                    choices.iter().zip(std::iter::repeat_n(start, choices.len()))
+                {
+                    slots
+                        .iter()
+                        .zip(choice)
+                        .for_each(|(&slot, values)| key[slot] = values[origin].clone());
+                    // Each key is sent to a worker, and its row is joined to a copy of the
+                    // source's.
                     if bytes.add(&key).and_then(|()| bytes.add(&sources[origin])).is_err() {
                         return Ok(None);
                     }
@@ -295,8 +333,11 @@ impl Lookup {
 
     fn filter(&self, arguments: Arguments) -> Result<Filter> {
         let condition = |term: &Term| {
-            let values =
-                term.evaluate(&self.table, &[Row::new()], arguments)?.into_iter().flatten().flatten();
+            let values = term
+                .evaluate(&self.table, &[Row::new()], arguments)?
+                .into_iter()
+                .flatten()
+                .flatten();
             Ok(Condition {
                 column: self.table.shape.columns[term.positions[0]].id,
                 test: Test::one_of(values.collect()),
@@ -307,7 +348,8 @@ impl Lookup {
 
     pub fn explain(&self) -> String {
         let positions = self.terms.iter().flat_map(|term| &term.positions);
-        let names: Vec<_> = positions.map(|&position| &*self.table.columns[position].name).collect();
+        let names: Vec<_> =
+            positions.map(|&position| &*self.table.columns[position].name).collect();
         format!(
             "By {}: {}",
             if self.has_whole_key { "primary key" } else { "distribution" },
@@ -319,8 +361,14 @@ impl Lookup {
 impl Term {
     /// The term's values, indexed by choice, by column and by row of the source. A value that the
     /// column cannot hold becomes null, which no row equals.
-    fn evaluate(&self, table: &Table, sources: &[Row], arguments: Arguments) -> Result<Vec<Vec<Vec<Value>>>> {
-        let stored = |value, from: SqlType, position: usize| match table.columns[position].sql_type {
+    fn evaluate(
+        &self,
+        table: &Table,
+        sources: &[Row],
+        arguments: Arguments,
+    ) -> Result<Vec<Vec<Vec<Value>>>> {
+        let stored = |value, from: SqlType, position: usize| match table.columns[position].sql_type
+        {
             to if to == from => value,
             to => assign_value(value, from, to, arguments.context).unwrap_or(Value::Null),
         };

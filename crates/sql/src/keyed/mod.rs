@@ -60,7 +60,9 @@ impl Keyed {
                 select::Select::compile(compiler, query, *lock)?.map(Keyed::Select)
             }
             Command::Change(change) if change.with.is_none() => match change.action {
-                Action::Insert { .. } => insert::Insert::compile(compiler, change)?.map(Keyed::Insert),
+                Action::Insert { .. } => {
+                    insert::Insert::compile(compiler, change)?.map(Keyed::Insert)
+                }
                 _ => update::Update::compile(compiler, change)?.map(Keyed::Update),
             },
             _ => None,

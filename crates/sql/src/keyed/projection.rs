@@ -1,10 +1,13 @@
-//! A list of results computed from rows at the gateway: a keyed statement's `SELECT` or `RETURNING`.
+//! A list of results computed from rows at the gateway: a keyed statement's `SELECT` or
+//! `RETURNING`.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use understudy_dialect::ast::{Expr, SelectItem, SelectItemQualifiedWildcardKind};
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts};
+use understudy_dialect::{
+    Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts,
+};
 
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, Tables};
 use crate::syntax::build;
@@ -35,7 +38,8 @@ impl Projection {
         let array = |(compiled, column): (&CompiledExpression, &ResultColumn)| {
             Ok((column.name.clone(), compiled.array(inputs, arguments)?))
         };
-        let arrays: Vec<_> = self.expressions.iter().zip(&*self.columns).map(array).collect::<Result<_>>()?;
+        let arrays: Vec<_> =
+            self.expressions.iter().zip(&*self.columns).map(array).collect::<Result<_>>()?;
         Ok(RecordBatch::try_from_iter(arrays)?)
     }
 }
@@ -46,7 +50,9 @@ pub fn named_items(items: &[SelectItem], tables: &Tables) -> Result<Vec<(String,
     for item in items {
         match item {
             SelectItem::UnnamedExpr(expr) => named.push((column_name(expr), expr.clone())),
-            SelectItem::ExprWithAlias { expr, alias } => named.push((identifier(alias), expr.clone())),
+            SelectItem::ExprWithAlias { expr, alias } => {
+                named.push((identifier(alias), expr.clone()))
+            }
             _ => named.extend(expand(item, tables)?),
         }
     }
@@ -56,22 +62,21 @@ pub fn named_items(items: &[SelectItem], tables: &Tables) -> Result<Vec<(String,
 fn expand(wildcard: &SelectItem, tables: &Tables) -> Result<Vec<(String, Expr)>> {
     let only = match wildcard {
         SelectItem::Wildcard(options) if options.to_string().is_empty() => None,
-        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
-            if options.to_string().is_empty() =>
-        {
-            Some(name_parts(name).join("."))
-        }
+        SelectItem::QualifiedWildcard(
+            SelectItemQualifiedWildcardKind::ObjectName(name),
+            options,
+        ) if options.to_string().is_empty() => Some(name_parts(name).join(".")),
         other => return Err(SqlError::unsupported(other)),
     };
-    let shown = tables.iter().rev().filter(|(table, _)| only.as_ref().is_none_or(|only| only == table));
+    let shown =
+        tables.iter().rev().filter(|(table, _)| only.as_ref().is_none_or(|only| only == table));
     let columns = shown.flat_map(|(table, columns)| {
         let visible = columns.iter().filter(|column| !column.hidden);
         visible.map(|column| (column.name.clone(), build::column(table, &column.name)))
     });
     match (columns.collect::<Vec<_>>(), only.as_ref()) {
-        (columns, Some(table)) if columns.is_empty() => {
-            Err(SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\"")))
-        }
+        (columns, Some(table)) if columns.is_empty() => Err(SqlState::UNDEFINED_TABLE
+            .error(format!("missing FROM-clause entry for table \"{table}\""))),
         (columns, _) => Ok(columns),
     }
 }

@@ -30,7 +30,11 @@ impl RowConstraints {
     }
 
     /// The index of a row that violates a constraint, and the error for it.
-    pub fn violation(&self, inputs: Inputs, arguments: Arguments) -> Result<Option<(usize, SqlError)>> {
+    pub fn violation(
+        &self,
+        inputs: Inputs,
+        arguments: Arguments,
+    ) -> Result<Option<(usize, SqlError)>> {
         let columns = self.table.definition.columns.iter().enumerate();
         let null = columns.filter(|(_, column)| column.not_null).find_map(|(position, _)| {
             first_null(inputs, position).map(|index| (index, self.table.null_violation(position)))
@@ -66,6 +70,8 @@ fn first_null(inputs: Inputs, position: usize) -> Option<usize> {
     match inputs {
         Inputs::Rows(rows) => rows.iter().position(|row| row[position].is_null()),
         Inputs::Arrays(arrays, _) if arrays[position].null_count() == 0 => None,
-        Inputs::Arrays(arrays, length) => (0..length).find(|&index| arrays[position].is_null(index)),
+        Inputs::Arrays(arrays, length) => {
+            (0..length).find(|&index| arrays[position].is_null(index))
+        }
     }
 }

@@ -34,8 +34,11 @@ impl Select {
         lock: Option<LockMode>,
     ) -> Result<Option<Select>> {
         let Some(ast::SetExpr::Select(select)) = build::bare_body(query) else { return Ok(None) };
-        let ([from], Some(condition)) = (select.from.as_slice(), &select.selection) else { return Ok(None) };
-        let Some((name, alias)) = build::plain_table(from).filter(|_| build::is_plain(select)) else {
+        let ([from], Some(condition)) = (select.from.as_slice(), &select.selection) else {
+            return Ok(None);
+        };
+        let Some((name, alias)) = build::plain_table(from).filter(|_| build::is_plain(select))
+        else {
             return Ok(None);
         };
         let relation = compiler.scope.require(&name)?;
@@ -44,10 +47,12 @@ impl Select {
         if !table.definition.is_populated {
             return Ok(None);
         }
-        let Some(lookup) = Lookup::compile(compiler, (table, &alias), None, Some(condition))? else {
+        let Some(lookup) = Lookup::compile(compiler, (table, &alias), None, Some(condition))?
+        else {
             return Ok(None);
         };
-        let Some(list) = Projection::compile(compiler, &select.projection, &lookup.tables())? else {
+        let Some(list) = Projection::compile(compiler, &select.projection, &lookup.tables())?
+        else {
             return Ok(None);
         };
         let order = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
@@ -70,7 +75,9 @@ impl Select {
             return Ok(None);
         };
         rows.sort_by(|left, right| {
-            self.order.iter().fold(Ordering::Equal, |tie, key| tie.then_with(|| key.compare(left, right)))
+            self.order
+                .iter()
+                .fold(Ordering::Equal, |tie, key| tie.then_with(|| key.compare(left, right)))
         });
         Ok(Some(KeyedResult {
             count: rows.len() as u64,
@@ -81,14 +88,18 @@ impl Select {
 }
 
 impl SortKey {
-    /// Only for a plain column whose stored values order as in SQL, with nulls where they go by default.
+    /// Only for a plain column whose stored values order as in SQL, with nulls where they go by
+    /// default.
     fn new(key: &ast::OrderByExpr, lookup: &Lookup, list: &Projection) -> Option<SortKey> {
         let position = lookup.column(&key.expr)?;
         let column = &lookup.table.columns[position];
         let descending = key.options.asc == Some(false);
         // A bare name means a column of the result before one of the table.
-        let mut same_name =
-            list.columns.iter().zip(&list.expressions).filter(|(result, _)| result.name == column.name);
+        let mut same_name = list
+            .columns
+            .iter()
+            .zip(&list.expressions)
+            .filter(|(result, _)| result.name == column.name);
         let is_simple = column.sql_type.can_be_key()
             && key.options.nulls_first.is_none_or(|nulls_first| nulls_first == descending)
             && same_name.all(|(_, compiled)| compiled.as_column() == Some(position));

@@ -30,11 +30,17 @@ impl Source {
                 let Some(rows) = build::rows_of_values(subquery) else { return Ok(None) };
                 let columns = compiler.planner.query(subquery)?.columns;
                 let mut row = |cells: &[ast::Expr]| -> Result<Vec<CompiledExpression>> {
-                    let cell = |(cell, column): (_, &ResultColumn)| compiler.compile(cell, &[], Some(column));
+                    let cell = |(cell, column): (_, &ResultColumn)| {
+                        compiler.compile(cell, &[], Some(column))
+                    };
                     cells.iter().zip(&columns).map(cell).collect()
                 };
                 let rows = rows.into_iter().map(&mut row).collect::<Result<_>>()?;
-                (alias, columns.iter().map(|column| Some(column.sql_type)).collect(), Form::Rows(rows))
+                (
+                    alias,
+                    columns.iter().map(|column| Some(column.sql_type)).collect(),
+                    Form::Rows(rows),
+                )
             }
             ast::TableFactor::UNNEST {
                 alias: Some(alias),
@@ -56,8 +62,8 @@ impl Source {
             _ => return Ok(None),
         };
         let column = |(named, sql_type): (&ast::TableAliasColumnDef, &Option<_>)| {
-            let sql_type =
-                sql_type.filter(|sql_type: &understudy_dialect::SqlType| sql_type.column_type().is_ok())?;
+            let sql_type = sql_type
+                .filter(|sql_type: &understudy_dialect::SqlType| sql_type.column_type().is_ok())?;
             Some(RelationColumn { name: identifier(&named.name), sql_type, hidden: false })
         };
         let columns: Option<Vec<_>> = alias.columns.iter().zip(&types).map(column).collect();
@@ -72,7 +78,10 @@ impl Source {
                 let columns: Vec<_> =
                     arrays.iter().map(|array| elements(array, arguments)).collect::<Result<_>>()?;
                 let row = |index| {
-                    columns.iter().map(|values| values.get(index).cloned().unwrap_or(Value::Null)).collect()
+                    columns
+                        .iter()
+                        .map(|values| values.get(index).cloned().unwrap_or(Value::Null))
+                        .collect()
                 };
                 Ok((0..columns.iter().map(Vec::len).max().unwrap_or(0)).map(row).collect())
             }
@@ -81,7 +90,10 @@ impl Source {
 }
 
 pub fn rows_of(expressions: &[Vec<CompiledExpression>], arguments: Arguments) -> Result<Vec<Row>> {
-    expressions.iter().map(|cells| cells.iter().map(|cell| cell.value(arguments)).collect()).collect()
+    expressions
+        .iter()
+        .map(|cells| cells.iter().map(|cell| cell.value(arguments)).collect())
+        .collect()
 }
 
 /// The elements of an array that depends on no column. A null array has none.

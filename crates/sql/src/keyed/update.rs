@@ -104,7 +104,8 @@ impl Update {
     /// values.
     fn reveals_only_a_count(&self) -> bool {
         let Some((assignments, constraints)) = &self.assignments else { return false };
-        let mut expressions = assignments.0.iter().map(|(_, compiled)| compiled).chain(&constraints.checks);
+        let mut expressions =
+            assignments.0.iter().map(|(_, compiled)| compiled).chain(&constraints.checks);
         self.returning.is_none()
             && self.lookup.depends_only_on_keys()
             && !assignments.may_move(&self.lookup.table.shape)
@@ -123,19 +124,25 @@ impl Assignments {
         let compile = |(position, value)| {
             Ok((position, compiler.compile(&value, tables, Some(&table.target(position)))?))
         };
-        targets::assigned(table, written)?.into_iter().map(compile).collect::<Result<_>>().map(Assignments)
+        targets::assigned(table, written)?
+            .into_iter()
+            .map(compile)
+            .collect::<Result<_>>()
+            .map(Assignments)
     }
 
     fn may_move(&self, shape: &TableShape) -> bool {
         self.0.iter().any(|(position, _)| shape.key.contains(position))
     }
 
-    /// Whether it sets a column of a unique index or a foreign key. A column that other tables refer
-    /// to is in a unique index, or else in the primary key.
+    /// Whether it sets a column of a unique index or a foreign key. A column that other tables
+    /// refer to is in a unique index, or else in the primary key.
     fn may_break_cross_row_constraints(&self, table: &Table) -> bool {
         let definition = &table.definition;
-        let unique = definition.indexes.iter().filter(|index| index.is_unique()).map(|index| &index.columns);
-        let mut linked = unique.chain(definition.foreign_keys.iter().map(|key| &key.columns)).flatten();
+        let unique =
+            definition.indexes.iter().filter(|index| index.is_unique()).map(|index| &index.columns);
+        let mut linked =
+            unique.chain(definition.foreign_keys.iter().map(|key| &key.columns)).flatten();
         linked.any(|id| self.0.iter().any(|(position, _)| definition.columns[*position].id == *id))
     }
 
@@ -147,10 +154,14 @@ impl Assignments {
         rows: &mut [Row],
         arguments: Arguments,
     ) -> Result<Vec<Row>> {
-        let offset = rows.first().map_or(0, |row| row.len() - constraints.table.shape.columns.len());
+        let offset =
+            rows.first().map_or(0, |row| row.len() - constraints.table.shape.columns.len());
         // All the values are computed before any is assigned, so each expression sees the old row.
-        let values: Vec<_> =
-            self.0.iter().map(|(_, compiled)| compiled.values(rows, arguments)).collect::<Result<_>>()?;
+        let values: Vec<_> = self
+            .0
+            .iter()
+            .map(|(_, compiled)| compiled.values(rows, arguments))
+            .collect::<Result<_>>()?;
         for ((position, _), values) in self.0.iter().zip(values) {
             rows.iter_mut().zip(values).for_each(|(row, value)| row[offset + position] = value);
         }
@@ -160,8 +171,9 @@ impl Assignments {
         Ok(changed)
     }
 
-    /// Changes rows that are locked. Each of `rows` ends with the table's columns, which are changed in
-    /// place too. Keys need only be unique once all have changed, so `SET k = k + 1` works.
+    /// Changes rows that are locked. Each of `rows` ends with the table's columns, which are
+    /// changed in place too. Keys need only be unique once all have changed, so `SET k = k + 1`
+    /// works.
     pub async fn apply(
         &self,
         transaction: &mut Transaction,
@@ -171,16 +183,22 @@ impl Assignments {
         arguments: Arguments<'_>,
     ) -> Result<()> {
         let shape = &constraints.table.shape;
-        let Some(offset) = rows.first().map(|row| row.len() - shape.columns.len()) else { return Ok(()) };
+        let Some(offset) = rows.first().map(|row| row.len() - shape.columns.len()) else {
+            return Ok(());
+        };
         let may_move = self.may_move(shape);
         let old_keys: Vec<Key> =
             rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
-        let old_rows: Vec<Row> =
-            rows.iter().filter(|_| changed_rows.is_some()).map(|row| row[offset..].to_vec()).collect();
+        let old_rows: Vec<Row> = rows
+            .iter()
+            .filter(|_| changed_rows.is_some())
+            .map(|row| row[offset..].to_vec())
+            .collect();
         let changed = self.assign(constraints, rows, arguments)?;
         if let Some(changed_rows) = changed_rows {
-            changed_rows
-                .extend(old_rows.into_iter().zip(&changed).map(|(old, new)| (Some(old), Some(new.clone()))));
+            changed_rows.extend(
+                old_rows.into_iter().zip(&changed).map(|(old, new)| (Some(old), Some(new.clone()))),
+            );
         }
         if may_move {
             old_keys.into_iter().for_each(|key| transaction.delete(shape, key));

@@ -58,10 +58,18 @@ impl PlanCache {
     pub fn new(gateway_bytes: usize) -> PlanCache {
         let bytes = (gateway_bytes / MEMORY_SHARE).min(MAX_CACHE_BYTES);
         let mut options = OptionsBuilder::new();
-        options.shards(SHARDS).weight_capacity(bytes as u64).estimated_items_capacity(bytes / TYPICAL_BYTES);
+        options
+            .shards(SHARDS)
+            .weight_capacity(bytes as u64)
+            .estimated_items_capacity(bytes / TYPICAL_BYTES);
         let options = || options.build().expect("both capacities are given");
         PlanCache {
-            statements: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
+            statements: Cache::with_options(
+                options(),
+                ByBytes,
+                Default::default(),
+                Default::default(),
+            ),
             plans: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
         }
     }
@@ -97,7 +105,8 @@ struct ByBytes;
 
 impl Weighter<Arc<str>, Vec<Parsed>> for ByBytes {
     fn weight(&self, text: &Arc<str>, statements: &Vec<Parsed>) -> u64 {
-        let of_trees: usize = statements.iter().map(|parsed| size_of::<Parsed>() + parsed.bytes).sum();
+        let of_trees: usize =
+            statements.iter().map(|parsed| size_of::<Parsed>() + parsed.bytes).sum();
         (ENTRY_BYTES + text.len() + of_trees) as u64
     }
 }

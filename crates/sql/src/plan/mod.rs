@@ -95,14 +95,16 @@ impl Plan {
         let (columns, path) = match command {
             Command::Select { query, .. } => {
                 let planned = compiler.planner.query(query)?;
-                let query =
-                    is_bound(&compiler)?.then(|| Query::optimize(state, &planned.plan)).transpose()?;
+                let query = is_bound(&compiler)?
+                    .then(|| Query::optimize(state, &planned.plan))
+                    .transpose()?;
                 (Some(planned.columns.into()), query.map(ExecutionPath::Query))
             }
             Command::Change(change) => {
                 let lowered = bulk::lower(&mut compiler, change)?;
                 let columns = lowered.returning.as_ref().map(|list| list.columns.clone());
-                let write = is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
+                let write =
+                    is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
                 (columns, write.map(|write| ExecutionPath::Bulk(Box::new(write))))
             }
             Command::ModifyingWith(parts) => {
@@ -121,7 +123,11 @@ impl Plan {
         Ok(Plan { bytes, ..plan? })
     }
 
-    fn new(compiler: &Compiler, columns: Option<Arc<[ResultColumn]>>, path: ExecutionPath) -> Result<Plan> {
+    fn new(
+        compiler: &Compiler,
+        columns: Option<Arc<[ResultColumn]>>,
+        path: ExecutionPath,
+    ) -> Result<Plan> {
         // Constant folding ignores errors, so it may have ignored a cancellation or a timeout.
         understudy_dialect::checkpoint()?;
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
@@ -144,7 +150,9 @@ impl Plan {
         match &self.path {
             ExecutionPath::Keyed(keyed) => Some(keyed.table()),
             ExecutionPath::Bulk(write) => Some(write.table()),
-            ExecutionPath::Query(_) | ExecutionPath::ModifyingWith(_) | ExecutionPath::Unbound => None,
+            ExecutionPath::Query(_) | ExecutionPath::ModifyingWith(_) | ExecutionPath::Unbound => {
+                None
+            }
         }
     }
 }

@@ -1,10 +1,13 @@
-//! What each statement needs. A temporary relation needs nothing, but only its own session may use it.
+//! What each statement needs. A temporary relation needs nothing, but only its own session may use
+//! it.
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::Scope;
 use crate::access::{Actor, Object, Role, RoleId, denied};
-use crate::catalog::{BUILT_IN_SCHEMAS, Body, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions};
+use crate::catalog::{
+    BUILT_IN_SCHEMAS, Body, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions,
+};
 use crate::syntax::{Definition, Kind, Privileges};
 
 impl Scope {
@@ -40,8 +43,9 @@ impl Scope {
     pub fn may_use(&self, relation: &Relation, needed: Privileges) -> Result<()> {
         self.ensure_reachable(relation)?;
         if let Some(held) = &self.notes.lock().confinement {
-            let is_held =
-                held.iter().any(|(oid, privileges)| *oid == relation.oid && privileges.include(needed));
+            let is_held = held
+                .iter()
+                .any(|(oid, privileges)| *oid == relation.oid && privileges.include(needed));
             return if is_held { Ok(()) } else { Err(denied_for(relation)) };
         }
         let Some(actor) = self.limited_actor()? else { return Ok(()) };
@@ -62,17 +66,24 @@ impl Scope {
         self.may_use_as(&self.actor()?, relation, Privileges::SELECT)
     }
 
-    /// Whether the session's user, and each of `others`, may read all that the view reads, so that it
-    /// hides nothing from them.
+    /// Whether the session's user, and each of `others`, may read all that the view reads, so that
+    /// it hides nothing from them.
     pub fn could_read_directly(&self, view: &ViewDefinition, others: &[RoleId]) -> Result<bool> {
         for role in others.iter().chain([&self.identity.role]) {
             let actor = Actor::of(self, role)?;
-            for binding in view.bindings.iter().filter(|binding| binding.is_read() && !actor.is_superuser) {
-                let Some(under) = self.find_oid(binding.oid)?.filter(|it| !it.is_temporary()) else {
+            for binding in
+                view.bindings.iter().filter(|binding| binding.is_read() && !actor.is_superuser)
+            {
+                let Some(under) = self.find_oid(binding.oid)?.filter(|it| !it.is_temporary())
+                else {
                     continue;
                 };
-                if !actor.holds(&Object::Relation(under.oid).rights(self)?).include(Privileges::SELECT)
-                    || !actor.holds(&Object::Schema(&under.schema).rights(self)?).include(Privileges::USAGE)
+                if !actor
+                    .holds(&Object::Relation(under.oid).rights(self)?)
+                    .include(Privileges::SELECT)
+                    || !actor
+                        .holds(&Object::Schema(&under.schema).rights(self)?)
+                        .include(Privileges::USAGE)
                 {
                     return Ok(false);
                 }
@@ -83,18 +94,22 @@ impl Scope {
 
     /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
     fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
-        let rights =
-            (!relation.is_temporary()).then(|| Object::Relation(relation.oid).rights(self)).transpose()?;
+        let rights = (!relation.is_temporary())
+            .then(|| Object::Relation(relation.oid).rights(self))
+            .transpose()?;
         if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
             return Err(denied_for(relation));
         }
         let Body::View(view) = &relation.body else { return Ok(()) };
         let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
-        let owner =
-            rights.as_ref().filter(|_| !is_invoker).map_or(&self.identity.role, |rights| &rights.owner);
+        let owner = rights
+            .as_ref()
+            .filter(|_| !is_invoker)
+            .map_or(&self.identity.role, |rights| &rights.owner);
         let owner = Actor::of(self, owner)?;
         for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
-            self.find_oid(binding.oid)?.map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
+            self.find_oid(binding.oid)?
+                .map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
         }
         Ok(())
     }
@@ -102,16 +117,18 @@ impl Scope {
     pub fn may_in_schema(&self, schema: &str, needed: Privileges) -> Result<()> {
         match schema.starts_with(TEMPORARY_PREFIX) {
             true if needed == Privileges::USAGE => Ok(()),
-            true => {
-                self.may(Object::Database, Privileges::TEMPORARY, || "to create temporary tables".to_owned())
-            }
+            true => self.may(Object::Database, Privileges::TEMPORARY, || {
+                "to create temporary tables".to_owned()
+            }),
             false => self.may(Object::Schema(schema), needed, || format!("for schema {schema}")),
         }
     }
 
     fn may(&self, object: Object, needed: Privileges, what: impl FnOnce() -> String) -> Result<()> {
         match self.limited_actor()? {
-            Some(actor) if !actor.holds(&object.rights(self)?).include(needed) => Err(denied(what())),
+            Some(actor) if !actor.holds(&object.rights(self)?).include(needed) => {
+                Err(denied(what()))
+            }
             _ => Ok(()),
         }
     }
@@ -119,7 +136,9 @@ impl Scope {
     /// A lock keeps writers out, so it is for those who could have done that by writing.
     pub fn may_lock(&self, table: &Relation) -> Result<()> {
         let may = |needed| self.may_use(table, needed);
-        may(Privileges::UPDATE).or_else(|_| may(Privileges::DELETE)).or_else(|_| may(Privileges::TRUNCATE))
+        may(Privileges::UPDATE)
+            .or_else(|_| may(Privileges::DELETE))
+            .or_else(|_| may(Privileges::TRUNCATE))
     }
 
     pub fn must_own(&self, object: Object, what: &str) -> Result<()> {
@@ -134,13 +153,15 @@ impl Scope {
     pub fn must_own_relation(&self, relation: &Relation) -> Result<()> {
         match relation.is_temporary() {
             true => self.ensure_reachable(relation),
-            false => self
-                .must_own(Object::Relation(relation.oid), &format!("{} {}", relation.kind(), relation.name)),
+            false => self.must_own(
+                Object::Relation(relation.oid),
+                &format!("{} {}", relation.kind(), relation.name),
+            ),
         }
     }
 
-    /// What does not exist passes, for the statement itself to report. A new relation's schema is checked
-    /// when it is chosen.
+    /// What does not exist passes, for the statement itself to report. A new relation's schema is
+    /// checked when it is chosen.
     pub fn may_define(&self, definition: &Definition) -> Result<()> {
         if self.limited_actor()?.is_none() {
             return Ok(());
@@ -152,7 +173,8 @@ impl Scope {
             }
             _ if name.is_empty() => Ok(()),
             _ => self.find(name)?.map_or(Ok(()), |relation| {
-                self.may_in_schema(&relation.schema, Privileges::USAGE).and(self.must_own_relation(&relation))
+                self.may_in_schema(&relation.schema, Privileges::USAGE)
+                    .and(self.must_own_relation(&relation))
             }),
         };
         match definition {
@@ -160,13 +182,16 @@ impl Scope {
             | Definition::CreateView(_)
             | Definition::CreateSequence { .. }
             | Definition::Access(_) => Ok(()),
-            // An index is its table's, and a truncation may cascade, so each is checked where its table is found.
+            // An index is its table's, and a truncation may cascade, so each is checked where its
+            // table is found.
             Definition::Alter { kind: Kind::Index, .. }
             | Definition::Drop { kind: Kind::Index, .. }
             | Definition::Truncate { .. } => Ok(()),
-            Definition::CreateSchema { .. } => self.may(Object::Database, Privileges::CREATE, || {
-                format!("for database {}", self.identity.database)
-            }),
+            Definition::CreateSchema { .. } => {
+                self.may(Object::Database, Privileges::CREATE, || {
+                    format!("for database {}", self.identity.database)
+                })
+            }
             Definition::Alter { name, .. }
             | Definition::CreateIndex { table: name, .. }
             | Definition::Refresh(name) => must_own(None, name),
@@ -191,10 +216,15 @@ impl Scope {
             return Role::require(self, name);
         }
         let own = Role::require(self, &self.identity.role.name)?;
-        if own.id == self.identity.role { Ok(own) } else { Err(denied("to a role that has been dropped")) }
+        if own.id == self.identity.role {
+            Ok(own)
+        } else {
+            Err(denied("to a role that has been dropped"))
+        }
     }
 
-    /// A view reads with its owner's privileges, so nothing may be given to a role that the giver cannot act for.
+    /// A view reads with its owner's privileges, so nothing may be given to a role that the giver
+    /// cannot act for.
     pub fn new_owner(&self, name: &str) -> Result<RoleId> {
         let owner = self.role(name)?.id;
         if self.actor()?.acts_for(&owner) {
@@ -207,7 +237,8 @@ impl Scope {
     pub fn set_membership(&self, member: &mut Role, group: &str, is_member: bool) -> Result<()> {
         let group = self.role(group)?.id;
         if is_member && Actor::of(self, &group)?.is_member_of(&member.id) {
-            let message = format!("role \"{}\" is a member of role \"{}\"", group.name, member.id.name);
+            let message =
+                format!("role \"{}\" is a member of role \"{}\"", group.name, member.id.name);
             return Err(SqlState::new("0LP01").error(message));
         }
         member.member_of.retain(|other| *other != group);
@@ -218,7 +249,9 @@ impl Scope {
     pub fn require_schemas(&self, names: &[String]) -> Result<()> {
         names.iter().try_for_each(|name| match name.as_str() {
             "public" => Ok(()),
-            _ if BUILT_IN_SCHEMAS.contains(&&**name) => Err(denied(format_args!("for schema {name}"))),
+            _ if BUILT_IN_SCHEMAS.contains(&&**name) => {
+                Err(denied(format_args!("for schema {name}")))
+            }
             _ => self.schema_oid(name).map(drop),
         })
     }

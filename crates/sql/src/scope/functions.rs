@@ -1,4 +1,5 @@
-//! The functions whose answers come from the session or the catalog, most of which are constants to a plan.
+//! The functions whose answers come from the session or the catalog, most of which are constants to
+//! a plan.
 
 use std::sync::Arc;
 
@@ -26,8 +27,10 @@ impl Scope {
         let text = |text: Option<&str>| ScalarValue::Utf8View(text.map(str::to_owned));
         Ok(Some(match (name.trim_start_matches("pg_catalog."), arguments) {
             ("version", []) => {
-                let version =
-                    format!("PostgreSQL {SERVER_VERSION} (Understudy {})", env!("CARGO_PKG_VERSION"));
+                let version = format!(
+                    "PostgreSQL {SERVER_VERSION} (Understudy {})",
+                    env!("CARGO_PKG_VERSION")
+                );
                 (text(Some(&version)), SqlType::Text)
             }
             ("current_user" | "session_user" | "current_role" | "user", []) => {
@@ -41,7 +44,10 @@ impl Scope {
                 let schemas = self.schemas_searched(*implicit == ScalarValue::from(true));
                 let names: Vec<_> = schemas.map(|name| text(Some(name))).collect();
                 (
-                    ScalarValue::List(ScalarValue::new_list_nullable(&names, &SqlType::Name.arrow())),
+                    ScalarValue::List(ScalarValue::new_list_nullable(
+                        &names,
+                        &SqlType::Name.arrow(),
+                    )),
                     SqlType::Name.array(),
                 )
             }
@@ -55,26 +61,36 @@ impl Scope {
         use SqlType::{Bool, Text};
         let (variables, pending_settings) = (self.variables.clone(), self.pending_settings.clone());
         match name {
-            "current_setting" => Some(function(name, (&[Text, Bool], 1), Text, Stable, move |it| {
-                match variables.get(it.text(0)) {
-                    Err(error) if it.is_true(1) && error.state == SqlState::UNDEFINED_OBJECT => Ok(None),
-                    found => found.map(|(_, value)| Some(value.to_owned())),
-                }
-            })),
-            "set_config" => Some(function(name, (&[Text, Text, Bool], 0), Text, Volatile, move |it| {
-                pending_settings.add(&variables, it.text(0), it.text(1), it.is_true(2))
-            })),
+            "current_setting" => {
+                Some(function(name, (&[Text, Bool], 1), Text, Stable, move |it| {
+                    match variables.get(it.text(0)) {
+                        Err(error)
+                            if it.is_true(1) && error.state == SqlState::UNDEFINED_OBJECT =>
+                        {
+                            Ok(None)
+                        }
+                        found => found.map(|(_, value)| Some(value.to_owned())),
+                    }
+                }))
+            }
+            "set_config" => {
+                Some(function(name, (&[Text, Text, Bool], 0), Text, Volatile, move |it| {
+                    pending_settings.add(&variables, it.text(0), it.text(1), it.is_true(2))
+                }))
+            }
             _ => None,
         }
     }
 
-    /// `understudy.locate(table, values of its distribution columns..)`: the two workers that hold such rows.
+    /// `understudy.locate(table, values of its distribution columns..)`: the two workers that hold
+    /// such rows.
     pub(super) fn locate(&self, arguments: &[(ScalarValue, SqlType)]) -> Result<dialect::Relation> {
         let (table, values) = arguments.split_first().ok_or_else(|| {
             SqlState::UNDEFINED_FUNCTION
                 .error("understudy.locate needs a table's name and its distribution values")
         })?;
-        let slice = table.0.try_as_str().flatten().map(|table| self.slice_of(table, values)).transpose()?;
+        let slice =
+            table.0.try_as_str().flatten().map(|table| self.slice_of(table, values)).transpose()?;
         let workers = [
             ("primary_worker", slice.map(|slice| slice.primary)),
             ("fallback_worker", slice.map(|slice| slice.fallback)),
@@ -86,10 +102,16 @@ impl Scope {
                     as ArrayRef,
             )
         }))?;
-        let column =
-            |(name, _)| RelationColumn { name: String::from(name), sql_type: SqlType::Text, hidden: false };
+        let column = |(name, _)| RelationColumn {
+            name: String::from(name),
+            sql_type: SqlType::Text,
+            hidden: false,
+        };
         Ok(dialect::Relation::Table {
-            source: provider_as_source(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?)),
+            source: provider_as_source(Arc::new(MemTable::try_new(
+                batch.schema(),
+                vec![vec![batch]],
+            )?)),
             columns: workers.map(column).into(),
             primary_key: Vec::new(),
         })
@@ -100,23 +122,36 @@ impl Scope {
         let columns: Vec<_> =
             table.shape.distribution.iter().map(|&position| &table.columns[position]).collect();
         if columns.iter().any(|column| column.hidden) {
-            let message = format!("the rows of \"{}\" are spread evenly, by none of its columns", table.name);
+            let message =
+                format!("the rows of \"{}\" are spread evenly, by none of its columns", table.name);
             return Err(SqlState::INVALID_PARAMETER_VALUE.error(message));
         }
         if columns.len() != values.len() {
             let names = columns.iter().map(|column| &*column.name).collect::<Vec<_>>().join(", ");
-            let message = format!("\"{}\" is distributed by ({names}): give one value for each", table.name);
+            let message =
+                format!("\"{}\" is distributed by ({names}): give one value for each", table.name);
             return Err(SqlState::INVALID_PARAMETER_VALUE.error(message));
         }
-        let stored = |(column, (value, from)): (&&RelationColumn, &(ScalarValue, SqlType))| match value
-            .try_as_str()
-        {
-            Some(text) => {
-                dialect::decode_value(text.map(str::as_bytes), column.sql_type, Format::Text, self.context)
-            }
-            None if from.element().is_some() => Err(SqlError::unsupported("an array in understudy.locate")),
-            None => dialect::assign_value(stored_value(value)?, *from, column.sql_type, self.context),
-        };
+        let stored =
+            |(column, (value, from)): (&&RelationColumn, &(ScalarValue, SqlType))| match value
+                .try_as_str()
+            {
+                Some(text) => dialect::decode_value(
+                    text.map(str::as_bytes),
+                    column.sql_type,
+                    Format::Text,
+                    self.context,
+                ),
+                None if from.element().is_some() => {
+                    Err(SqlError::unsupported("an array in understudy.locate"))
+                }
+                None => dialect::assign_value(
+                    stored_value(value)?,
+                    *from,
+                    column.sql_type,
+                    self.context,
+                ),
+            };
         let values: Vec<Value> = columns.iter().zip(values).map(stored).collect::<Result<_>>()?;
         let layout = self.services.council().map().layout.clone();
         Ok(*layout.slice(layout.slice_for(bucket_of(&values))))

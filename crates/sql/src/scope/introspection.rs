@@ -1,8 +1,9 @@
 //! The catalog as `pg_catalog` and `information_schema` show it.
 //!
-//! A statement that uses them reads the whole catalog at its snapshot, once, and its plan is not kept. Its
-//! transaction's snapshot then cannot move past anybody's DDL, which fails it only if it goes on to
-//! lock a row that is newer. The listing is not validated at commit, as it is not in PostgreSQL.
+//! A statement that uses them reads the whole catalog at its snapshot, once, and its plan is not
+//! kept. Its transaction's snapshot then cannot move past anybody's DDL, which fails it only if it
+//! goes on to lock a row that is newer. The listing is not validated at commit, as it is not in
+//! PostgreSQL.
 
 use std::sync::Arc;
 
@@ -12,7 +13,8 @@ use understudy_rows::ColumnId;
 
 use super::Scope;
 use crate::catalog::{
-    self, Body, Oid, Relation, SequenceDefinition, Subject, TableDefinition, ViewDefinition, ViewOptions,
+    self, Body, Oid, Relation, SequenceDefinition, Subject, TableDefinition, ViewDefinition,
+    ViewOptions,
 };
 use crate::syntax::{Generated, IndexKind};
 
@@ -32,8 +34,10 @@ impl Scope {
     pub(super) fn system_schema_of<'n>(&'n self, name: &'n [String]) -> Result<Option<&'n str>> {
         let (schema, name) = self.split(name)?;
         let implicit = name.starts_with("pg_").then_some("pg_catalog");
-        let searched =
-            schema.map_or_else(|| implicit.into_iter().chain(self.search_path()).collect(), |one| vec![one]);
+        let searched = schema.map_or_else(
+            || implicit.into_iter().chain(self.search_path()).collect(),
+            |one| vec![one],
+        );
         if !searched.iter().any(|schema| SYSTEM_SCHEMAS.contains(schema)) {
             return Ok(None);
         }
@@ -48,10 +52,17 @@ impl Scope {
     }
 
     fn is_system_table(&self, schema: &str, name: &str) -> bool {
-        shown::built_in_tables().iter().chain(&self.live_tables()).any(|table| table.name() == (schema, name))
+        shown::built_in_tables()
+            .iter()
+            .chain(&self.live_tables())
+            .any(|table| table.name() == (schema, name))
     }
 
-    pub(super) fn catalog_function(&self, name: &str, arguments: usize) -> Result<Option<ForeignFunction>> {
+    pub(super) fn catalog_function(
+        &self,
+        name: &str,
+        arguments: usize,
+    ) -> Result<Option<ForeignFunction>> {
         match self.settings_function(name).or_else(|| self.signal_function(name)) {
             Some(function) => Ok(Some(function)),
             None => shown::catalog_function(name, arguments, || self.inventory()),
@@ -89,20 +100,28 @@ impl Scope {
                 .collect(),
             search_path: self.schemas_searched(true).map(str::to_owned).collect(),
             temporary_schema: self.identity.temporary_schema.to_string(),
-            settings: self.variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect(),
+            settings: self
+                .variables
+                .all()
+                .map(|(name, value)| (name.to_owned(), value.to_owned()))
+                .collect(),
             access,
         })
     }
 
     fn show(&self, relation: Relation, all: &ByOid, access: &shown::Access) -> shown::Relation {
-        let spelling =
-            if self.ensure_reachable(&relation).is_ok() { Spelling::Current } else { Spelling::AsStored };
+        let spelling = if self.ensure_reachable(&relation).is_ok() {
+            Spelling::Current
+        } else {
+            Spelling::AsStored
+        };
         let Relation { oid, schema, name, body } = relation;
         let column = |id: ColumnId, name: &str, sql_type| shown::Column {
             comment: catalog::comment(&self.catalog, Subject::Column(oid, id)),
             ..shown::Column::new(name, sql_type)
         };
-        let indexes = if let Body::Table(table) = &body { self.indexes(table, spelling) } else { Vec::new() };
+        let indexes =
+            if let Body::Table(table) = &body { self.indexes(table, spelling) } else { Vec::new() };
         let rows = if let Body::Table(table) = &body {
             self.services.engine().estimated_rows(table.id)
         } else {
@@ -110,11 +129,14 @@ impl Scope {
         };
         let (kind, columns, constraints) = match body {
             Body::Sequence(it) => {
-                let owner = it
-                    .owner
-                    .and_then(|(oid, id)| Some((oid.0, *numbers(table_in(all, oid)?, &[id]).first()?)));
-                let SequenceDefinition { sql_type, start, increment, least, greatest, cycles, .. } = it;
-                let sequence = shown::Sequence { sql_type, start, increment, least, greatest, cycles, owner };
+                let owner = it.owner.and_then(|(oid, id)| {
+                    Some((oid.0, *numbers(table_in(all, oid)?, &[id]).first()?))
+                });
+                let SequenceDefinition {
+                    sql_type, start, increment, least, greatest, cycles, ..
+                } = it;
+                let sequence =
+                    shown::Sequence { sql_type, start, increment, least, greatest, cycles, owner };
                 (shown::Kind::Sequence(sequence), Vec::new(), Vec::new())
             }
             Body::Table(table) => {
@@ -126,20 +148,24 @@ impl Scope {
                         .as_ref()
                         .filter(|_| it.identity.is_none())
                         .map(|default| self.shown(default, spelling)),
-                    is_always_generated: it.identity.map(|generated| generated == Generated::Always),
+                    is_always_generated: it
+                        .identity
+                        .map(|generated| generated == Generated::Always),
                     precision: it.precision,
                     ..column(it.id, &it.name, it.sql_type)
                 });
-                let kind =
-                    table.query.as_ref().map_or(shown::Kind::Table, |view| shown::Kind::MaterializedView {
+                let kind = table.query.as_ref().map_or(shown::Kind::Table, |view| {
+                    shown::Kind::MaterializedView {
                         query: self.shown_query(view, spelling),
                         uses: uses(view),
                         is_populated: table.is_populated,
-                    });
+                    }
+                });
                 (kind, columns.collect(), self.constraints(&table, all, spelling))
             }
             Body::View(view) => {
-                let columns = (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
+                let columns =
+                    (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
                 (
                     shown::Kind::View {
                         query: self.shown_query(&view, spelling),
@@ -152,7 +178,8 @@ impl Scope {
             }
         };
         let comment = catalog::comment(&self.catalog, Subject::Object(oid));
-        let privileges = access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
+        let privileges =
+            access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
         shown::Relation {
             rows,
             oid: oid.0,
@@ -175,8 +202,14 @@ impl Scope {
         self.with_relation_names(text).as_ref().unwrap_or(text).to_string()
     }
 
-    fn shown_check(&self, table: &TableDefinition, check: &catalog::Check, spelling: Spelling) -> String {
-        let current = (spelling == Spelling::Current).then(|| table.current_condition(check).ok()).flatten();
+    fn shown_check(
+        &self,
+        table: &TableDefinition,
+        check: &catalog::Check,
+        spelling: Spelling,
+    ) -> String {
+        let current =
+            (spelling == Spelling::Current).then(|| table.current_condition(check).ok()).flatten();
         self.shown(current.as_ref().unwrap_or(&check.condition), spelling)
     }
 
@@ -204,7 +237,9 @@ fn table_in<'r>(all: &ByOid<'r>, oid: Oid) -> Option<&'r TableDefinition> {
 }
 
 fn uses(view: &ViewDefinition) -> Vec<shown::Oid> {
-    Vec::from_iter(std::collections::BTreeSet::from_iter(view.bindings.iter().map(|binding| binding.oid.0)))
+    Vec::from_iter(std::collections::BTreeSet::from_iter(
+        view.bindings.iter().map(|binding| binding.oid.0),
+    ))
 }
 
 /// Clients count the visible columns, from one.
@@ -270,12 +305,14 @@ impl Scope {
             nulls_are_distinct: true,
         });
         // As a key, any expression but a column or a call needs parentheses.
-        let key_text = |key: &SqlText| match (spelling == Spelling::Current).then(|| key.expression()) {
-            None | Some(Ok(ast::Expr::Identifier(_) | ast::Expr::Function(_) | ast::Expr::Nested(_))) => {
-                key.to_string()
-            }
-            _ => SqlText::of("(").text(key).syntax(")").to_string(),
-        };
+        let key_text =
+            |key: &SqlText| match (spelling == Spelling::Current).then(|| key.expression()) {
+                None
+                | Some(Ok(
+                    ast::Expr::Identifier(_) | ast::Expr::Function(_) | ast::Expr::Nested(_),
+                )) => key.to_string(),
+                _ => SqlText::of("(").text(key).syntax(")").to_string(),
+            };
         let others = table.indexes.iter().map(|index| shown::Index {
             name: index.name.clone(),
             is_primary: false,

@@ -35,8 +35,8 @@ pub use stored_sql::{next_value_of, oid_literals};
 
 use crate::access::RoleId;
 use crate::catalog::{
-    self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX, Table,
-    decode,
+    self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX,
+    Table, decode,
 };
 use crate::services::Services;
 use crate::syntax::Privileges;
@@ -55,7 +55,8 @@ pub struct Identity {
     pub temporary_schema: Arc<str>,
 }
 
-/// The state of a session that decides what a statement's text means. Sessions that agree on it share plans.
+/// The state of a session that decides what a statement's text means. Sessions that agree on it
+/// share plans.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Environment {
     pub user: Arc<str>,
@@ -64,7 +65,8 @@ pub struct Environment {
     /// Present once the session has put something in it.
     pub temporary_schema: Option<Arc<str>>,
     pub time_zone: TimeZone,
-    /// When and in which zone the statement was prepared, if its literals would now be read otherwise.
+    /// When and in which zone the statement was prepared, if its literals would now be read
+    /// otherwise.
     pub prepared_in: Option<Context>,
 }
 
@@ -80,7 +82,8 @@ pub struct Dependencies {
     pub concealment: Concealment,
 }
 
-/// How much of a plan must not be shown, because it reads through a view what its user may not read.
+/// How much of a plan must not be shown, because it reads through a view what its user may not
+/// read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Concealment {
     #[default]
@@ -132,14 +135,16 @@ pub struct Notes {
     pub locks_rows: bool,
     /// Of an internal statement: the only relations that it may use, and how.
     pub confinement: Option<Vec<(Oid, Privileges)>>,
-    /// What is being compiled will run on a thread that carries commits, and so must not call a sequence.
+    /// What is being compiled will run on a thread that carries commits, and so must not call a
+    /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
     pub(super) inventory: Option<Arc<SystemCatalog>>,
 }
 
 impl Scope {
-    /// Lets a lowered statement select from rows that it computes itself, by the name [`build::provided`].
+    /// Lets a lowered statement select from rows that it computes itself, by the name
+    /// [`build::provided`].
     pub fn provide(&self, name: &str, rows: LogicalPlan, columns: Vec<RelationColumn>) {
         self.notes.lock().provided.insert(name.to_owned(), (rows, columns));
     }
@@ -200,7 +205,8 @@ impl Scope {
 
     pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
         let (schema, name) = self.split(name)?;
-        let searched = self.environment.temporary_schema.as_deref().into_iter().chain(self.search_path());
+        let searched =
+            self.environment.temporary_schema.as_deref().into_iter().chain(self.search_path());
         for schema in schema.map_or_else(|| searched.collect(), |schema| vec![schema]) {
             if let Some(relation) = self.find_in(schema, name)? {
                 return Ok(Some(relation));
@@ -211,12 +217,15 @@ impl Scope {
 
     pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
         understudy_dialect::checkpoint()?;
-        self.entry(catalog::name_key(schema, name)).map_or(Ok(None), |oid| self.find_oid(decode(&oid)?))
+        self.entry(catalog::name_key(schema, name))
+            .map_or(Ok(None), |oid| self.find_oid(decode(&oid)?))
     }
 
     pub fn find_oid(&self, oid: Oid) -> Result<Option<Relation>> {
-        let relation =
-            self.entry(catalog::relation_key(oid)).map(|value| decode::<Relation>(&value)).transpose()?;
+        let relation = self
+            .entry(catalog::relation_key(oid))
+            .map(|value| decode::<Relation>(&value))
+            .transpose()?;
         if let Some(relation @ Relation { body: Body::Table(table), .. }) = &relation
             && relation.is_temporary()
         {
@@ -225,7 +234,8 @@ impl Scope {
         Ok(relation)
     }
 
-    /// Fails for another session's temporary relation, which an oid can reach although no name does.
+    /// Fails for another session's temporary relation, which an oid can reach although no name
+    /// does.
     pub fn ensure_reachable(&self, relation: &Relation) -> Result<()> {
         match relation.is_temporary() && relation.schema != *self.identity.temporary_schema {
             true => Err(others_temporary()),
@@ -235,13 +245,15 @@ impl Scope {
 
     pub fn require(&self, name: &[String]) -> Result<Relation> {
         self.find(name)?.ok_or_else(|| {
-            SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join(".")))
+            SqlState::UNDEFINED_TABLE
+                .error(format!("relation \"{}\" does not exist", name.join(".")))
         })
     }
 
     /// A relation that another's entry names, and that therefore exists.
     pub fn relation_of(&self, oid: Oid) -> Result<Relation> {
-        self.find_oid(oid)?.ok_or_else(|| SqlError::internal(format!("the catalog lacks relation {}", oid.0)))
+        self.find_oid(oid)?
+            .ok_or_else(|| SqlError::internal(format!("the catalog lacks relation {}", oid.0)))
     }
 
     pub fn table_of(&self, oid: Oid) -> Result<Arc<Table>> {
@@ -282,7 +294,10 @@ impl Scope {
             None if self.has_schema(schema) => {
                 Err(SqlError::unsupported(format!("changing the schema {schema}")))
             }
-            None => Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"))),
+            None => {
+                Err(SqlState::INVALID_SCHEMA_NAME
+                    .error(format!("schema \"{schema}\" does not exist")))
+            }
         }
     }
 
@@ -292,9 +307,11 @@ impl Scope {
         let (schema, name) = self.split(name)?;
         let schema = match schema {
             None if temporary => own,
-            None => (self.search_path().find(|schema| self.has_schema(schema))).ok_or_else(|| {
-                SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in")
-            })?,
+            None => {
+                (self.search_path().find(|schema| self.has_schema(schema))).ok_or_else(|| {
+                    SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in")
+                })?
+            }
             Some(schema) if schema == own => own,
             Some(_) if temporary => {
                 let message = "cannot create temporary relation in non-temporary schema";
@@ -302,33 +319,39 @@ impl Scope {
             }
             Some(schema) if self.has_schema(schema) => schema,
             Some(schema) => {
-                return Err(
-                    SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"))
-                );
+                return Err(SqlState::INVALID_SCHEMA_NAME
+                    .error(format!("schema \"{schema}\" does not exist")));
             }
         };
         if schema != "public" && BUILT_IN_SCHEMAS.contains(&schema) {
-            return Err(
-                SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for schema {schema}"))
-            );
+            return Err(SqlState::INSUFFICIENT_PRIVILEGE
+                .error(format!("permission denied for schema {schema}")));
         }
         self.may_in_schema(schema, Privileges::CREATE)?;
         Ok((schema.to_owned(), name.to_owned()))
     }
 
     pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
-        // The default user shares its name with the schema of the system's own tables, and does not own it.
+        // The default user shares its name with the schema of the system's own tables, and does not
+        // own it.
         let user = Some(&*self.environment.user).filter(|user| !BUILT_IN_SCHEMAS.contains(user));
-        let listed =
-            self.environment.search_path.iter().filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
+        let listed = self
+            .environment
+            .search_path
+            .iter()
+            .filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
         listed.filter_map(move |schema| if schema == "$user" { user } else { Some(schema) })
     }
 
-    /// The schemas of the path that exist, and with `implicit` those that are searched without being in it.
+    /// The schemas of the path that exist, and with `implicit` those that are searched without
+    /// being in it.
     pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
-        let catalog = self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
+        let catalog =
+            self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
         let unlisted = self.environment.temporary_schema.as_deref().into_iter().chain(catalog);
-        unlisted.filter(move |_| implicit).chain(self.search_path().filter(|schema| self.has_schema(schema)))
+        unlisted
+            .filter(move |_| implicit)
+            .chain(self.search_path().filter(|schema| self.has_schema(schema)))
     }
 
     pub fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
@@ -336,8 +359,10 @@ impl Scope {
         match name {
             [name] => Ok((None, name)),
             [schema, name] if schema == "pg_temp" || schema == own => {
-                // Until the session has such a schema, its environment does not tell it from other sessions.
-                self.notes.lock().dependencies.is_single_use |= self.environment.temporary_schema.is_none();
+                // Until the session has such a schema, its environment does not tell it from other
+                // sessions.
+                self.notes.lock().dependencies.is_single_use |=
+                    self.environment.temporary_schema.is_none();
                 Ok((Some(own), name))
             }
             [schema, _] if schema.starts_with(TEMPORARY_PREFIX) => Err(others_temporary()),
@@ -345,7 +370,10 @@ impl Scope {
             [database, rest @ ..] if rest.len() == 2 && *database == self.identity.database => {
                 self.split(rest)
             }
-            _ => Err(SqlError::unsupported(format!("the cross-database reference {}", name.join(".")))),
+            _ => Err(SqlError::unsupported(format!(
+                "the cross-database reference {}",
+                name.join(".")
+            ))),
         }
     }
 
@@ -386,7 +414,8 @@ impl dialect::Catalog for Scope {
             return Ok(Some(table));
         }
         let Some(relation) = self.find(name)? else { return Ok(None) };
-        let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
+        let binding =
+            Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
         let described = self.describe(relation.clone(), &binding.columns, &[])?;
         self.may_read(&relation)?;
         self.notes.lock().bindings.push(binding);
@@ -422,7 +451,8 @@ impl dialect::Catalog for Scope {
 }
 
 /// What is shown in place of a [concealed](Concealment) plan.
-pub const CONCEALED_PLAN: &str = "The plan is not shown, because it reads through a view that hides rows";
+pub const CONCEALED_PLAN: &str =
+    "The plan is not shown, because it reads through a view that hides rows";
 
 impl Entries for Scope {
     fn read(&self, key: String) -> Option<Bytes> {

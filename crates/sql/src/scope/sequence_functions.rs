@@ -1,4 +1,5 @@
-//! `nextval` and its kin. They run on the gateway, and find their sequence when they are first called.
+//! `nextval` and its kin. They run on the gateway, and find their sequence when they are first
+//! called.
 
 use std::sync::Arc;
 
@@ -27,7 +28,11 @@ struct Caller {
 }
 
 impl Scope {
-    pub fn sequence_function(&self, name: &str, arguments: usize) -> Result<Option<ForeignFunction>> {
+    pub fn sequence_function(
+        &self,
+        name: &str,
+        arguments: usize,
+    ) -> Result<Option<ForeignFunction>> {
         if !matches!(name, "nextval" | "currval" | "lastval" | "setval") {
             return Ok(None);
         } else if self.notes.lock().cannot_wait {
@@ -40,7 +45,9 @@ impl Scope {
                 .error(format!("{what} is not yet defined in this session"))
         };
         Ok(Some(match name {
-            "nextval" => function(name, (&[Text], 0), Int8, Volatile, move |it| caller.next(it.text(0))),
+            "nextval" => {
+                function(name, (&[Text], 0), Int8, Volatile, move |it| caller.next(it.text(0)))
+            }
             "setval" => function(name, (&[Text, Int8, Bool], 1), Int8, Volatile, move |it| {
                 it.integer(1)
                     .map(|value| caller.set(it.text(0), value, arguments < 3 || it.is_true(2)))
@@ -48,12 +55,25 @@ impl Scope {
             }),
             "currval" => function(name, (&[Text], 0), Int8, Volatile, move |it| {
                 let sequence = caller.scope.sequence_named(it.text(0))?;
-                let last_values =
-                    caller.scope.identity.last_values.lock().by_sequence.get(&sequence.oid).copied();
-                last_values.ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))
+                let last_values = caller
+                    .scope
+                    .identity
+                    .last_values
+                    .lock()
+                    .by_sequence
+                    .get(&sequence.oid)
+                    .copied();
+                last_values
+                    .ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))
             }),
             _ => function(name, (&[], 0), Int8, Volatile, move |_| {
-                caller.scope.identity.last_values.lock().last.ok_or_else(|| undefined("lastval".to_owned()))
+                caller
+                    .scope
+                    .identity
+                    .last_values
+                    .lock()
+                    .last
+                    .ok_or_else(|| undefined("lastval".to_owned()))
             }),
         }))
     }
@@ -68,7 +88,8 @@ impl Scope {
 }
 
 impl Caller {
-    /// Whoever has `on_table` for the table that owns a sequence needs no privilege on the sequence itself.
+    /// Whoever has `on_table` for the table that owns a sequence needs no privilege on the sequence
+    /// itself.
     fn find(&self, text: &str, on_table: Privileges) -> Result<Arc<Sequence>> {
         if let Some(sequence) = self.found.lock().get(text) {
             return Ok(sequence.clone());
@@ -80,7 +101,8 @@ impl Caller {
         }
         let definition = relation.sequence().expect("its kind was checked").clone();
         let table = definition.owner.map(|(table, _)| scope.find_oid(table)).transpose()?.flatten();
-        let has_usage = on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
+        let has_usage =
+            on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
         if !has_usage && table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
             scope.may_use(&relation, Privileges::UPDATE)?;
         }
@@ -106,7 +128,12 @@ impl Caller {
         }
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
         self.scope.services.counters().set(&sequence, next)?;
-        self.scope.identity.last_values.lock().by_sequence.extend(is_used.then_some((sequence.oid, value)));
+        self.scope
+            .identity
+            .last_values
+            .lock()
+            .by_sequence
+            .extend(is_used.then_some((sequence.oid, value)));
         Ok(value)
     }
 }

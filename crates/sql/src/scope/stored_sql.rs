@@ -39,8 +39,10 @@ impl Scope {
             return Err(no_parameter(1));
         }
         let mut literals = binder.session_literals();
-        // If a literal is read as several types, the others can also read the spelling with an offset.
-        literals.sort_by_key(|literal| (literal.span.start, literal.sql_type != SqlType::TimestampTz));
+        // If a literal is read as several types, the others can also read the spelling with an
+        // offset.
+        literals
+            .sort_by_key(|literal| (literal.span.start, literal.sql_type != SqlType::TimestampTz));
         let tokens = if literals.is_empty() { Vec::new() } else { text.tokens()? };
         let mut edits = Vec::new();
         for uses in literals.chunk_by(|one, next| one.span == next.span) {
@@ -50,16 +52,24 @@ impl Scope {
             // The cast keeps the value if a column that it is compared with changes its type.
             let needs_cast = match literal.sql_type {
                 SqlType::RegClass => !is_regclass_cast(&tokens[at..]),
-                sql_type => uses.iter().all(|it| it.sql_type == sql_type) && !has_written_type(&tokens, at),
+                sql_type => {
+                    uses.iter().all(|it| it.sql_type == sql_type) && !has_written_type(&tokens, at)
+                }
             };
             let value = SqlText::default().literal(&value);
-            edits.push((literal.span, if needs_cast { value.cast(literal.sql_type) } else { value }));
+            edits.push((
+                literal.span,
+                if needs_cast { value.cast(literal.sql_type) } else { value },
+            ));
         }
         text.replace(edits)
     }
 
     /// Returns `None` for the name of an index or a system table, which has no entry of its own.
-    fn fixed_value(&self, SessionLiteral { text, sql_type, .. }: &SessionLiteral) -> Result<Option<String>> {
+    fn fixed_value(
+        &self,
+        SessionLiteral { text, sql_type, .. }: &SessionLiteral,
+    ) -> Result<Option<String>> {
         if *sql_type == SqlType::RegClass {
             let name = dialect::parse_name(text)?;
             return Ok(match text.parse::<u64>() {
@@ -84,7 +94,10 @@ impl Scope {
         let mut edits = Vec::new();
         for (span, oid) in oid_literals(text)? {
             if let Some(relation) = self.peek_relation(oid)? {
-                edits.push((span, SqlText::default().literal(&self.shortest_name(&relation).to_string())));
+                edits.push((
+                    span,
+                    SqlText::default().literal(&self.shortest_name(&relation).to_string()),
+                ));
             }
         }
         text.replace(edits)
@@ -104,7 +117,11 @@ impl Scope {
     }
 
     pub(super) fn shortest_name(&self, relation: &Relation) -> SqlText {
-        if self.is_visible(relation) { SqlText::default().name(&relation.name) } else { full_name(relation) }
+        if self.is_visible(relation) {
+            SqlText::default().name(&relation.name)
+        } else {
+            full_name(relation)
+        }
     }
 }
 
@@ -130,14 +147,17 @@ pub fn oid_literals(text: &SqlText) -> Result<Vec<(Span, Oid)>> {
 }
 
 fn is_word(token: &TokenWithSpan, words: &[&str]) -> bool {
-    matches!(&token.token, Token::Word(word) if words.iter().any(|it| word.value.eq_ignore_ascii_case(it)))
+    matches!(&token.token, Token::Word(word)
+        if words.iter().any(|it| word.value.eq_ignore_ascii_case(it)))
 }
 
 fn is_regclass_cast(tokens: &[TokenWithSpan]) -> bool {
-    matches!(tokens, [colons, name, ..] if colons.token == Token::DoubleColon && is_word(name, &["regclass"]))
+    matches!(tokens, [colons, name, ..]
+        if colons.token == Token::DoubleColon && is_word(name, &["regclass"]))
 }
 
-/// Whether the literal that ends before `tokens[after]` has a type's name before it, or `::` after it.
+/// Whether the literal that ends before `tokens[after]` has a type's name before it, or `::` after
+/// it.
 fn has_written_type(tokens: &[TokenWithSpan], after: usize) -> bool {
     let before = after.checked_sub(2).map(|at| &tokens[at]);
     tokens.get(after).is_some_and(|next| next.token == Token::DoubleColon)

@@ -1,9 +1,9 @@
 //! The names of tables in a view's text.
 //!
-//! A view's text keeps the names that it was written with. What is shown for it must define the same
-//! view today, so a table that has been renamed, moved or hidden is shown by its present name, with
-//! its old name as an alias. If a change to its columns would alter the query, a subquery that gives
-//! the old columns takes its place.
+//! A view's text keeps the names that it was written with. What is shown for it must define the
+//! same view today, so a table that has been renamed, moved or hidden is shown by its present name,
+//! with its old name as an alias. If a change to its columns would alter the query, a subquery that
+//! gives the old columns takes its place.
 
 use std::ops::ControlFlow;
 
@@ -36,8 +36,11 @@ impl ast::Visitor for References {
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
         let names = query.with.iter().flat_map(|with| {
             with.cte_tables.iter().map(|table| {
-                let start =
-                    if with.recursive { Location::empty() } else { table.closing_paren_token.0.span.end };
+                let start = if with.recursive {
+                    Location::empty()
+                } else {
+                    table.closing_paren_token.0.span.end
+                };
                 (identifier(&table.alias.name), start)
             })
         });
@@ -52,13 +55,16 @@ impl ast::Visitor for References {
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
         if let ast::TableFactor::Table { name, alias, args: None, .. } = factor {
-            let span = Span::union_iter(name.0.iter().filter_map(|part| Some(part.as_ident()?.span)));
+            let span =
+                Span::union_iter(name.0.iter().filter_map(|part| Some(part.as_ident()?.span)));
             let name = name_parts(name);
-            let mut in_scope = self.common_tables.iter().flatten().filter(|(_, start)| *start <= span.start);
+            let mut in_scope =
+                self.common_tables.iter().flatten().filter(|(_, start)| *start <= span.start);
             if !in_scope.any(|(common, _)| name == [common.as_str()])
                 && self.found.iter().all(|earlier| earlier.span != span)
             {
-                let has_column_aliases = alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
+                let has_column_aliases =
+                    alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
                 self.found.push(TableReference {
                     name,
                     span,
@@ -97,7 +103,8 @@ impl Scope {
         let mut changed = Vec::new();
         for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
             if let Some(relation) = self.peek_relation(binding.oid)?
-                && !(self.still_names(binding, &relation) && relation.column_names() == binding.columns)
+                && !(self.still_names(binding, &relation)
+                    && relation.column_names() == binding.columns)
             {
                 changed.push((binding, relation));
             }
@@ -106,7 +113,8 @@ impl Scope {
         if !changed.is_empty() {
             let tokens = view.query.tokens()?;
             for reference in references(&view.query)?.found {
-                if let Some((binding, relation)) = changed.iter().find(|(it, _)| it.written == reference.name)
+                if let Some((binding, relation)) =
+                    changed.iter().find(|(it, _)| it.written == reference.name)
                 {
                     edits.extend(self.present_form(&reference, binding, relation, &tokens));
                 }
@@ -140,7 +148,11 @@ impl Scope {
                 let column = SqlText::default().name(new);
                 Some(if new == old { column } else { column.syntax(" AS ").name(old) })
             });
-            SqlText::of("(SELECT ").list(columns).syntax(" FROM ").text(&full_name(relation)).syntax(")")
+            SqlText::of("(SELECT ")
+                .list(columns)
+                .syntax(" FROM ")
+                .text(&full_name(relation))
+                .syntax(")")
         } else if self.still_names(binding, relation) {
             return None;
         } else if *old_name == relation.name {
@@ -148,7 +160,10 @@ impl Scope {
         } else {
             full_name(relation)
         };
-        Some((reference.span, if reference.has_alias { table } else { table.syntax(" AS ").name(old_name) }))
+        Some((
+            reference.span,
+            if reference.has_alias { table } else { table.syntax(" AS ").name(old_name) },
+        ))
     }
 }
 

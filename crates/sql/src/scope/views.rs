@@ -1,14 +1,17 @@
-//! Describing a relation to the planner. A view is bound here, by the names that it was made with, and handed
-//! over as a plan that the optimizer then inlines.
+//! Describing a relation to the planner. A view is bound here, by the names that it was made with,
+//! and handed over as a plan that the optimizer then inlines.
 //!
-//! A view that may hide rows from its reader is put under a [`Barrier`]. PostgreSQL does that only for
-//! a `security_barrier` view. Here any view gets one if it filters or joins a relation that the reader
-//! could not read directly, because a grant on such a view is nearly always meant to hide the rest.
+//! A view that may hide rows from its reader is put under a [`Barrier`]. PostgreSQL does that only
+//! for a `security_barrier` view. Here any view gets one if it filters or joins a relation that the
+//! reader could not read directly, because a grant on such a view is nearly always meant to hide
+//! the rest.
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use understudy_dialect::{self as dialect, Barrier, Binder, RelationColumn, Result, SqlState, SqlType};
+use understudy_dialect::{
+    self as dialect, Barrier, Binder, RelationColumn, Result, SqlState, SqlType,
+};
 use understudy_rows::ColumnId;
 
 use super::{Concealment, Scope, computed};
@@ -19,8 +22,8 @@ use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions
 const MAX_VIEW_DEPTH: usize = 24;
 
 impl Scope {
-    /// A relation, with its columns named as in `known`. `owners` are those of the views through which
-    /// it is being read, outermost first.
+    /// A relation, with its columns named as in `known`. `owners` are those of the views through
+    /// which it is being read, outermost first.
     pub fn describe(
         &self,
         relation: Relation,
@@ -32,14 +35,19 @@ impl Scope {
             Body::View(view) => {
                 let within = [owners, &[self.owner_of(&relation)?]].concat();
                 let (mut plan, columns) = self.bind_view(&relation.name, view, &within)?;
-                // The owners count too: one may have put a function over this view for another user to run.
+                // The owners count too: one may have put a function over this view for another user
+                // to run.
                 let is_restricted = !self.could_read_directly(view, owners)?;
-                let is_barrier = ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
+                let is_barrier =
+                    ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
                     if !self.could_read_directly(view, &[])? {
-                        let needed =
-                            if is_barrier { Concealment::Everything } else { Concealment::Execution };
+                        let needed = if is_barrier {
+                            Concealment::Everything
+                        } else {
+                            Concealment::Execution
+                        };
                         let concealment = &mut self.notes.lock().dependencies.concealment;
                         *concealment = needed.max(*concealment);
                     }
@@ -47,11 +55,16 @@ impl Scope {
                 Ok(computed(plan, as_known(columns, ids, known)))
             }
             Body::Sequence(_) => Err(dialect::SqlError::unsupported("a sequence as a table")),
-            Body::Table(table) if !table.is_populated => Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
-                .error(format!("materialized view \"{}\" has not been populated", relation.name))),
+            Body::Table(table) if !table.is_populated => {
+                Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!(
+                    "materialized view \"{}\" has not been populated",
+                    relation.name
+                )))
+            }
             Body::Table(_) => {
                 let table = Table::new(relation)?;
-                let primary_key = if table.row_id().is_none() { table.shape.key.clone() } else { Vec::new() };
+                let primary_key =
+                    if table.row_id().is_none() { table.shape.key.clone() } else { Vec::new() };
                 let columns = as_known(table.columns.clone(), ids, known);
                 Ok(dialect::Relation::Table { source: table.source(), columns, primary_key })
             }
@@ -66,9 +79,8 @@ impl Scope {
         owners: &[RoleId],
     ) -> Result<(LogicalPlan, Vec<RelationColumn>)> {
         if owners.len() > MAX_VIEW_DEPTH {
-            return Err(
-                SqlState::new("42P17").error(format!("view \"{name}\" is recursive, or nested too deeply"))
-            );
+            return Err(SqlState::new("42P17")
+                .error(format!("view \"{name}\" is recursive, or nested too deeply")));
         }
         let names = ViewScope { scope: self, bindings: &view.bindings, owners };
         let mut binder = Binder::new(&names, self.context, &[]);
@@ -80,12 +92,12 @@ impl Scope {
             .map(|column| column.sql_type)
             .eq(view.columns.iter().map(|column| column.1))
         {
-            return Err(
-                SqlState::UNDEFINED_COLUMN.error(format!("a column of view \"{name}\" no longer exists"))
-            );
+            return Err(SqlState::UNDEFINED_COLUMN
+                .error(format!("a column of view \"{name}\" no longer exists")));
         }
         let fields = planned.plan.schema().columns().into_iter().zip(&view.columns);
-        let named: Vec<_> = fields.map(|(field, (name, _))| Expr::Column(field).alias(name)).collect();
+        let named: Vec<_> =
+            fields.map(|(field, (name, _))| Expr::Column(field).alias(name)).collect();
         let column = |(name, sql_type): &(String, SqlType)| RelationColumn {
             name: name.clone(),
             sql_type: *sql_type,
@@ -114,7 +126,9 @@ impl dialect::Catalog for ViewScope<'_> {
             return self.scope.system_table(name);
         };
         let relation = self.scope.find_oid(binding.oid)?;
-        relation.map(|relation| self.scope.describe(relation, &binding.columns, self.owners)).transpose()
+        relation
+            .map(|relation| self.scope.describe(relation, &binding.columns, self.owners))
+            .transpose()
     }
 
     fn table_function(

@@ -1,5 +1,5 @@
-//! Cursors: a running query that its client reads a piece at a time, forwards only, until its transaction ends.
-//! One that is `WITH HOLD` is run to its end at once, and read from a spool.
+//! Cursors: a running query that its client reads a piece at a time, forwards only, until its
+//! transaction ends. One that is `WITH HOLD` is run to its end at once, and read from a spool.
 
 use std::sync::Arc;
 
@@ -37,21 +37,26 @@ struct Unread {
 impl Unread {
     async fn take(&mut self, most: u64) -> Result<Option<RecordBatch>> {
         if self.remainder.is_none() {
-            // If the fetch is cancelled, the query must stop too. A savepoint would otherwise keep it running.
-            let mut batches =
-                std::mem::replace(&mut self.batches, futures::stream::repeat_with(unusable).boxed());
+            // If the fetch is cancelled, the query must stop too. A savepoint would otherwise keep
+            // it running.
+            let mut batches = std::mem::replace(
+                &mut self.batches,
+                futures::stream::repeat_with(unusable).boxed(),
+            );
             self.remainder = batches.next().await.transpose()?;
             self.batches = batches;
         }
         let Some(batch) = self.remainder.take() else { return Ok(None) };
         let taken = most.min(batch.num_rows() as u64) as usize;
-        self.remainder = (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
+        self.remainder =
+            (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
         Ok(Some(batch.slice(0, taken)))
     }
 }
 
 fn unusable() -> Result<RecordBatch> {
-    Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error("the cursor cannot be read after a failed fetch"))
+    Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+        .error("the cursor cannot be read after a failed fetch"))
 }
 
 impl Session {
@@ -60,9 +65,16 @@ impl Session {
         self.cursor(name).ok().map(|cursor| cursor.columns.clone())
     }
 
-    pub(super) async fn declare(&mut self, name: &str, mut rows: Rows, is_held: bool) -> Result<()> {
+    pub(super) async fn declare(
+        &mut self,
+        name: &str,
+        mut rows: Rows,
+        is_held: bool,
+    ) -> Result<()> {
         if self.cursor(name).is_ok() {
-            return Err(SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")));
+            return Err(
+                SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists"))
+            );
         } else if self.open()?.cursors.len() + self.held_cursors.len() >= MAX_CURSORS {
             let message = format!("a session can have at most {MAX_CURSORS} cursors open");
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
@@ -71,13 +83,16 @@ impl Session {
         if is_held {
             let mut spool = Spool::new(self.services.engine().state().runtime_env());
             while let Some(batch) = rows.batches.next().await.transpose()? {
-                spool =
-                    self.services.on_planning_thread(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
+                spool = self
+                    .services
+                    .on_planning_thread(move || Ok(spool.push(batch).map(|()| spool)?))
+                    .await?;
             }
             spooled = Some(self.client.memory.keep(spool.bytes_in_memory())?);
             rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();
         }
-        let unread = Arc::new(Mutex::new(Unread { remainder: None, batches: rows.batches.fuse().boxed() }));
+        let unread =
+            Arc::new(Mutex::new(Unread { remainder: None, batches: rows.batches.fuse().boxed() }));
         let open = self.open()?;
         open.cursors.push(Cursor {
             is_held,
@@ -92,14 +107,20 @@ impl Session {
 
     pub(super) fn fetch(&self, name: &str, count: u64, verb: &'static str) -> Result<Response> {
         let cursor = self.cursor(name)?;
-        let batches =
-            futures::stream::try_unfold((cursor.unread.clone(), count), |(unread, wanted)| async move {
+        let batches = futures::stream::try_unfold(
+            (cursor.unread.clone(), count),
+            |(unread, wanted)| async move {
                 let batch = if wanted > 0 { unread.lock().await.take(wanted).await? } else { None };
                 Ok::<_, SqlError>(
                     batch.map(|batch| (batch.clone(), (unread, wanted - batch.num_rows() as u64))),
                 )
-            });
-        Ok(Response::Rows(self.client.rows(cursor.columns.clone(), batches.boxed(), Tag::Counting(verb))))
+            },
+        );
+        Ok(Response::Rows(self.client.rows(
+            cursor.columns.clone(),
+            batches.boxed(),
+            Tag::Counting(verb),
+        )))
     }
 
     /// `None` closes them all.
@@ -118,6 +139,8 @@ impl Session {
             .flat_map(|open| &open.cursors)
             .chain(&self.held_cursors)
             .find(|cursor| cursor.name == name))
-        .ok_or_else(|| SqlState::INVALID_CURSOR_NAME.error(format!("cursor \"{name}\" does not exist")))
+        .ok_or_else(|| {
+            SqlState::INVALID_CURSOR_NAME.error(format!("cursor \"{name}\" does not exist"))
+        })
     }
 }

@@ -26,12 +26,15 @@ impl Session {
     ) -> Result<Prepared> {
         let planned = match &*parsed.command {
             Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => Some(parsed),
-            Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => Some(inner),
+            Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => {
+                Some(inner)
+            }
             _ => None,
         };
         let plan = match planned {
             Some(statement) => Some(
-                find_plan(&mut self.statement_context().await?, statement, declared.to_vec(), None).await?,
+                find_plan(&mut self.statement_context().await?, statement, declared.to_vec(), None)
+                    .await?,
             ),
             None => None,
         };
@@ -45,7 +48,8 @@ impl Session {
             Command::Execute { name, .. } => self.named_statement(name)?.columns,
             _ => None,
         };
-        let parameter_types = plan.as_ref().map_or_else(Arc::default, |plan| plan.parameter_types.clone());
+        let parameter_types =
+            plan.as_ref().map_or_else(Arc::default, |plan| plan.parameter_types.clone());
         if plan.is_none() && !declared.is_empty() {
             return Err(SqlError::unsupported("a parameter in this kind of statement"));
         }
@@ -90,22 +94,29 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         let tag = match command {
-            Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) | Command::Control(_) => {
+            Command::Select { .. }
+            | Command::Change(_)
+            | Command::ModifyingWith(_)
+            | Command::Control(_) => {
                 unreachable!("these are run apart")
             }
             Command::Empty => return Ok(Response::Empty),
             Command::Define(definition) => {
-                return define(&mut self.statement_context().await?, definition).await.map(Response::Done);
+                return define(&mut self.statement_context().await?, definition)
+                    .await
+                    .map(Response::Done);
             }
             Command::CopyFrom { table, columns, options } => {
                 let copy =
-                    CopyIn::start(&mut self.statement_context().await?, table, columns, options).await?;
+                    CopyIn::start(&mut self.statement_context().await?, table, columns, options)
+                        .await?;
                 return Ok(self.copy.insert(copy).response());
             }
             Command::CopyTo { source, options } => {
                 let rows = self.rows_of(source, None, &[]).await?;
                 let time_zone = self.client.variables.time_zone;
-                return CopyOut::new(self.services.clone(), rows, options, time_zone).map(Response::CopyOut);
+                return CopyOut::new(self.services.clone(), rows, options, time_zone)
+                    .map(Response::CopyOut);
             }
             Command::Explain { statement, analyze, asks_for_detail } => {
                 if *asks_for_detail {
@@ -160,8 +171,9 @@ impl Session {
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Command::Prepare { name, types, statement } => {
-                let prepared =
-                    self.describe(statement, &types.iter().copied().map(Some).collect::<Vec<_>>()).await?;
+                let prepared = self
+                    .describe(statement, &types.iter().copied().map(Some).collect::<Vec<_>>())
+                    .await?;
                 self.name_statement(name, prepared).map(|()| "PREPARE")?
             }
             Command::Deallocate(Some(name)) => {
@@ -224,8 +236,11 @@ impl Session {
         scope.notes.lock().cannot_wait = true;
         let mut compiler = Compiler::new(&scope, &[]);
         let value = |((number, expr), &sql_type): ((usize, _), _)| {
-            let compiled =
-                compiler.compile(expr, &[], Some(&ResultColumn { name: format!("${number}"), sql_type }))?;
+            let compiled = compiler.compile(
+                expr,
+                &[],
+                Some(&ResultColumn { name: format!("${number}"), sql_type }),
+            )?;
             Ok(ScalarValue::try_from_array(
                 &compiled.array(Inputs::Arrays(&[], 1), Arguments::none(scope.context))?,
                 0,
@@ -250,7 +265,8 @@ impl Session {
         Ok(match what {
             Discard::All => "DISCARD ALL",
             Discard::Temporary => "DISCARD TEMP",
-            // A plan is checked against the catalog each time that it is used, so none is ever stale.
+            // A plan is checked against the catalog each time that it is used, so none is ever
+            // stale.
             Discard::Plans => "DISCARD PLANS",
         })
     }

@@ -56,7 +56,8 @@ pub struct Session {
     held_cursors: Vec<cursors::Cursor>,
 }
 
-/// A statement whose parameters and results are known. Cheap to clone; planned again when the catalog changes.
+/// A statement whose parameters and results are known. Cheap to clone; planned again when the
+/// catalog changes.
 #[derive(Clone, Debug)]
 pub struct Prepared {
     statement: Parsed,
@@ -123,12 +124,14 @@ impl Session {
         self.client.memory.budget.clone()
     }
 
-    /// Gives a way to learn that the client has gone, for a statement that is too busy to read its socket.
+    /// Gives a way to learn that the client has gone, for a statement that is too busy to read its
+    /// socket.
     pub fn watch_connection(&self, has_hung_up: impl Fn() -> bool + Send + Sync + 'static) {
         self.client.interrupt.watch_connection(has_hung_up);
     }
 
-    /// Call this before decoding parameters. It fails if the session has no room for another portal.
+    /// Call this before decoding parameters. It fails if the session has no room for another
+    /// portal.
     pub fn start_binding(&mut self, portal: &str, prepared: &Prepared) -> Result<()> {
         self.start_clock();
         if portal.is_empty() && prepared.statement.command.may_free_memory() {
@@ -147,7 +150,10 @@ impl Session {
 
     /// How long the client may now be silent before the session is ended.
     pub fn idle_timeout(&self) -> Option<std::time::Duration> {
-        self.client.variables.idle_in_transaction_timeout.filter(|_| self.status() != TransactionStatus::Idle)
+        self.client
+            .variables
+            .idle_in_transaction_timeout
+            .filter(|_| self.status() != TransactionStatus::Idle)
     }
 
     pub(crate) fn activity(&self) -> &Arc<Activity> {
@@ -181,7 +187,11 @@ impl Session {
     }
 
     /// Infers the parameter types that the client left open, and the result's columns.
-    pub async fn prepare(&mut self, parsed: &Parsed, declared: &[Option<SqlType>]) -> Result<Prepared> {
+    pub async fn prepare(
+        &mut self,
+        parsed: &Parsed,
+        declared: &[Option<SqlType>],
+    ) -> Result<Prepared> {
         let interrupt = self.start_statement(parsed)?;
         self.client.report_truncation(&parsed.truncated_names);
         interrupt.guard(self.describe(parsed, declared)).await
@@ -194,7 +204,11 @@ impl Session {
     }
 
     /// Outside `BEGIN`, this opens an implicit transaction that lasts until [`Session::sync`].
-    pub async fn execute(&mut self, prepared: &Prepared, values: &[ScalarValue]) -> Result<Response> {
+    pub async fn execute(
+        &mut self,
+        prepared: &Prepared,
+        values: &[ScalarValue],
+    ) -> Result<Response> {
         self.answer(&prepared.statement, Some(prepared), values).await
     }
 
@@ -231,8 +245,8 @@ impl Session {
         }
     }
 
-    /// Makes the running statement's literals keep the values that they had when it was prepared, and
-    /// returns the plan that it was prepared with.
+    /// Makes the running statement's literals keep the values that they had when it was prepared,
+    /// and returns the plan that it was prepared with.
     fn resume<'p>(&mut self, prepared: &'p Prepared) -> Option<&'p Arc<Plan>> {
         let plan = prepared.plan.as_ref()?;
         let has_moved = prepared.context.time_zone != self.client.variables.time_zone;
@@ -273,15 +287,19 @@ impl Session {
         if table.has_cross_row_constraints() {
             interrupt
                 .guard(async {
-                    enforce_constraints(&mut self.statement_context().await?, [TableChange::loading(table)])
-                        .await
+                    enforce_constraints(
+                        &mut self.statement_context().await?,
+                        [TableChange::loading(table)],
+                    )
+                    .await
                 })
                 .await?;
         }
         Ok(format!("COPY {count}"))
     }
 
-    /// Names a statement. The protocol and `PREPARE` share these names; only the empty one may be reused.
+    /// Names a statement. The protocol and `PREPARE` share these names; only the empty one may be
+    /// reused.
     pub fn name_statement(&mut self, name: &str, mut prepared: Prepared) -> Result<()> {
         if !name.is_empty() && self.statements.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
@@ -289,7 +307,8 @@ impl Session {
         }
         self.statements.remove(name);
         if !(name.is_empty() && prepared.statement.command.may_free_memory()) {
-            let bytes = prepared.statement.bytes + prepared.plan.as_ref().map_or(0, |plan| plan.bytes);
+            let bytes =
+                prepared.statement.bytes + prepared.plan.as_ref().map_or(0, |plan| plan.bytes);
             prepared.charge = Some(self.client.memory.keep(bytes)?);
         }
         self.statements.insert(name.to_owned(), prepared);

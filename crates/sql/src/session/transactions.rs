@@ -33,7 +33,8 @@ pub(super) struct SessionTransaction {
     is_block: bool,
     has_failed: bool,
     has_snapshot: bool,
-    /// Whether a statement has ended since the snapshot was taken, so that the client may rely on it.
+    /// Whether a statement has ended since the snapshot was taken, so that the client may rely on
+    /// it.
     has_answered: bool,
     savepoints: Vec<NamedSavepoint>,
     variables_before: Variables,
@@ -56,7 +57,8 @@ impl SessionTransaction {
 
     fn find(&self, name: &str) -> Result<usize> {
         (self.savepoints.iter().rposition(|saved| saved.name == name)).ok_or_else(|| {
-            SqlState::INVALID_SAVEPOINT_SPECIFICATION.error(format!("savepoint \"{name}\" does not exist"))
+            SqlState::INVALID_SAVEPOINT_SPECIFICATION
+                .error(format!("savepoint \"{name}\" does not exist"))
         })
     }
 }
@@ -70,8 +72,8 @@ impl Session {
         }
     }
 
-    /// Commits the implicit transaction, if there is one. Call it at `Sync`, and in a simple query before
-    /// sending the last statement's tag. An error here has already rolled back.
+    /// Commits the implicit transaction, if there is one. Call it at `Sync`, and in a simple query
+    /// before sending the last statement's tag. An error here has already rolled back.
     pub async fn sync(&mut self) -> Result<()> {
         self.client.interrupt.go_idle();
         if let Err(refusal) = self.apply_pending_settings() {
@@ -84,7 +86,8 @@ impl Session {
         }
     }
 
-    /// The client is being told of an error: rolls back an implicit transaction, or fails an explicit one.
+    /// The client is being told of an error: rolls back an implicit transaction, or fails an
+    /// explicit one.
     pub async fn fail(&mut self) {
         self.client.interrupt.go_idle();
         self.copy = None;
@@ -96,7 +99,8 @@ impl Session {
                 // once.
                 if open.savepoints.is_empty() {
                     open.cursors.clear();
-                    std::mem::replace(&mut open.transaction, self.services.coordinator().begin()).rollback();
+                    std::mem::replace(&mut open.transaction, self.services.coordinator().begin())
+                        .rollback();
                 }
             }
             _ => self.roll_back(),
@@ -111,7 +115,8 @@ impl Session {
             Command::Empty | Command::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))
         );
         if self.status() == TransactionStatus::Failed && !is_allowed {
-            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            let message =
+                "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(message));
         }
         Ok(())
@@ -162,8 +167,13 @@ impl Session {
         };
         open.transaction.set_lock_timeout(client.variables.lock_timeout);
         client.lock_policy.iter().for_each(|policy| open.transaction.restrict_locks(policy));
-        let mut context =
-            StatementContext { services, transaction: &mut open.transaction, client, plans, evaluation };
+        let mut context = StatementContext {
+            services,
+            transaction: &mut open.transaction,
+            client,
+            plans,
+            evaluation,
+        };
         context.next_statement().await?;
         Ok(context)
     }
@@ -171,9 +181,12 @@ impl Session {
     /// Replaces the transaction with a new one if the client has seen nothing from it, and returns
     /// whether it did.
     pub(super) fn restart_transaction(&mut self) -> bool {
-        let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
+        let unseen =
+            self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
         let session = self.client.identity.process_id;
-        unseen.map(|open| open.transaction = self.services.coordinator().begin_for(session)).is_some()
+        unseen
+            .map(|open| open.transaction = self.services.coordinator().begin_for(session))
+            .is_some()
     }
 
     /// Registers the catalog entries that the statement read. Even a statement that reads no rows,
@@ -202,7 +215,8 @@ impl Session {
             Control::Begin { tag, read_only } => {
                 if std::mem::replace(&mut self.open()?.is_block, true) {
                     self.client.warn(
-                        SqlState::ACTIVE_SQL_TRANSACTION.error("there is already a transaction in progress"),
+                        SqlState::ACTIVE_SQL_TRANSACTION
+                            .error("there is already a transaction in progress"),
                     );
                 }
                 read_only.map_or(Ok(()), |read_only| self.set_read_only(read_only))?;
@@ -218,7 +232,9 @@ impl Session {
                 read_only.map_or(Ok(()), |read_only| self.set_read_only(read_only))?;
                 "SET"
             }
-            Control::Commit { chain } => self.end(self.status() != TransactionStatus::Failed, *chain).await?,
+            Control::Commit { chain } => {
+                self.end(self.status() != TransactionStatus::Failed, *chain).await?
+            }
             Control::Rollback { chain } => self.end(false, *chain).await?,
             Control::Savepoint(name) => {
                 let variables = self.client.variables.clone();
@@ -249,8 +265,9 @@ impl Session {
         if chain {
             self.block("AND CHAIN")?;
         } else if self.status() == TransactionStatus::Idle {
-            self.client
-                .warn(SqlState::NO_ACTIVE_SQL_TRANSACTION.error("there is no transaction in progress"));
+            self.client.warn(
+                SqlState::NO_ACTIVE_SQL_TRANSACTION.error("there is no transaction in progress"),
+            );
         }
         if commit {
             self.commit().await?;
@@ -276,8 +293,13 @@ impl Session {
             }
             self.discard_at_commit();
         }
-        let Some(SessionTransaction { cursors, transaction, variables_before, variables_to_keep, .. }) =
-            self.open.take()
+        let Some(SessionTransaction {
+            cursors,
+            transaction,
+            variables_before,
+            variables_to_keep,
+            ..
+        }) = self.open.take()
         else {
             return Ok(());
         };
@@ -329,10 +351,12 @@ impl Session {
     /// `None` resets the variable.
     pub(super) fn set(&mut self, name: &str, value: Option<&[String]>, local: bool) -> Result<()> {
         if name == READ_ONLY {
-            let read_only = value.map_or(Some(false), |value| crate::variables::boolean(&value.concat()));
-            return self.set_read_only(
-                read_only.ok_or_else(|| SqlError::syntax(format!("{name} requires a Boolean value")))?,
-            );
+            let read_only =
+                value.map_or(Some(false), |value| crate::variables::boolean(&value.concat()));
+            return self
+                .set_read_only(read_only.ok_or_else(|| {
+                    SqlError::syntax(format!("{name} requires a Boolean value"))
+                })?);
         }
         if value.is_some() && crate::variables::has_no_effect(name) {
             self.client.notice(format!(
@@ -357,13 +381,18 @@ impl Session {
     }
 
     pub(super) fn reset_all(&mut self) -> Result<()> {
-        let (initial, read_only) = (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
+        let (initial, read_only) =
+            (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
         self.open()?.variables_to_keep = initial.clone();
         self.client.variables = initial;
         if read_only { self.set_read_only(true) } else { Ok(()) }
     }
 
-    fn change_variables(&mut self, local: bool, change: impl Fn(&mut Variables) -> Result<()>) -> Result<()> {
+    fn change_variables(
+        &mut self,
+        local: bool,
+        change: impl Fn(&mut Variables) -> Result<()>,
+    ) -> Result<()> {
         let open = self.open()?;
         if !local {
             change(&mut open.variables_to_keep)?;

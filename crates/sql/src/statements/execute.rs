@@ -53,10 +53,12 @@ pub async fn execute(
         |table: &Arc<Table>, rows| Some(TableChange::of(table.clone(), command.change()?, rows));
     let done = match &plan.path {
         ExecutionPath::Keyed(keyed) => {
-            let mut result =
-                keyed.run(context.transaction, Arguments { values, context: context.evaluation }).await?;
+            let mut result = keyed
+                .run(context.transaction, Arguments { values, context: context.evaluation })
+                .await?;
             if let Some(rows) = result.as_mut().and_then(|result| result.changed_rows.take()) {
-                Box::pin(enforce_constraints(context, table_change(keyed.table(), Some(rows)))).await?;
+                Box::pin(enforce_constraints(context, table_change(keyed.table(), Some(rows))))
+                    .await?;
             }
             result.map(|result| (result.count, result.rows.map(one_batch)))
         }
@@ -75,8 +77,14 @@ pub async fn execute(
             Some((written.count, written.returned))
         }
         ExecutionPath::ModifyingWith(with) => Some(
-            Box::pin(run_modifying_with(context, with, command.parts(), &plan.parameter_types, values))
-                .await?,
+            Box::pin(run_modifying_with(
+                context,
+                with,
+                command.parts(),
+                &plan.parameter_types,
+                values,
+            ))
+            .await?,
         ),
         ExecutionPath::Unbound => None,
     };
@@ -86,7 +94,8 @@ pub async fn execute(
         return Box::pin(execute(context, statement, &bound, values)).await;
     };
     // The zero is where PostgreSQL once gave the new row's oid.
-    let tag = verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));
+    let tag =
+        verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));
     Ok(match batches.zip(plan.columns.clone()) {
         Some((batches, columns)) => Response::Rows(context.client.rows(
             columns,

@@ -65,7 +65,8 @@ async fn explain_query(
     query: &Query,
     analyze: bool,
 ) -> Result<Vec<String>> {
-    let view = context.transaction.view(if analyze { &query.reads } else { &[] }).await.map_err(failed)?;
+    let view =
+        context.transaction.view(if analyze { &query.reads } else { &[] }).await.map_err(failed)?;
     context.engine().explain(query.plan.clone(), view, analyze).await
 }
 

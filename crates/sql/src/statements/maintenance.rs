@@ -25,8 +25,8 @@ pub async fn lock_tables(
     Ok(())
 }
 
-/// `ANALYZE` and `VACUUM`. Workers compact by themselves, and statistics are asked of them when a query
-/// needs them, so all that can be stale is what this gateway remembers.
+/// `ANALYZE` and `VACUUM`. Workers compact by themselves, and statistics are asked of them when a
+/// query needs them, so all that can be stale is what this gateway remembers.
 pub async fn maintain(context: &mut StatementContext<'_>, names: &[Name]) -> Result<()> {
     let scope = context.scope();
     let relations = match names {
@@ -34,11 +34,13 @@ pub async fn maintain(context: &mut StatementContext<'_>, names: &[Name]) -> Res
         _ => names.iter().map(|name| scope.require(name)).collect::<Result<_>>()?,
     };
     let view = context.transaction.view(&[]).await.map_err(failed)?;
-    for relation in relations.into_iter().filter(|relation| matches!(relation.body, Body::Table(_))) {
+    for relation in relations.into_iter().filter(|relation| matches!(relation.body, Body::Table(_)))
+    {
         // Sampling reads the table on every worker.
         if scope.may_use(&relation, Privileges::SELECT).is_err() {
             if !names.is_empty() {
-                let message = format!("permission denied to analyze \"{}\", skipping it", relation.name);
+                let message =
+                    format!("permission denied to analyze \"{}\", skipping it", relation.name);
                 context.client.warn(SqlState::new("01000").error(message));
             }
             continue;

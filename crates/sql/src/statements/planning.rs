@@ -16,7 +16,8 @@ const MAX_INLINE_TEXT_BYTES: usize = 1024;
 /// Whether the plan was made with this session's settings and from the catalog entries that this
 /// transaction sees.
 pub fn is_plan_valid(context: &StatementContext<'_>, plan: &Plan) -> bool {
-    plan.environment == context.client.environment() && plan.dependencies.are_valid_in(context.transaction)
+    plan.environment == context.client.environment()
+        && plan.dependencies.are_valid_in(context.transaction)
 }
 
 /// Returns the cached plan if it is valid, and otherwise plans the statement and caches the result.
@@ -28,13 +29,18 @@ pub async fn find_plan(
     values: Option<&[ScalarValue]>,
 ) -> Result<Arc<Plan>> {
     let environment = context.client.environment();
-    let key =
-        PlanKey { text: statement.text.clone(), environment, declared, values: values.map(<[_]>::to_vec) };
+    let key = PlanKey {
+        text: statement.text.clone(),
+        environment,
+        declared,
+        values: values.map(<[_]>::to_vec),
+    };
     if let Some(plan) = context.plans.get(&key).filter(|plan| is_plan_valid(context, plan)) {
         return Ok(plan);
     }
     let (scope, command) = (context.scope(), statement.command.clone());
-    let (may_be_keyed, is_short) = (values.is_none(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
+    let (may_be_keyed, is_short) =
+        (values.is_none(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
     let (plan, key) = match (may_be_keyed && is_short)
         .then(|| Plan::measured(|| Plan::keyed(&scope, &command, &key.declared).ok_or(())).ok())
         .flatten()
@@ -42,9 +48,12 @@ pub async fn find_plan(
         Some(plan) => (plan, key),
         None => {
             let planning = move || {
-                let keyed =
-                    || (may_be_keyed && !is_short).then(|| Plan::keyed(&scope, &command, &key.declared));
-                let general = || Plan::general(&scope, &command, &key.declared, key.values.as_deref());
+                let keyed = || {
+                    (may_be_keyed && !is_short)
+                        .then(|| Plan::keyed(&scope, &command, &key.declared))
+                };
+                let general =
+                    || Plan::general(&scope, &command, &key.declared, key.values.as_deref());
                 Ok((Plan::measured(|| keyed().flatten().map_or_else(general, Ok))?, key))
             };
             context.services.on_planning_thread(planning).await?
@@ -66,7 +75,8 @@ pub async fn bind_values(
     find_plan(context, statement, declared, Some(values)).await
 }
 
-/// The plan that a statement was prepared with if that still holds, or else one with the same parameter types.
+/// The plan that a statement was prepared with if that still holds, or else one with the same
+/// parameter types.
 pub async fn current_plan(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
@@ -75,7 +85,8 @@ pub async fn current_plan(
     match prepared {
         Some(plan) if is_plan_valid(context, plan) => Ok(plan.clone()),
         _ => {
-            let declared = prepared.iter().flat_map(|plan| plan.parameter_types.iter().copied().map(Some));
+            let declared =
+                prepared.iter().flat_map(|plan| plan.parameter_types.iter().copied().map(Some));
             find_plan(context, statement, declared.collect(), None).await
         }
     }

@@ -9,7 +9,8 @@ pub enum Response {
     Rows(Rows),
     /// With its command tag, such as `UPDATE 3`.
     Done(String),
-    /// Feed it with [`Session::copy_data`](crate::Session::copy_data), and end it with `copy_done` or `fail`.
+    /// Feed it with [`Session::copy_data`](crate::Session::copy_data), and end it with `copy_done`
+    /// or `fail`.
     CopyIn {
         format: Format,
         columns: usize,

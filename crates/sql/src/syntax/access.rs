@@ -152,13 +152,18 @@ impl Reader<'_> {
                     (None, Some(name)) if database.is_none() => {
                         AccessChange::AlterRole { name, options: self.role_options(opening)? }
                     }
-                    (None, _) => return Err(SqlError::syntax(format!("expected SET or RESET in {opening}"))),
+                    (None, _) => {
+                        return Err(SqlError::syntax(format!(
+                            "expected SET or RESET in {opening}"
+                        )));
+                    }
                 }
             }
             "ALTER DATABASE" => {
                 let database = Some(self.identifier()?);
                 self.refuse(&["SET TABLESPACE"], opening)?;
-                let change = self.variable_change()?.ok_or_else(|| self.unsupported("ALTER DATABASE .."))?;
+                let change =
+                    self.variable_change()?.ok_or_else(|| self.unsupported("ALTER DATABASE .."))?;
                 AccessChange::AlterVariables { tag: opening, role: None, database, change }
             }
             "DROP USER" | "DROP ROLE" => {
@@ -198,17 +203,16 @@ impl Reader<'_> {
         let written = self.value()?;
         match written.parse::<i32>() {
             Ok(limit) if limit >= -1 => Ok(u32::try_from(limit).ok()),
-            Ok(_) => {
-                Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("invalid connection limit: {written}")))
-            }
+            Ok(_) => Err(SqlState::INVALID_PARAMETER_VALUE
+                .error(format!("invalid connection limit: {written}"))),
             Err(_) => Err(SqlError::syntax("a connection limit must be an integer")),
         }
     }
 
     fn role_options(&mut self, statement: &str) -> Result<Vec<RoleOption>> {
         let true_of_all = ["INHERIT", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
-        let refused =
-            "CREATEDB CREATEROLE NOINHERIT REPLICATION BYPASSRLS VALID RENAME ROLE ADMIN USER SYSID";
+        let refused = "CREATEDB CREATEROLE NOINHERIT REPLICATION BYPASSRLS VALID RENAME ROLE \
+                       ADMIN USER SYSID";
         let mut options = Vec::new();
         self.take("WITH");
         while !self.is_at_end() {
@@ -218,8 +222,9 @@ impl Reader<'_> {
             } else if let Some(word) = self.take_any(&["SUPERUSER", "NOSUPERUSER"]) {
                 options.push(RoleOption::Superuser(word == "SUPERUSER"));
             } else if self.take_any(&["PASSWORD", "ENCRYPTED PASSWORD"]).is_some() {
-                options
-                    .push(RoleOption::Password((!self.take("NULL")).then(|| self.password()).transpose()?));
+                options.push(RoleOption::Password(
+                    (!self.take("NULL")).then(|| self.password()).transpose()?,
+                ));
             } else if self.take_any(&["IN ROLE", "IN GROUP"]).is_some() {
                 options.extend(self.list(Self::identifier)?.into_iter().map(RoleOption::InRole));
             } else if self.take("CONNECTION LIMIT") {
@@ -234,7 +239,9 @@ impl Reader<'_> {
 
     fn password(&mut self) -> Result<Password> {
         match self.token() {
-            Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => self.value().map(Password),
+            Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => {
+                self.value().map(Password)
+            }
             _ => Err(SqlError::syntax("a password must be a string in single quotes")),
         }
     }
@@ -266,15 +273,16 @@ impl Reader<'_> {
             Target::Relations(_) | Target::AllIn(_) => Privileges::OF_TABLES,
             Target::Sequences(_) | Target::AllSequencesIn(_) => Privileges::OF_SEQUENCES,
         };
-        let is_wanted = |name: &str| all || words.iter().any(|word| word.eq_ignore_ascii_case(name));
+        let is_wanted =
+            |name: &str| all || words.iter().any(|word| word.eq_ignore_ascii_case(name));
         if let Some(word) =
             words.iter().find(|word| !known.iter().any(|(name, _)| word.eq_ignore_ascii_case(name)))
         {
-            return Err(
-                SqlState::new("0LP01").error(format!("invalid privilege type {}", word.to_uppercase()))
-            );
+            return Err(SqlState::new("0LP01")
+                .error(format!("invalid privilege type {}", word.to_uppercase())));
         }
-        let wanted = known.iter().filter(|(name, _)| is_wanted(name)).map(|(_, privilege)| *privilege);
+        let wanted =
+            known.iter().filter(|(name, _)| is_wanted(name)).map(|(_, privilege)| *privilege);
         Ok(AccessChange::Privileges {
             grant,
             privileges: wanted.fold(Privileges::NONE, Privileges::with),

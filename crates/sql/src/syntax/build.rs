@@ -1,13 +1,17 @@
-//! Syntax trees for the queries that other statements are lowered to, and questions about such trees.
+//! Syntax trees for the queries that other statements are lowered to, and questions about such
+//! trees.
 
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use understudy_dialect::ast::helpers::attached_token::AttachedToken;
-use understudy_dialect::ast::{self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, TableWithJoins};
+use understudy_dialect::ast::{
+    self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, TableWithJoins,
+};
 use understudy_dialect::{SqlText, hidden_identifier, identifier};
 
-/// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no defaults.
+/// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no
+/// defaults.
 static TEMPLATE: LazyLock<(ast::Query, ast::Select)> = LazyLock::new(|| {
     let query = SqlText::of("SELECT * FROM t").query().expect("the template is valid");
     let select = query.body.as_select().expect("the template is a SELECT").clone();
@@ -51,8 +55,10 @@ pub fn not_exists(table: TableWithJoins, condition: Option<Expr>) -> Expr {
 }
 
 pub fn call(function: &'static str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
-    let args =
-        arguments.into_iter().map(|it| ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it))).collect();
+    let args = arguments
+        .into_iter()
+        .map(|it| ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it)))
+        .collect();
     let list = ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() };
     Expr::Function(ast::Function {
         name: vec![Ident::new(function)].into(),
@@ -106,13 +112,16 @@ pub fn common_table(
     materialized: Option<bool>,
 ) -> ast::Cte {
     use ast::CteAsMaterialized::{Materialized, NotMaterialized};
-    let columns =
-        columns.iter().map(|name| ast::TableAliasColumnDef { name: ident(name), data_type: None }).collect();
+    let columns = columns
+        .iter()
+        .map(|name| ast::TableAliasColumnDef { name: ident(name), data_type: None })
+        .collect();
     ast::Cte {
         alias: ast::TableAlias { explicit: false, name: ident(name), columns, at: None },
         query,
         from: None,
-        materialized: materialized.map(|is_asked| if is_asked { Materialized } else { NotMaterialized }),
+        materialized: materialized
+            .map(|is_asked| if is_asked { Materialized } else { NotMaterialized }),
         closing_paren_token: AttachedToken::empty(),
     }
 }
@@ -131,20 +140,30 @@ pub fn table(parts: &[String], called: Option<&str>) -> TableWithJoins {
     table
 }
 
-pub fn join(mut left: TableWithJoins, right: TableWithJoins, on: Expr, keep_left: bool) -> TableWithJoins {
+pub fn join(
+    mut left: TableWithJoins,
+    right: TableWithJoins,
+    on: Expr,
+    keep_left: bool,
+) -> TableWithJoins {
     let operator = if keep_left { ast::JoinOperator::LeftOuter } else { ast::JoinOperator::Inner };
     let join_operator = operator(ast::JoinConstraint::On(on));
     left.joins.push(ast::Join { relation: right.relation, global: false, join_operator });
     left
 }
 
-pub fn select(items: Vec<Expr>, from: Vec<TableWithJoins>, selection: Option<Expr>) -> Box<ast::Query> {
+pub fn select(
+    items: Vec<Expr>,
+    from: Vec<TableWithJoins>,
+    selection: Option<Expr>,
+) -> Box<ast::Query> {
     let (query, select) = TEMPLATE.clone();
     let projection = match items.is_empty() {
         true => select.projection.clone(),
         false => items.into_iter().map(SelectItem::UnnamedExpr).collect(),
     };
-    let body = ast::SetExpr::Select(Box::new(ast::Select { projection, from, selection, ..select }));
+    let body =
+        ast::SetExpr::Select(Box::new(ast::Select { projection, from, selection, ..select }));
     Box::new(ast::Query { body: Box::new(body), ..query })
 }
 
@@ -157,7 +176,10 @@ pub fn select_from(name: &[String], columns: &[String]) -> Box<ast::Query> {
 /// Puts `query` in the scope of a statement's `WITH`.
 pub fn within(with: Option<&ast::With>, mut query: Box<ast::Query>) -> Box<ast::Query> {
     if with.is_some() && query.with.is_some() {
-        query = Box::new(ast::Query { body: Box::new(ast::SetExpr::Query(query)), ..TEMPLATE.0.clone() });
+        query = Box::new(ast::Query {
+            body: Box::new(ast::SetExpr::Query(query)),
+            ..TEMPLATE.0.clone()
+        });
     }
     query.with = with.cloned().or(query.with);
     query
@@ -197,8 +219,9 @@ pub fn is_plain(select: &ast::Select) -> bool {
 
 /// The name and alias of a table that is in `FROM` by itself, with no clause of its own.
 pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
-    let TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } =
-        &from.relation
+    let TableFactor::Table {
+        name, alias, args: None, sample: None, with_ordinality: false, ..
+    } = &from.relation
     else {
         return None;
     };
@@ -212,7 +235,8 @@ pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
 }
 
 pub fn is_default(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+    matches!(expr, Expr::Identifier(word)
+        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
 pub fn unnested(mut expr: &Expr) -> &Expr {
@@ -238,16 +262,21 @@ pub fn conjuncts(condition: Option<&Expr>) -> Vec<&Expr> {
     let (mut pending, mut found) = (Vec::from_iter(condition), Vec::new());
     while let Some(next) = pending.pop() {
         match unnested(next) {
-            Expr::BinaryOp { left, op: BinaryOperator::And, right } => pending.extend([&**right, &**left]),
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                pending.extend([&**right, &**left])
+            }
             other => found.push(other),
         }
     }
     found
 }
 
-/// Replaces columns by what `replacement` gives for their qualifier and name. Subqueries have scopes of
-/// their own, and are left alone.
-pub fn replace_columns(expr: &mut Expr, replacement: impl FnMut(Option<&str>, &str) -> Option<Expr>) {
+/// Replaces columns by what `replacement` gives for their qualifier and name. Subqueries have
+/// scopes of their own, and are left alone.
+pub fn replace_columns(
+    expr: &mut Expr,
+    replacement: impl FnMut(Option<&str>, &str) -> Option<Expr>,
+) {
     struct Replacer<F> {
         replacement: F,
         depth: usize,

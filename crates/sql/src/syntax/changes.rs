@@ -115,7 +115,8 @@ impl Reader<'_> {
             "DELETE" => self.search(Effect::Delete, "USING")?,
             _ => self.merge()?,
         };
-        let returning = self.after("RETURNING", |reader| reader.tokens.read(Parser::parse_projection))?;
+        let returning =
+            self.after("RETURNING", |reader| reader.tokens.read(Parser::parse_projection))?;
         Ok(Change { with, table, alias, action, returning: returning.unwrap_or_default() })
     }
 
@@ -145,7 +146,10 @@ impl Reader<'_> {
             ConflictTarget::Constraint(self.identifier()?)
         } else if *self.token() == Token::LParen {
             let keys = self.parenthesized(|reader| reader.list(Self::expression))?;
-            ConflictTarget::Inferred { keys, predicate: self.after("WHERE", Self::expression)?.map(Box::new) }
+            ConflictTarget::Inferred {
+                keys,
+                predicate: self.after("WHERE", Self::expression)?.map(Box::new),
+            }
         } else {
             ConflictTarget::Any
         };
@@ -157,7 +161,8 @@ impl Reader<'_> {
         }
         self.expect("DO UPDATE")?;
         if matches!(target, ConflictTarget::Any) {
-            let message = "ON CONFLICT DO UPDATE requires inference specification or constraint name";
+            let message =
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name";
             return Err(SqlError::syntax(message));
         }
         let effect = self.update()?;
@@ -191,11 +196,16 @@ impl Reader<'_> {
         if values.len() != columns.len() {
             return Err(SqlError::syntax("number of columns does not match number of values"));
         }
-        Ok(columns.into_iter().zip(values).map(|(column, value)| Assignment { column, value }).collect())
+        Ok(columns
+            .into_iter()
+            .zip(values)
+            .map(|(column, value)| Assignment { column, value })
+            .collect())
     }
 
     fn search(&mut self, effect: Effect, joining: &str) -> Result<Action> {
-        let from = self.after(joining, |reader| reader.list(Self::joined_tables))?.unwrap_or_default();
+        let from =
+            self.after(joining, |reader| reader.list(Self::joined_tables))?.unwrap_or_default();
         self.refuse(&["WHERE CURRENT OF"], "UPDATE and DELETE")?;
         Ok(Action::Search { effect, from, condition: self.after("WHERE", Self::expression)? })
     }
@@ -212,7 +222,10 @@ impl Reader<'_> {
         let mut arms: Vec<Arm> = Vec::new();
         while arms.is_empty() || self.sees("WHEN") {
             let arm = self.arm()?;
-            if arms.iter().any(|earlier| earlier.matched == arm.matched && earlier.condition.is_none()) {
+            if arms
+                .iter()
+                .any(|earlier| earlier.matched == arm.matched && earlier.condition.is_none())
+            {
                 return Err(SqlError::syntax(
                     "unreachable WHEN clause specified after unconditional WHEN clause",
                 ));
@@ -242,7 +255,10 @@ impl Reader<'_> {
             let columns = self.optional_list(Self::identifier)?;
             self.refuse(&["OVERRIDING"], "MERGE")?;
             self.expect("VALUES")?;
-            Effect::Insert { columns, values: self.parenthesized(|reader| reader.list(Self::expression))? }
+            Effect::Insert {
+                columns,
+                values: self.parenthesized(|reader| reader.list(Self::expression))?,
+            }
         };
         Ok(Arm { matched, condition, effect })
     }

@@ -10,7 +10,8 @@ use super::reader::Reader;
 use super::{Command, Control, Discard, Parsed};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN REINDEX \
+const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN \
+    REINDEX \
      SECURITY";
 
 impl Reader<'_> {
@@ -18,7 +19,10 @@ impl Reader<'_> {
         self.parsed(Self::command)
     }
 
-    pub(super) fn parsed(&mut self, step: impl FnOnce(&mut Self) -> Result<Command>) -> Result<Parsed> {
+    pub(super) fn parsed(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<Command>,
+    ) -> Result<Parsed> {
         let bytes_before = current_bytes();
         let (command, text) = self.with_text(step)?;
         let harmless = match &command {
@@ -40,7 +44,9 @@ impl Reader<'_> {
         let rest: fn(&mut Self) -> Result<Command> = match first.as_str() {
             "BEGIN" => |reader| reader.begin("BEGIN"),
             "START" => |reader| reader.begin("START TRANSACTION"),
-            "COMMIT" | "END" => |reader| Ok(Command::Control(Control::Commit { chain: reader.chain()? })),
+            "COMMIT" | "END" => {
+                |reader| Ok(Command::Control(Control::Commit { chain: reader.chain()? }))
+            }
             "ROLLBACK" | "ABORT" => Self::rollback,
             "SAVEPOINT" => |reader| Ok(Command::Control(Control::Savepoint(reader.identifier()?))),
             "RELEASE" => |reader| Ok(Command::Control(Control::Release(reader.savepoint_name()?))),
@@ -84,13 +90,14 @@ impl Reader<'_> {
         Ok(Command::Control(Control::Begin { tag, read_only: self.transaction_modes()? }))
     }
 
-    /// Whether the modes ask for a read-only transaction, if they say. A reader never has to wait for a safe
-    /// snapshot, so `DEFERRABLE` holds without asking.
+    /// Whether the modes ask for a read-only transaction, if they say. A reader never has to wait
+    /// for a safe snapshot, so `DEFERRABLE` holds without asking.
     fn transaction_modes(&mut self) -> Result<Option<bool>> {
         let mut read_only = None;
         while !self.is_at_end() {
             if self.take("ISOLATION LEVEL") {
-                let levels = ["SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED", "READ UNCOMMITTED"];
+                let levels =
+                    ["SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED", "READ UNCOMMITTED"];
                 self.take_any(&levels).ok_or_else(|| self.unexpected())?;
             } else if let Some(access) = self.take_any(&["READ ONLY", "READ WRITE"]) {
                 read_only = Some(access == "READ ONLY");
@@ -122,7 +129,10 @@ impl Reader<'_> {
         self.identifier()
     }
 
-    pub(super) fn unless_all(&mut self, one: fn(&mut Self) -> Result<String>) -> Result<Option<String>> {
+    pub(super) fn unless_all(
+        &mut self,
+        one: fn(&mut Self) -> Result<String>,
+    ) -> Result<Option<String>> {
         (!self.take("ALL")).then(|| one(self)).transpose()
     }
 
@@ -171,17 +181,23 @@ impl Reader<'_> {
                 match reader.identifier()?.as_str() {
                     "analyze" | "analyse" => analyze = reader.switch("analyze")?,
                     "format" if reader.value()? == "text" => {}
-                    detail
-                    @ ("verbose" | "costs" | "buffers" | "timing" | "summary" | "settings" | "wal") => {
+                    detail @ ("verbose" | "costs" | "buffers" | "timing" | "summary"
+                    | "settings" | "wal") => {
                         asks_for_detail |= reader.switch(detail)?;
                     }
-                    other => return Err(SqlError::unsupported(format!("EXPLAIN option \"{other}\""))),
+                    other => {
+                        return Err(SqlError::unsupported(format!("EXPLAIN option \"{other}\"")));
+                    }
                 }
                 Ok(())
             })?;
         }
         self.refuse(&["CREATE", "DECLARE", "EXECUTE"], "EXPLAIN")?;
-        Ok(Command::Explain { statement: self.parsed(Self::data_command)?, analyze, asks_for_detail })
+        Ok(Command::Explain {
+            statement: self.parsed(Self::data_command)?,
+            analyze,
+            asks_for_detail,
+        })
     }
 
     /// Readers are never blocked, so each mode comes down to what it denies to writers.
@@ -224,7 +240,10 @@ impl Reader<'_> {
             // Statistics are forgotten for a whole table, which covers any of its columns.
             reader.optional_list(Self::identifier).map(|_| name)
         };
-        Ok(Command::Maintain { tag, tables: if self.is_at_end() { Vec::new() } else { self.list(table)? } })
+        Ok(Command::Maintain {
+            tag,
+            tables: if self.is_at_end() { Vec::new() } else { self.list(table)? },
+        })
     }
 
     fn prepare(&mut self) -> Result<Command> {
@@ -236,7 +255,10 @@ impl Reader<'_> {
     }
 
     fn execute(&mut self) -> Result<Command> {
-        Ok(Command::Execute { name: self.identifier()?, arguments: self.optional_list(Self::expression)? })
+        Ok(Command::Execute {
+            name: self.identifier()?,
+            arguments: self.optional_list(Self::expression)?,
+        })
     }
 
     fn deallocate(&mut self) -> Result<Command> {
@@ -268,11 +290,17 @@ impl Reader<'_> {
     }
 
     fn fetch(&mut self, send: bool) -> Result<Command> {
-        self.refuse(&["PRIOR", "FIRST", "LAST", "ABSOLUTE", "RELATIVE", "BACKWARD"], "FETCH and MOVE")?;
+        self.refuse(
+            &["PRIOR", "FIRST", "LAST", "ABSOLUTE", "RELATIVE", "BACKWARD"],
+            "FETCH and MOVE",
+        )?;
         self.take_any(&["NEXT", "FORWARD"]);
         let count = match self.token() {
-            Token::Number(..) | Token::Minus => (self.value()?.parse().ok().filter(|&count| count > 0))
-                .ok_or_else(|| SqlError::unsupported("a count that is not positive in FETCH and MOVE"))?,
+            Token::Number(..) | Token::Minus => {
+                (self.value()?.parse().ok().filter(|&count| count > 0)).ok_or_else(|| {
+                    SqlError::unsupported("a count that is not positive in FETCH and MOVE")
+                })?
+            }
             _ if self.sees("ALL") => self.expect("ALL").map(|()| u64::MAX)?,
             _ => 1,
         };

@@ -1,5 +1,5 @@
-//! The grammar of `COPY`, old and new. Its data travels only to and from the client: no statement reaches
-//! the server's files.
+//! The grammar of `COPY`, old and new. Its data travels only to and from the client: no statement
+//! reaches the server's files.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Format, Result, SqlError, SqlState};
@@ -51,8 +51,11 @@ impl Reader<'_> {
             return Ok(Command::CopyFrom { table, columns, options: self.copy_options(true)? });
         }
         self.expect("TO")?;
-        let command =
-            Command::Select { query: build::select_from(&table, &columns), lock: None, never_waits: false };
+        let command = Command::Select {
+            query: build::select_from(&table, &columns),
+            lock: None,
+            never_waits: false,
+        };
         let source = Parsed::new(format!("COPY {text}"), command);
         Ok(Command::CopyTo { source, options: self.copy_options(false)? })
     }
@@ -87,7 +90,9 @@ impl Reader<'_> {
             Ok(("format".to_owned(), vec![lower(format)]))
         } else if let Some(name) = self.take_any(&["HEADER", "FREEZE"]) {
             Ok((lower(name), Vec::new()))
-        } else if let Some(name) = self.take_any(&["DELIMITER", "NULL", "QUOTE", "ESCAPE", "ENCODING"]) {
+        } else if let Some(name) =
+            self.take_any(&["DELIMITER", "NULL", "QUOTE", "ESCAPE", "ENCODING"])
+        {
             self.take("AS");
             Ok((lower(name), vec![self.value()?]))
         } else if let Some(name) = self.take_any(&["FORCE QUOTE", "FORCE NOT NULL", "FORCE NULL"]) {
@@ -110,17 +115,23 @@ impl CopyOptions {
             if written[..index].iter().any(|(earlier, _)| earlier == name) {
                 return Err(SqlError::syntax("conflicting or redundant options"));
             }
-            let text =
-                || arguments.first().ok_or_else(|| SqlError::syntax(format!("{name} requires a parameter")));
+            let text = || {
+                arguments
+                    .first()
+                    .ok_or_else(|| SqlError::syntax(format!("{name} requires a parameter")))
+            };
             let byte = || match text()?.as_bytes() {
                 &[byte] if byte != b'\n' && byte != b'\r' => Ok(byte),
                 _ => Err(SqlError::unsupported(format!("a COPY {name} other than one byte"))),
             };
             let switch = || {
                 (arguments.first().map_or(Some(true), |value| crate::variables::boolean(value)))
-                    .ok_or_else(|| SqlError::unsupported(format!("COPY {name} \"{}\"", arguments[0])))
+                    .ok_or_else(|| {
+                        SqlError::unsupported(format!("COPY {name} \"{}\"", arguments[0]))
+                    })
             };
-            let (is_text, is_csv) = (options.format != CopyFormat::Binary, options.format == CopyFormat::Csv);
+            let (is_text, is_csv) =
+                (options.format != CopyFormat::Binary, options.format == CopyFormat::Csv);
             match name.as_str() {
                 "format" => {}
                 // Stored rows never need to be frozen later, which is all that this asks.
@@ -136,7 +147,9 @@ impl CopyOptions {
                 "force_null" if is_csv && inward => options.force_null = arguments.clone(),
                 "freeze" | "encoding" | "delimiter" | "null" | "header" | "quote" | "escape"
                 | "force_quote" | "force_not_null" | "force_null" => {
-                    return Err(SqlError::unsupported(format!("this use of the COPY option \"{name}\"")));
+                    return Err(SqlError::unsupported(format!(
+                        "this use of the COPY option \"{name}\""
+                    )));
                 }
                 _ => return Err(SqlError::syntax(format!("option \"{name}\" not recognized"))),
             }
@@ -146,8 +159,10 @@ impl CopyOptions {
     }
 
     fn defaults(written: &[Written]) -> Result<CopyOptions> {
-        let format =
-            written.iter().find(|(name, _)| name == "format").map(|(_, arguments)| arguments.concat());
+        let format = written
+            .iter()
+            .find(|(name, _)| name == "format")
+            .map(|(_, arguments)| arguments.concat());
         let (format, delimiter, null) = match format.as_deref() {
             None | Some("text") => (CopyFormat::Text, b'\t', "\\N"),
             Some("csv") => (CopyFormat::Csv, b',', ""),
@@ -181,7 +196,8 @@ impl CopyOptions {
         } else if !is_csv && in_escapes {
             format!("COPY delimiter cannot be \"{}\"", self.delimiter as char)
         } else if self.null.bytes().any(is_special) {
-            "COPY null representation cannot hold the delimiter, the quote or a line break".to_owned()
+            "COPY null representation cannot hold the delimiter, the quote or a line break"
+                .to_owned()
         } else {
             return Ok(self);
         };

@@ -5,7 +5,9 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType};
 
 use super::access::{AccessChange, Target};
-use super::definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
+use super::definitions::{
+    Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView,
+};
 use super::links::IndexKind;
 use super::reader::Reader;
 
@@ -40,7 +42,14 @@ impl Reader<'_> {
             self.expect("AS")?;
             let query = self.sql_text(Self::query)?;
             self.refuse(&["WITH"], "CREATE VIEW")?;
-            Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, options, query }))
+            Ok(Definition::CreateView(NewView {
+                name,
+                temporary,
+                or_replace,
+                column_names,
+                options,
+                query,
+            }))
         } else if !or_replace && let Some(words) = self.take_any(&["TABLE", "UNLOGGED TABLE"]) {
             Ok(Definition::CreateTable(NewTable {
                 is_unlogged: words != "TABLE",
@@ -81,9 +90,12 @@ impl Reader<'_> {
         let option = |reader: &mut Self| {
             reader.refuse(&["CHECK_OPTION"], "a view's options")?;
             let name = reader.identifier()?;
-            let value = if reader.take_token(Token::Eq) { reader.value()? } else { "true".to_owned() };
+            let value =
+                if reader.take_token(Token::Eq) { reader.value()? } else { "true".to_owned() };
             let invalid = || {
-                SqlError::invalid_parameter(format!("invalid value for boolean option \"{name}\": {value}"))
+                SqlError::invalid_parameter(format!(
+                    "invalid value for boolean option \"{name}\": {value}"
+                ))
             };
             let value = crate::variables::boolean(&value).ok_or_else(invalid)?;
             Ok((name, Some(value)))
@@ -106,7 +118,8 @@ impl Reader<'_> {
 
     pub(super) fn comment(&mut self) -> Result<Definition> {
         self.expect("ON")?;
-        let kind = (!self.take("COLUMN")).then(|| self.kind(&[Kind::Index], "COMMENT ON")).transpose()?;
+        let kind =
+            (!self.take("COLUMN")).then(|| self.kind(&[Kind::Index], "COMMENT ON")).transpose()?;
         let name = self.name()?;
         self.expect("IS")?;
         let text = if self.take("NULL") { None } else { Some(self.value()?) };
@@ -117,9 +130,14 @@ impl Reader<'_> {
         let if_not_exists = self.take("IF NOT EXISTS");
         let mut table = NewTable { if_not_exists, ..NewTable::named(self.name()?, temporary) };
         self.refuse(&["OF", "PARTITION OF"], "CREATE TABLE")?;
-        if *self.token() == Token::LParen && self.tokens.parser.peek_nth_token_ref(1).token == Token::RParen {
+        if *self.token() == Token::LParen
+            && self.tokens.parser.peek_nth_token_ref(1).token == Token::RParen
+        {
             return Err(SqlError::unsupported("a table without columns"));
-        } else if matches!(self.tokens.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
+        } else if matches!(
+            self.tokens.parser.peek_nth_token_ref(2).token,
+            Token::Comma | Token::RParen
+        ) {
             table.column_names = self.optional_list(Self::identifier)?;
         } else if !is_view {
             self.optional_list(|reader| reader.table_element(&mut table))?;
@@ -127,8 +145,9 @@ impl Reader<'_> {
         self.layout(&mut table)?;
         if table.columns.is_empty() && table.constraints.is_empty() && table.like.is_none() {
             self.expect("AS")?;
-            let query =
-                |reader: &mut Self| reader.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"]);
+            let query = |reader: &mut Self| {
+                reader.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"])
+            };
             if is_view {
                 table.remembered = Some(self.sql_text(query)?);
             } else if self.take("TABLE") {
@@ -136,7 +155,8 @@ impl Reader<'_> {
             } else {
                 table.query = Some(query(self)?);
             }
-            table.with_no_data = self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
+            table.with_no_data =
+                self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
             self.layout(&mut table)?;
         }
         Ok(table)
@@ -166,8 +186,14 @@ impl Reader<'_> {
             identity: false,
         };
         while let Some(verb) = self.take_any(&["INCLUDING", "EXCLUDING"]) {
-            let option =
-                self.take_any(&["ALL", "DEFAULTS", "CONSTRAINTS", "INDEXES", "COMMENTS", "IDENTITY"]);
+            let option = self.take_any(&[
+                "ALL",
+                "DEFAULTS",
+                "CONSTRAINTS",
+                "INDEXES",
+                "COMMENTS",
+                "IDENTITY",
+            ]);
             let option = option.ok_or_else(|| self.unsupported("LIKE .. INCLUDING"))?;
             let Likeness { defaults, checks, key, comments, identity, .. } = &mut like;
             for (name, is_taken) in [
@@ -192,7 +218,8 @@ impl Reader<'_> {
             if self.take("DISTRIBUTED BY") {
                 table.distributed_by = self.columns()?;
             } else if self.take("ORDER BY") {
-                table.order_by = self.parenthesized(|reader| reader.list(Self::ascending_column))?;
+                table.order_by =
+                    self.parenthesized(|reader| reader.list(Self::ascending_column))?;
             } else if self.take("WITH") {
                 self.parenthesized(|reader| reader.list(Self::fill_factor))?;
                 table.has_fill_factor = true;
@@ -227,9 +254,10 @@ impl Reader<'_> {
                 sequence: Some(Default::default()),
                 ..ColumnSpec::new(name, sql_type)
             },
-            None => self
-                .column_type()
-                .map(|(sql_type, precision)| ColumnSpec { precision, ..ColumnSpec::new(name, sql_type) })?,
+            None => self.column_type().map(|(sql_type, precision)| ColumnSpec {
+                precision,
+                ..ColumnSpec::new(name, sql_type)
+            })?,
         };
         let mut nullable = false;
         loop {
@@ -247,7 +275,9 @@ impl Reader<'_> {
                 "COLLATE",
             ]) {
                 Some("UNIQUE") => constraints.push(self.unique(name, Some(&column.name))?),
-                Some("REFERENCES") => constraints.push(self.references(name, vec![column.name.clone()])?),
+                Some("REFERENCES") => {
+                    constraints.push(self.references(name, vec![column.name.clone()])?)
+                }
                 Some("COLLATE") => understudy_dialect::check_collation(&self.name()?)?,
                 Some("GENERATED") => {
                     let (generated, options) = self.identity()?;
@@ -258,13 +288,14 @@ impl Reader<'_> {
                 Some("NULL") => nullable = true,
                 Some("DEFAULT") => column.default = Some(self.default_value()?),
                 Some("CHECK") => constraints.push(self.check(name)?),
-                Some(_) => {
-                    constraints.push(Constraint::PrimaryKey { name, columns: vec![column.name.clone()] })
-                }
+                Some(_) => constraints
+                    .push(Constraint::PrimaryKey { name, columns: vec![column.name.clone()] }),
                 None if name.is_some() => return Err(self.unexpected()),
                 None if nullable && column.not_null => {
-                    let message =
-                        format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+                    let message = format!(
+                        "conflicting NULL/NOT NULL declarations for column \"{}\"",
+                        column.name
+                    );
                     return Err(SqlState::SYNTAX_ERROR.error(message));
                 }
                 None => return Ok(column),
@@ -296,7 +327,8 @@ impl Reader<'_> {
         } else {
             self.expect("CHECK").and_then(|()| self.check(name))?
         };
-        let others = ["DEFERRABLE", "INITIALLY", "INCLUDE", "WITH", "USING", "NOT VALID", "NO INHERIT"];
+        let others =
+            ["DEFERRABLE", "INITIALLY", "INCLUDE", "WITH", "USING", "NOT VALID", "NO INHERIT"];
         self.refuse(&others, "a constraint").map(|()| constraint)
     }
 
@@ -316,7 +348,9 @@ impl Reader<'_> {
         } else if kind == Kind::View && !self.sees("SET SCHEMA") && self.take("SET") {
             vec![Alteration::SetOptions(self.view_options()?)]
         } else if kind == Kind::View && self.take("RESET") {
-            vec![Alteration::SetOptions(self.columns()?.into_iter().map(|name| (name, None)).collect())]
+            vec![Alteration::SetOptions(
+                self.columns()?.into_iter().map(|name| (name, None)).collect(),
+            )]
         } else {
             self.list(Self::alteration)?
         };
@@ -366,7 +400,8 @@ impl Reader<'_> {
             }
             "ALTER" => self.column_alteration()?,
             _ => {
-                let (if_exists, name, cascade) = (self.take("IF EXISTS"), self.identifier()?, self.cascade());
+                let (if_exists, name, cascade) =
+                    (self.take("IF EXISTS"), self.identifier()?, self.cascade());
                 match verb {
                     "DROP" => Alteration::DropColumn { name, if_exists, cascade },
                     _ => Alteration::DropConstraint { name, if_exists, cascade },
@@ -392,7 +427,9 @@ impl Reader<'_> {
             });
         }
         Ok(match self.take_any(&["SET DEFAULT", "DROP DEFAULT", "SET NOT NULL", "DROP NOT NULL"]) {
-            Some("SET DEFAULT") => Alteration::SetDefault { column, default: Some(self.default_value()?) },
+            Some("SET DEFAULT") => {
+                Alteration::SetDefault { column, default: Some(self.default_value()?) }
+            }
             Some("DROP DEFAULT") => Alteration::SetDefault { column, default: None },
             Some(phrase) => Alteration::SetNotNull { column, not_null: phrase == "SET NOT NULL" },
             None => return Err(self.unsupported("ALTER COLUMN ..")),
@@ -403,13 +440,19 @@ impl Reader<'_> {
         let kind = self.kind(&[], "DROP")?;
         self.take_any(if kind == Kind::Index { &["CONCURRENTLY"] } else { &[] });
         let if_exists = self.take("IF EXISTS");
-        Ok(Definition::Drop { kind, if_exists, names: self.list(Self::name)?, cascade: self.cascade() })
+        Ok(Definition::Drop {
+            kind,
+            if_exists,
+            names: self.list(Self::name)?,
+            cascade: self.cascade(),
+        })
     }
 
     pub(super) fn truncate(&mut self) -> Result<Definition> {
         self.take("TABLE");
         let names = self.list(Self::table_name)?;
-        let restart = self.take_any(&["RESTART IDENTITY", "CONTINUE IDENTITY"]) == Some("RESTART IDENTITY");
+        let restart =
+            self.take_any(&["RESTART IDENTITY", "CONTINUE IDENTITY"]) == Some("RESTART IDENTITY");
         Ok(Definition::Truncate { names, restart, cascade: self.cascade() })
     }
 

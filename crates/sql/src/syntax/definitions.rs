@@ -231,7 +231,9 @@ impl Definition {
             }
             Definition::CreateSequence { .. } => "CREATE SEQUENCE".to_owned(),
             Definition::Refresh(_) => "REFRESH MATERIALIZED VIEW".to_owned(),
-            Definition::CreateTable(NewTable { query: Some(_), .. }) => "CREATE TABLE AS".to_owned(),
+            Definition::CreateTable(NewTable { query: Some(_), .. }) => {
+                "CREATE TABLE AS".to_owned()
+            }
             Definition::CreateTable(_) => "CREATE TABLE".to_owned(),
             Definition::CreateView(_) => "CREATE VIEW".to_owned(),
             Definition::CreateSchema { .. } => "CREATE SCHEMA".to_owned(),

@@ -43,7 +43,8 @@ pub struct SequenceOptions {
 }
 
 impl Reader<'_> {
-    /// An index finds equal values and is built as scans need it, so neither its order nor `CONCURRENTLY` changes anything.
+    /// An index finds equal values and is built as scans need it, so neither its order nor
+    /// `CONCURRENTLY` changes anything.
     pub(super) fn create_index(&mut self, kind: IndexKind) -> Result<Definition> {
         self.take("CONCURRENTLY");
         let if_not_exists = self.take("IF NOT EXISTS");
@@ -56,8 +57,11 @@ impl Reader<'_> {
         let key = |reader: &mut Self| {
             // The parentheses around an expression are the index's syntax, and no part of the key.
             let mut text = reader.sql_text(Self::expression)?;
-            if let (ast::Expr::Nested(_), [open, .., close]) = (text.expression()?, &text.tokens()?[..]) {
-                text = text.replace([open, close].map(|it| (it.span, SqlText::default())).into())?;
+            if let (ast::Expr::Nested(_), [open, .., close]) =
+                (text.expression()?, &text.tokens()?[..])
+            {
+                text =
+                    text.replace([open, close].map(|it| (it.span, SqlText::default())).into())?;
             }
             reader.take_any(&["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"]);
             reader.take_any(&["ASC", "DESC"]);
@@ -77,10 +81,15 @@ impl Reader<'_> {
     }
 
     /// What follows `UNIQUE`, which has a list unless it belongs to a `column`.
-    pub(super) fn unique(&mut self, name: Option<String>, column: Option<&str>) -> Result<Constraint> {
+    pub(super) fn unique(
+        &mut self,
+        name: Option<String>,
+        column: Option<&str>,
+    ) -> Result<Constraint> {
         let nulls_are_distinct = self.nulls_are_distinct();
         self.refuse(&["USING"], "UNIQUE")?;
-        let columns = column.map_or_else(|| self.columns(), |column| Ok(vec![column.to_owned()]))?;
+        let columns =
+            column.map_or_else(|| self.columns(), |column| Ok(vec![column.to_owned()]))?;
         if let Some(at) = (0..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {
             let message = format!("column \"{}\" appears twice in unique constraint", columns[at]);
             return Err(SqlState::DUPLICATE_COLUMN.error(message));
@@ -90,14 +99,21 @@ impl Reader<'_> {
         Ok(Constraint::Unique(IndexSpec { name, kind, keys, predicate: None, nulls_are_distinct }))
     }
 
-    /// What follows `REFERENCES`. With no `SET CONSTRAINTS`, a key that starts as immediate stays so.
-    pub(super) fn references(&mut self, name: Option<String>, columns: Vec<String>) -> Result<Constraint> {
+    /// What follows `REFERENCES`. With no `SET CONSTRAINTS`, a key that starts as immediate stays
+    /// so.
+    pub(super) fn references(
+        &mut self,
+        name: Option<String>,
+        columns: Vec<String>,
+    ) -> Result<Constraint> {
         let (parent, referenced) = (self.name()?, self.optional_list(Self::identifier)?);
         self.take("MATCH SIMPLE");
         self.refuse(&["MATCH"], "a foreign key")?;
-        let (mut on_delete, mut on_update) = (ReferentialAction::NoAction, ReferentialAction::NoAction);
+        let (mut on_delete, mut on_update) =
+            (ReferentialAction::NoAction, ReferentialAction::NoAction);
         while let Some(event) = self.take_any(&["ON DELETE", "ON UPDATE"]) {
-            let reaction = ReferentialAction::ALL.into_iter().find(|reaction| self.take(reaction.words()));
+            let reaction =
+                ReferentialAction::ALL.into_iter().find(|reaction| self.take(reaction.words()));
             *(if event == "ON DELETE" { &mut on_delete } else { &mut on_update }) =
                 reaction.ok_or_else(|| self.unexpected())?;
             if *self.token() == Token::LParen {
@@ -105,8 +121,8 @@ impl Reader<'_> {
             }
         }
         self.take_any(&["DEFERRABLE", "NOT DEFERRABLE"]);
-        let is_deferred =
-            self.take_any(&["INITIALLY DEFERRED", "INITIALLY IMMEDIATE"]) == Some("INITIALLY DEFERRED");
+        let is_deferred = self.take_any(&["INITIALLY DEFERRED", "INITIALLY IMMEDIATE"])
+            == Some("INITIALLY DEFERRED");
         Ok(Constraint::ForeignKey(ForeignKeySpec {
             name,
             columns,
@@ -131,7 +147,10 @@ impl Reader<'_> {
         let has_options = *self.token() == Token::LParen;
         Ok((
             generated,
-            has_options.then(|| self.parenthesized(Self::sequence_options)).transpose()?.unwrap_or_default(),
+            has_options
+                .then(|| self.parenthesized(Self::sequence_options))
+                .transpose()?
+                .unwrap_or_default(),
         ))
     }
 
@@ -182,7 +201,8 @@ impl Reader<'_> {
     }
 
     pub(super) fn restart(&mut self, column: Option<String>) -> Result<Alteration> {
-        let has_value = self.take("WITH") || matches!(self.token(), Token::Number(..) | Token::Minus);
+        let has_value =
+            self.take("WITH") || matches!(self.token(), Token::Number(..) | Token::Minus);
         Ok(Alteration::Restart { column, first: has_value.then(|| self.integer()).transpose()? })
     }
 

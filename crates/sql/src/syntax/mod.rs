@@ -1,9 +1,9 @@
 //! The grammar of statements.
 //!
-//! Queries and expressions are read by the dialect's parser. Everything around them is read here, into types
-//! that have a field only for what is honoured. A general parser accepts the clauses of a dozen databases,
-//! and each one that a caller forgets to look at is silently ignored; here a clause that is not read is an
-//! error by construction.
+//! Queries and expressions are read by the dialect's parser. Everything around them is read here,
+//! into types that have a field only for what is honoured. A general parser accepts the clauses of
+//! a dozen databases, and each one that a caller forgets to look at is silently ignored; here a
+//! clause that is not read is an error by construction.
 
 mod access;
 pub mod build;
@@ -25,8 +25,12 @@ use understudy_transaction::LockMode;
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
-pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
-pub use links::{ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions};
+pub use definitions::{
+    Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView,
+};
+pub use links::{
+    ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,
+};
 pub use privileges::Privileges;
 use reader::Reader;
 
@@ -40,13 +44,19 @@ pub struct Parsed {
     pub(crate) command: Arc<Command>,
     /// The memory that both take, if it was parsed under a budget.
     pub(crate) bytes: usize,
-    /// The identifiers of the whole query string that were too long. Only its first statement has them.
+    /// The identifiers of the whole query string that were too long. Only its first statement has
+    /// them.
     pub(crate) truncated_names: Vec<String>,
 }
 
 impl Parsed {
     fn new(text: impl Into<Arc<str>>, command: Command) -> Parsed {
-        Parsed { text: text.into(), command: Arc::new(command), truncated_names: Vec::new(), bytes: 0 }
+        Parsed {
+            text: text.into(),
+            command: Arc::new(command),
+            truncated_names: Vec::new(),
+            bytes: 0,
+        }
     }
 }
 
@@ -59,8 +69,8 @@ pub enum Command {
         never_waits: bool,
     },
     Change(Box<Change>),
-    /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each part finds what
-    /// an earlier one gave under the name that [`build::provided`] gives its index.
+    /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each
+    /// part finds what an earlier one gave under the name that [`build::provided`] gives its index.
     ModifyingWith(Vec<Arc<Command>>),
     Define(Box<Definition>),
     Control(Control),
@@ -133,8 +143,13 @@ impl Command {
     /// Whether it is one of the ways in which a session can give memory back.
     pub fn may_free_memory(&self) -> bool {
         match self {
-            Command::Control(control) => !matches!(control, Control::Savepoint(_) | Control::Begin { .. }),
-            Command::Deallocate(_) | Command::Discard(_) | Command::Close(_) | Command::Fetch { .. } => true,
+            Command::Control(control) => {
+                !matches!(control, Control::Savepoint(_) | Control::Begin { .. })
+            }
+            Command::Deallocate(_)
+            | Command::Discard(_)
+            | Command::Close(_)
+            | Command::Fetch { .. } => true,
             _ => false,
         }
     }

@@ -33,7 +33,8 @@ impl Privileges {
     ];
     pub const OF_SEQUENCES: &[(&str, Privileges)] =
         &[("USAGE", Self::USAGE), ("SELECT", Self::SELECT), ("UPDATE", Self::UPDATE)];
-    pub const OF_SCHEMAS: &[(&str, Privileges)] = &[("USAGE", Self::USAGE), ("CREATE", Self::CREATE)];
+    pub const OF_SCHEMAS: &[(&str, Privileges)] =
+        &[("USAGE", Self::USAGE), ("CREATE", Self::CREATE)];
     pub const OF_DATABASE: &[(&str, Privileges)] = &[
         ("CONNECT", Self::CONNECT),
         ("CREATE", Self::CREATE),
@@ -54,7 +55,10 @@ impl Privileges {
     }
 
     pub fn names(self, kind: &[(&'static str, Privileges)]) -> Vec<&'static str> {
-        kind.iter().filter(|(_, privilege)| self.include(*privilege)).map(|(name, _)| *name).collect()
+        kind.iter()
+            .filter(|(_, privilege)| self.include(*privilege))
+            .map(|(name, _)| *name)
+            .collect()
     }
 }
 
@@ -77,7 +81,9 @@ impl Change {
             Action::Insert { .. } => Privileges::INSERT.with(Privileges::SELECT),
             Action::Search { effect, .. } => of(effect),
             // It would change nothing, but it locks the rows that it matches, as `FOR UPDATE` does.
-            Action::Merge { arms, .. } if arms.iter().all(|arm| matches!(arm.effect, Effect::Nothing)) => {
+            Action::Merge { arms, .. }
+                if arms.iter().all(|arm| matches!(arm.effect, Effect::Nothing)) =>
+            {
                 Privileges::SELECT.with(Privileges::UPDATE)
             }
             Action::Merge { arms, .. } => {

@@ -1,5 +1,5 @@
-//! The clauses around a query that are ours and not the dialect's: `WITH` where it may hold changes, `INTO`
-//! and `FOR UPDATE`.
+//! The clauses around a query that are ours and not the dialect's: `WITH` where it may hold
+//! changes, `INTO` and `FOR UPDATE`.
 
 use std::sync::Arc;
 
@@ -44,8 +44,10 @@ impl Reader<'_> {
                 Body::Query(query) => {
                     let mut with = with.clone();
                     with.cte_tables.push(table(query));
-                    let query =
-                        build::within(Some(&with), build::select_from(std::slice::from_ref(&name), &[]));
+                    let query = build::within(
+                        Some(&with),
+                        build::select_from(std::slice::from_ref(&name), &[]),
+                    );
                     parts.push(Command::Select { query, lock: None, never_waits: false });
                     Some(result)
                 }
@@ -61,19 +63,23 @@ impl Reader<'_> {
         match self.body(Some(with))? {
             last if !has_changes => Ok(last),
             Command::Define(_) => Err(SqlError::unsupported("a change in the WITH of SELECT INTO")),
-            last => Ok(Command::ModifyingWith(parts.into_iter().chain([last]).map(Arc::new).collect())),
+            last => {
+                Ok(Command::ModifyingWith(parts.into_iter().chain([last]).map(Arc::new).collect()))
+            }
         }
     }
 
     fn common_table(&mut self) -> Result<CommonTable> {
         let (name, columns) = (self.identifier()?, self.optional_list(Self::identifier)?);
         self.expect("AS")?;
-        let materialized =
-            self.take_any(&["MATERIALIZED", "NOT MATERIALIZED"]).map(|phrase| phrase == "MATERIALIZED");
-        let body = self.parenthesized(|reader| match reader.take_any(&["INSERT", "UPDATE", "DELETE"]) {
-            Some(verb) => Ok(Body::Change(Box::new(reader.change(verb, None)?))),
-            None => reader.query().map(Body::Query),
-        })?;
+        let materialized = self
+            .take_any(&["MATERIALIZED", "NOT MATERIALIZED"])
+            .map(|phrase| phrase == "MATERIALIZED");
+        let body =
+            self.parenthesized(|reader| match reader.take_any(&["INSERT", "UPDATE", "DELETE"]) {
+                Some(verb) => Ok(Body::Change(Box::new(reader.change(verb, None)?))),
+                None => reader.query().map(Body::Query),
+            })?;
         self.refuse(&["SEARCH", "CYCLE"], "WITH")?;
         Ok(CommonTable { name, columns, materialized, body })
     }
@@ -104,8 +110,11 @@ impl Reader<'_> {
         }
         let never_waits = locks.iter().any(|lock| lock.nonblock.is_some());
         let exclusive = locks.iter().any(|lock| lock.lock_type == ast::LockType::Update);
-        let lock =
-            (!locks.is_empty()).then_some(if exclusive { LockMode::Exclusive } else { LockMode::Shared });
+        let lock = (!locks.is_empty()).then_some(if exclusive {
+            LockMode::Exclusive
+        } else {
+            LockMode::Shared
+        });
         Ok(Command::Select { query, lock, never_waits })
     }
 }

@@ -1,8 +1,11 @@
-//! The steps from which the grammar is written: words, names, lists, and the text that a step covered.
+//! The steps from which the grammar is written: words, names, lists, and the text that a step
+//! covered.
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
-use understudy_dialect::{Result, SqlError, SqlText, SqlType, Tokens, ast, identifier, parse_query};
+use understudy_dialect::{
+    Result, SqlError, SqlText, SqlType, Tokens, ast, identifier, parse_query,
+};
 
 use super::Name;
 
@@ -54,7 +57,8 @@ impl<'t> Reader<'t> {
 
     pub fn sees_ahead(&self, ahead: usize, expected: &str) -> bool {
         matches!(&self.tokens.parser.peek_nth_token_ref(ahead).token,
-            Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
+            Token::Word(word)
+                if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
     }
 
     pub fn take(&mut self, phrase: &str) -> bool {
@@ -84,7 +88,9 @@ impl<'t> Reader<'t> {
     /// Gives `0A000` for a statement that goes on with a word, after `start`.
     pub fn unsupported(&mut self, start: &str) -> SqlError {
         match self.token() {
-            Token::Word(word) => SqlError::unsupported(format!("{start} {}", word.value.to_uppercase())),
+            Token::Word(word) => {
+                SqlError::unsupported(format!("{start} {}", word.value.to_uppercase()))
+            }
             _ => self.unexpected(),
         }
     }
@@ -128,7 +134,9 @@ impl<'t> Reader<'t> {
         let value = match self.token() {
             Token::Word(_) if sign.is_empty() => return self.identifier(),
             Token::Number(digits, _) => format!("{sign}{digits}"),
-            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) if sign.is_empty() => {
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)
+                if sign.is_empty() =>
+            {
                 text.clone()
             }
             Token::DollarQuotedString(text) if sign.is_empty() => text.value.clone(),
@@ -175,7 +183,11 @@ impl<'t> Reader<'t> {
         self.parenthesized(|reader| reader.list(Self::identifier))
     }
 
-    pub fn after<T>(&mut self, phrase: &str, then: impl FnOnce(&mut Self) -> Result<T>) -> Result<Option<T>> {
+    pub fn after<T>(
+        &mut self,
+        phrase: &str,
+        then: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Option<T>> {
         self.take(phrase).then(|| then(self)).transpose()
     }
 
@@ -187,8 +199,9 @@ impl<'t> Reader<'t> {
         self.tokens.read(Parser::parse_query)
     }
 
-    /// A query that one of `phrases` may follow. Where a select list comes just before it, the general parser would take
-    /// its first word for an alias, so the query is read from its own text.
+    /// A query that one of `phrases` may follow. Where a select list comes just before it, the
+    /// general parser would take its first word for an alias, so the query is read from its own
+    /// text.
     #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
     pub fn query_before(&mut self, phrases: &[&str]) -> Result<Box<ast::Query>> {
         if self.sees("VALUES") {
@@ -198,9 +211,11 @@ impl<'t> Reader<'t> {
         let mut depth = 0;
         while !self.is_at_end()
             && (depth > 0
-                || !(phrases.iter().any(|phrase| self.sees(phrase)) || *self.token() == Token::RParen))
+                || !(phrases.iter().any(|phrase| self.sees(phrase))
+                    || *self.token() == Token::RParen))
         {
-            depth += i32::from(*self.token() == Token::LParen) - i32::from(*self.token() == Token::RParen);
+            depth += i32::from(*self.token() == Token::LParen)
+                - i32::from(*self.token() == Token::RParen);
             self.tokens.parser.advance_token();
         }
         let (before, query) = self.text[..self.offset()].split_at(start);
@@ -223,8 +238,12 @@ impl<'t> Reader<'t> {
         SqlType::with_precision(&data_type)
     }
 
-    /// What `step` reads, with its text as it was written. Printing a syntax tree is not as faithful.
-    pub fn with_text<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, &'t str)> {
+    /// What `step` reads, with its text as it was written. Printing a syntax tree is not as
+    /// faithful.
+    pub fn with_text<T>(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, &'t str)> {
         let start = self.offset();
         let read = step(self)?;
         let end = self.offset().max(start);
@@ -244,7 +263,8 @@ impl<'t> Reader<'t> {
             return self.text.len();
         }
         let wanted = next.span.start;
-        let (mut location, mut offset) = if self.bookmark.0 <= wanted { self.bookmark } else { START };
+        let (mut location, mut offset) =
+            if self.bookmark.0 <= wanted { self.bookmark } else { START };
         for character in self.text[offset..].chars() {
             if location >= wanted {
                 break;

@@ -111,7 +111,8 @@ impl Job {
 
             let mut offsets = vec![0; all_stamps.len()];
             garbage.iter().for_each(|position| offsets[position as usize] = DROPPED);
-            for (offset, kept) in offsets.iter_mut().zip(all_stamps).filter(|(offset, _)| **offset != DROPPED)
+            for (offset, kept) in
+                offsets.iter_mut().zip(all_stamps).filter(|(offset, _)| **offset != DROPPED)
             {
                 *offset = stamps.len() as u32;
                 stamps.push(kept);
@@ -121,19 +122,31 @@ impl Job {
         }
         let joined = concat_batches(&self.shape.schema(), &batches)?;
         drop(batches);
-        assert_eq!(joined.num_rows(), stamps.len(), "a job reads exactly the versions that it keeps");
+        assert_eq!(
+            joined.num_rows(),
+            stamps.len(),
+            "a job reads exactly the versions that it keeps"
+        );
 
         let built = self.write(joined.columns(), &stamps)?;
-        for offset in
-            moves.iter_mut().flat_map(|moves| &mut moves.offsets).filter(|offset| **offset != DROPPED)
+        for offset in moves
+            .iter_mut()
+            .flat_map(|moves| &mut moves.offsets)
+            .filter(|offset| **offset != DROPPED)
         {
             *offset = built.offsets[*offset as usize];
         }
-        Ok(FinishedJob { table: self.shape.id, instance: self.instance, moves, segments: built.segments })
+        Ok(FinishedJob {
+            table: self.shape.id,
+            instance: self.instance,
+            moves,
+            segments: built.segments,
+        })
     }
 
     fn write(&self, arrays: &[ArrayRef], stamps: &[Stamps]) -> Result<segment::Built> {
-        let key_arrays = key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
+        let key_arrays =
+            key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
         let keys = Keys::of_columns(key_arrays, stamps.len());
         let mut by_key = keys.sort(0..stamps.len() as u32);
         for versions in
@@ -158,8 +171,13 @@ impl Job {
         let mut stamps = Vec::with_capacity(part.rows() as usize);
         if part.has_stamps_after(self.horizon) {
             let (columns, key) = (vec![CREATED, REPLACED], vec![0]);
-            let shape =
-                TableShape { id: self.shape.id, columns, key, distribution: Vec::new(), order: Vec::new() };
+            let shape = TableShape {
+                id: self.shape.id,
+                columns,
+                key,
+                distribution: Vec::new(),
+                order: Vec::new(),
+            };
             let kept = |stamp: &i64| {
                 Some(Timestamp(*stamp as u64)).filter(|at| *at > self.horizon).unwrap_or_default()
             };
@@ -179,7 +197,12 @@ impl Job {
     }
 
     fn query(&self, shape: &TableShape) -> ScanPlan {
-        ScanPlan::new(&self.store, shape, &Vec::from_iter(0..shape.columns.len()), &Filter::default())
+        ScanPlan::new(
+            &self.store,
+            shape,
+            &Vec::from_iter(0..shape.columns.len()),
+            &Filter::default(),
+        )
     }
 }
 
@@ -198,7 +221,8 @@ impl FinishedJob {
         let (mut rest, mut start) = (offsets.as_slice(), 0);
         let share = |segment: &Arc<Segment>| {
             let ours;
-            (ours, rest) = rest.split_at(rest.partition_point(|&offset| offset < start + segment.rows));
+            (ours, rest) =
+                rest.split_at(rest.partition_point(|&offset| offset < start + segment.rows));
             let set = RoaringBitmap::from_sorted_iter(ours.iter().map(|offset| offset - start));
             start += segment.rows;
             set.expect("no two versions share an offset")
@@ -206,9 +230,15 @@ impl FinishedJob {
         self.segments.iter().map(share).collect()
     }
 
-    fn relocate_effect(&self, moves: &Relocation, effect: &Effect) -> impl Iterator<Item = (usize, Effect)> {
-        let pairs =
-            self.relocate(moves, &effect.created).into_iter().zip(self.relocate(moves, &effect.replaced));
+    fn relocate_effect(
+        &self,
+        moves: &Relocation,
+        effect: &Effect,
+    ) -> impl Iterator<Item = (usize, Effect)> {
+        let pairs = self
+            .relocate(moves, &effect.created)
+            .into_iter()
+            .zip(self.relocate(moves, &effect.replaced));
         let effects = pairs.map(|(created, replaced)| Effect { created, replaced });
         effects.enumerate().filter(|(_, effect)| !effect.is_empty())
     }
@@ -219,7 +249,8 @@ impl SliceRows {
     /// Returns `None` if the job is out of date, because an input has grown or gone, or the state
     /// has been restored.
     pub fn finish(&self, job: &FinishedJob) -> Option<Change> {
-        let tablet = self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.instance, &job.instance))?;
+        let tablet =
+            self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.instance, &job.instance))?;
         let new_part = |(number, segment): (u64, &Arc<Segment>)| {
             (PartId(number), Part::new(Body::Segment(segment.clone())))
         };
@@ -227,9 +258,12 @@ impl SliceRows {
             (tablet.next_part.0..).zip(&job.segments).map(new_part).collect();
         let mut entries = Vec::new();
         for moves in &job.moves {
-            let input =
-                tablet.parts.get(&moves.id).filter(|part| part.rows() as usize == moves.offsets.len())?;
-            for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden)) {
+            let input = tablet
+                .parts
+                .get(&moves.id)
+                .filter(|part| part.rows() as usize == moves.offsets.len())?;
+            for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden))
+            {
                 *Arc::make_mut(&mut output.hidden) |= hidden;
             }
             for (at, effect) in input.history.arrived_since(moves.arrivals) {
@@ -241,7 +275,9 @@ impl SliceRows {
                 for (&statement, effect) in &journalled.by_statement {
                     let moved = job.relocate_effect(moves, effect);
                     entries.extend(
-                        moved.map(|(index, moved)| (transaction, outputs[index].0, statement, moved)),
+                        moved.map(|(index, moved)| {
+                            (transaction, outputs[index].0, statement, moved)
+                        }),
                     );
                 }
             }

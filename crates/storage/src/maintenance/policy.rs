@@ -56,8 +56,10 @@ impl Maintenance {
         let mut tables = std::mem::take(&mut *rows.changed_tables.lock());
         tables.extend(self.last_written.keys());
         let tablet = |table| Some((table, rows.state.tablets.get(&table)?.clone()));
-        let state =
-            State { tablets: tables.into_iter().filter_map(tablet).collect(), horizon: rows.horizon() };
+        let state = State {
+            tablets: tables.into_iter().filter_map(tablet).collect(),
+            horizon: rows.horizon(),
+        };
         StateSnapshot { store: rows.store.clone(), slice: rows.slice, state }
     }
 
@@ -79,12 +81,15 @@ impl Maintenance {
             };
             policies.push(TabletPolicy { tablet, settings: &rows.store.settings, quiet, classes });
         }
-        let rules = [TabletPolicy::flush, TabletPolicy::merge, TabletPolicy::clean, TabletPolicy::order];
-        let chosen =
-            rules.iter().find_map(|rule| policies.iter().find_map(|policy| Some((policy, rule(policy)?))));
+        let rules =
+            [TabletPolicy::flush, TabletPolicy::merge, TabletPolicy::clean, TabletPolicy::order];
+        let chosen = rules
+            .iter()
+            .find_map(|rule| policies.iter().find_map(|policy| Some((policy, rule(policy)?))));
         if chosen.is_none() {
             for (table, tablet) in &rows.state.tablets {
-                let pause = Duration::from_secs((tablet.parts.len() / PARTS_PER_SECOND_OF_PAUSE) as u64);
+                let pause =
+                    Duration::from_secs((tablet.parts.len() / PARTS_PER_SECOND_OF_PAUSE) as u64);
                 if let Entry::Vacant(examined) = self.flush_only_until.entry(*table) {
                     examined.insert(now + pause);
                     if now.saturating_sub(self.last_written[table].1) >= QUIET_AFTER {
@@ -116,7 +121,11 @@ struct Candidate<'a> {
 }
 
 impl<'a> TabletPolicy<'a> {
-    fn classes_of(tablet: &'a Tablet, settings: &Settings, horizon: Timestamp) -> [Vec<Candidate<'a>>; 2] {
+    fn classes_of(
+        tablet: &'a Tablet,
+        settings: &Settings,
+        horizon: Timestamp,
+    ) -> [Vec<Candidate<'a>>; 2] {
         let mut classes = [Vec::new(), Vec::new()];
         for (&id, part) in tablet.parts.iter() {
             let Some(segment) = part.segment() else { continue };
@@ -125,16 +134,19 @@ impl<'a> TabletPolicy<'a> {
                 tablet.entries_of(id).fold((0, 0), |(created, replaced), (_, entries)| {
                     (created + entries.total.created.len(), replaced + entries.total.replaced.len())
                 });
-            let garbage =
-                part.hidden.len().saturating_sub(uncommitted + part.retained_before_images(horizon));
+            let garbage = part
+                .hidden
+                .len()
+                .saturating_sub(uncommitted + part.retained_before_images(horizon));
             let undecided = uncommitted * 2 > rows;
             let long_history = part.history.len() >= settings.flush_rows;
             // A segment whose rows have all been replaced will be dropped when the horizon passes,
             // so rewriting it would be wasted. The old versions of frequently updated rows are
             // merged all the same, or their segments would pile up for as long as an old snapshot
             // is held.
-            let replaced =
-                part.hidden.len() == rows && !long_history && segment.before_images * 2 < segment.rows;
+            let replaced = part.hidden.len() == rows
+                && !long_history
+                && segment.before_images * 2 < segment.rows;
             let obsolete = !undecided && (replaced || being_replaced * 2 > rows);
             if !obsolete {
                 classes[usize::from(undecided)].push(Candidate {
@@ -152,10 +164,13 @@ impl<'a> TabletPolicy<'a> {
     }
 
     fn flush(&self) -> Option<Vec<PartId>> {
-        let enough = if self.quiet { self.settings.flush_rows / 16 } else { self.settings.flush_rows };
+        let enough =
+            if self.quiet { self.settings.flush_rows / 16 } else { self.settings.flush_rows };
         let runs = self.tablet.parts.active().filter(|(_, part)| part.segment().is_none());
-        let ready = runs.filter(|(id, run)| self.tablet.open_run != Some(*id) || run.weight() >= enough);
-        Some(self.within_budget(ready.map(|(id, run)| (id, run.weight())))).filter(|runs| !runs.is_empty())
+        let ready =
+            runs.filter(|(id, run)| self.tablet.open_run != Some(*id) || run.weight() >= enough);
+        Some(self.within_budget(ready.map(|(id, run)| (id, run.weight()))))
+            .filter(|runs| !runs.is_empty())
     }
 
     fn merge(&self) -> Option<Vec<PartId>> {
@@ -165,17 +180,25 @@ impl<'a> TabletPolicy<'a> {
             let mut tiers = BTreeMap::<u32, Vec<&Candidate<'_>>>::new();
             for candidate in &small {
                 // The boundaries fall midway between the sizes that flushes and merges produce.
-                let tier = (self.settings.segment_rows / 2 / candidate.weight.max(1)).ilog(FAN_IN).min(2);
+                let tier =
+                    (self.settings.segment_rows / 2 / candidate.weight.max(1)).ilog(FAN_IN).min(2);
                 tiers.entry(tier).or_default().push(candidate);
             }
             let full_tier = tiers.into_values().rev().find(|tier| tier.len() >= FAN_IN);
-            let chosen = full_tier.or_else(|| self.quiet.then(|| of_comparable_size(small)).flatten())?;
-            Some(self.within_budget(chosen.iter().map(|candidate| (candidate.id, candidate.weight))))
+            let chosen =
+                full_tier.or_else(|| self.quiet.then(|| of_comparable_size(small)).flatten())?;
+            Some(
+                self.within_budget(chosen.iter().map(|candidate| (candidate.id, candidate.weight))),
+            )
         })
     }
 
     fn clean(&self) -> Option<Vec<PartId>> {
-        self.classes.iter().flatten().find(|candidate| candidate.dirty).map(|candidate| vec![candidate.id])
+        self.classes
+            .iter()
+            .flatten()
+            .find(|candidate| candidate.dirty)
+            .map(|candidate| vec![candidate.id])
     }
 
     fn order(&self) -> Option<Vec<PartId>> {
@@ -214,7 +237,8 @@ fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&
     small.sort_by_key(|candidate| candidate.weight);
     while let [rest @ .., largest] = &small[..] {
         if !rest.is_empty()
-            && rest.iter().map(|candidate| candidate.weight).sum::<usize>() * FAN_IN >= largest.weight
+            && rest.iter().map(|candidate| candidate.weight).sum::<usize>() * FAN_IN
+                >= largest.weight
         {
             return Some(small);
         }

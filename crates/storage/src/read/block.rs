@@ -29,7 +29,8 @@ pub(super) enum Block<'a> {
 
 impl Blocks {
     pub fn open(store: &Store, part: &Arc<Part>) -> Result<Blocks> {
-        let directory = part.segment().map(|segment| segment.directory::<CacheOrDisk>(store)).transpose()?;
+        let directory =
+            part.segment().map(|segment| segment.directory::<CacheOrDisk>(store)).transpose()?;
         Ok(Blocks { part: part.clone(), directory })
     }
 
@@ -43,7 +44,9 @@ impl Blocks {
                 let number = (position / segment.block_rows) as usize;
                 Block::Stored { segment, directory: self.directory.as_deref()?, number }
             }
-            Body::Recent(run) => run.chunk_containing(position).map_or(Block::Tail(run), Block::Chunk),
+            Body::Recent(run) => {
+                run.chunk_containing(position).map_or(Block::Tail(run), Block::Chunk)
+            }
         })
     }
 }
@@ -81,9 +84,9 @@ impl<'a> Block<'a> {
 
     pub fn array(self, store: &Store, index: usize) -> Result<ArrayRef> {
         Ok(match self {
-            Block::Stored { segment, directory, number } => {
-                ArrayRef::clone(&*segment.open(store, directory).column::<CacheOrDisk>(number, index)?)
-            }
+            Block::Stored { segment, directory, number } => ArrayRef::clone(
+                &*segment.open(store, directory).column::<CacheOrDisk>(number, index)?,
+            ),
             Block::Chunk(chunk) => chunk.arrays[index].clone(),
             Block::Tail(run) => run.tail_array(index),
         })

@@ -57,13 +57,24 @@ pub(crate) struct ScanPlan {
 }
 
 impl ScanPlan {
-    pub fn new(store: &Arc<Store>, shape: &TableShape, projection: &[usize], filter: &Filter) -> ScanPlan {
+    pub fn new(
+        store: &Arc<Store>,
+        shape: &TableShape,
+        projection: &[usize],
+        filter: &Filter,
+    ) -> ScanPlan {
         let tests = filter.conditions.iter().filter_map(|condition| {
-            Some((shape.columns[shape.position_of(condition.column)?].clone(), condition.test.clone()))
+            Some((
+                shape.columns[shape.position_of(condition.column)?].clone(),
+                condition.test.clone(),
+            ))
         });
         ScanPlan {
             store: store.clone(),
-            projection: projection.iter().map(|&position| shape.columns[position].clone()).collect(),
+            projection: projection
+                .iter()
+                .map(|&position| shape.columns[position].clone())
+                .collect(),
             schema: shape.schema_of(projection.iter().copied()),
             tests: tests.collect(),
             prefixes: listed_prefixes(shape, filter),
@@ -85,9 +96,13 @@ impl ScanPlan {
     }
 
     /// The parts that [may match](Self::may_match).
-    pub fn possible_among<'p>(&self, parts: &'p Parts) -> impl Iterator<Item = (&'p PartId, &'p Arc<Part>)> {
+    pub fn possible_among<'p>(
+        &self,
+        parts: &'p Parts,
+    ) -> impl Iterator<Item = (&'p PartId, &'p Arc<Part>)> {
         let may_pass = |group: &SegmentGroup| {
-            let passing = |(column, test): &(Column, Test)| Some(group.zone_map_of(column)?.passing(test));
+            let passing =
+                |(column, test): &(Column, Test)| Some(group.zone_map_of(column)?.passing(test));
             self.tests.iter().all(|test| passing(test) != Some(Passing::None))
         };
         parts.in_groups(may_pass).filter(|(_, part)| self.may_match(part))
@@ -101,7 +116,10 @@ impl ScanPlan {
             None => test.passes(&column.missing),
         };
         self.tests.iter().all(may_pass)
-            && self.prefixes.as_ref().is_none_or(|(prefixes, _)| !segment.within_range(prefixes).is_empty())
+            && self
+                .prefixes
+                .as_ref()
+                .is_none_or(|(prefixes, _)| !segment.within_range(prefixes).is_empty())
     }
 
     pub fn matches_any(&self, part: &Arc<Part>, positions: RoaringBitmap) -> Result<bool> {
@@ -119,7 +137,9 @@ impl ScanPlan {
             let start = block.positions().start;
             match chosen {
                 Chosen::Range(rows) => positions.extend(rows.map(|row| start + row as u32)),
-                Chosen::Listed(rows) => positions.extend(rows.values().iter().map(|row| start + row)),
+                Chosen::Listed(rows) => {
+                    positions.extend(rows.values().iter().map(|row| start + row))
+                }
             }
         }
         Ok(positions)
@@ -166,7 +186,8 @@ impl ScanPlan {
     }
 
     pub fn examines_at_least(&self, part: &Arc<Part>, enough: usize) -> Result<bool> {
-        let (blocks, everything) = (Blocks::open(&self.store, part)?, Visible::AllBut(Arc::default()));
+        let (blocks, everything) =
+            (Blocks::open(&self.store, part)?, Visible::AllBut(Arc::default()));
         let (mut position, mut examined) = (0, 0);
         while let Some(block) = blocks.containing(position).filter(|_| examined < enough) {
             position = block.positions().end;
@@ -177,7 +198,11 @@ impl ScanPlan {
 
     /// Applies a block's zone maps and binary searches. Returns the rows that remain, and the tests
     /// that they must still pass.
-    fn search(&self, block: Block<'_>, visible: &Visible) -> Result<Option<(Range<usize>, OpenTests<'_>)>> {
+    fn search(
+        &self,
+        block: Block<'_>,
+        visible: &Visible,
+    ) -> Result<Option<(Range<usize>, OpenTests<'_>)>> {
         let mut undecided = OpenTests::new();
         for (column, test) in &self.tests {
             let index = block.index_of(column);
@@ -192,7 +217,8 @@ impl ScanPlan {
         for (index, test) in undecided {
             let mut exact = false;
             if block.zone_map(index).ascending && !rows.is_empty() {
-                (rows, exact) = select::search_sorted(&block.array(&self.store, index)?, test, rows);
+                (rows, exact) =
+                    select::search_sorted(&block.array(&self.store, index)?, test, rows);
             }
             open.extend((!exact).then_some((index, test)));
         }
@@ -236,9 +262,9 @@ impl ScanPlan {
 /// The longest prefixes of the index key for which the filter lists values in every column.
 fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)> {
     let (columns, shortest) = (key::index_columns(shape), key::prefix_columns(shape));
-    let (length, listed) = (shortest..=columns.len())
-        .rev()
-        .find_map(|length| Some((length, filter.combinations(shape, &columns[..length], MAX_PREFIXES)?)))?;
+    let (length, listed) = (shortest..=columns.len()).rev().find_map(|length| {
+        Some((length, filter.combinations(shape, &columns[..length], MAX_PREFIXES)?))
+    })?;
     let mut prefixes = Keys::default();
     listed.iter().for_each(|values| prefixes.push_values(values));
     Some((prefixes, if length == columns.len() { length } else { shortest }))
@@ -258,7 +284,8 @@ impl Cursor {
 
     /// The next block in which some visible rows pass.
     fn advance(&mut self, query: &ScanPlan) -> Result<Option<(Block<'_>, Chosen)>> {
-        while let Some(block) = self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at))
+        while let Some(block) =
+            self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at))
         {
             self.position = block.positions().end;
             if let Some(chosen) = query.choose(block, &self.visible)? {
@@ -287,7 +314,9 @@ impl Scan {
     /// Uses secondary indexes on these columns, where the filter lists values for them. This
     /// changes only the speed of the scan.
     pub fn indexed_by(mut self, columns: &[ColumnId]) -> Scan {
-        for (column, test) in self.query.tests.iter().filter(|(column, _)| columns.contains(&column.id)) {
+        for (column, test) in
+            self.query.tests.iter().filter(|(column, _)| columns.contains(&column.id))
+        {
             if let Test::OneOf(listed) = test {
                 let mut values = Keys::default();
                 listed.iter().for_each(|value| values.push_values([value]));
@@ -321,7 +350,11 @@ impl Scan {
         }
         self.small_rows = 0;
         let mut small = std::mem::take(&mut self.small);
-        Ok(if small.len() <= 1 { small.pop() } else { Some(concat_batches(&self.query.schema, &small)?) })
+        Ok(if small.len() <= 1 {
+            small.pop()
+        } else {
+            Some(concat_batches(&self.query.schema, &small)?)
+        })
     }
 }
 

@@ -25,26 +25,36 @@ pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
     match (specialised, array.nulls()) {
         (Some(passing), Some(nulls)) => &passing & nulls.inner(),
         (Some(passing), None) => passing,
-        (None, _) => {
-            BooleanBuffer::collect_bool(array.len(), |index| test.passes(&stored_value(array, index)))
-        }
+        (None, _) => BooleanBuffer::collect_bool(array.len(), |index| {
+            test.passes(&stored_value(array, index))
+        }),
     }
 }
 
 /// Binary search in an ascending array. Returns the range of `within` outside which no value
 /// passes, and whether every value inside it does.
-pub(super) fn search_sorted(array: &dyn Array, test: &Test, within: Range<usize>) -> (Range<usize>, bool) {
+pub(super) fn search_sorted(
+    array: &dyn Array,
+    test: &Test,
+    within: Range<usize>,
+) -> (Range<usize>, bool) {
     let (low, high, exact) = match test {
         Test::Between(low, high) => (low.as_ref(), high.as_ref(), true),
         Test::OneOf(values) => match (values.first(), values.last()) {
-            (Some(first), Some(last)) => (Bound::Included(first), Bound::Included(last), values.len() == 1),
+            (Some(first), Some(last)) => {
+                (Bound::Included(first), Bound::Included(last), values.len() == 1)
+            }
             _ => return (0..0, true),
         },
     };
     let first_where = |mut range: Range<usize>, holds: &dyn Fn(&Value) -> bool| {
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
-            if holds(&stored_value(array, middle)) { range.end = middle } else { range.start = middle + 1 }
+            if holds(&stored_value(array, middle)) {
+                range.end = middle
+            } else {
+                range.start = middle + 1
+            }
         }
         range.start
     };
@@ -76,9 +86,13 @@ fn passing_integers<T: Copy + Ord + TryFrom<i128>>(
             bits(values, |value| (low <= value) & (value <= high))
         }
         Test::OneOf(listed) => {
-            let listed: Vec<T> = listed.iter().map(|value| native(value, 0)).collect::<Option<_>>()?;
+            let listed: Vec<T> =
+                listed.iter().map(|value| native(value, 0)).collect::<Option<_>>()?;
             if listed.len() <= SHORT_LIST {
-                listed.iter().map(|&one| bits(values, |value| value == one)).reduce(|all, one| &all | &one)?
+                listed
+                    .iter()
+                    .map(|&one| bits(values, |value| value == one))
+                    .reduce(|all, one| &all | &one)?
             } else {
                 bits(values, |value| listed.binary_search(&value).is_ok())
             }
@@ -94,8 +108,11 @@ fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
     let word = |values: &[T]| {
         let mut bytes = [0_u8; 64];
         bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = u8::from(passes(value)));
-        let eights =
-            bytes.as_chunks().0.iter().map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
+        let eights = bytes
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
         eights.enumerate().fold(0_u64, |word, (nth, byte)| word | byte << (8 * nth)).to_le()
     };
     let (whole, rest) = values.as_chunks::<64>();
@@ -126,9 +143,9 @@ fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> 
             listed if listed.len() <= 2 * SHORT_LIST => {
                 listed.iter().map(|one| equal_texts(texts, one)).reduce(|all, one| &all | &one)?
             }
-            listed => {
-                BooleanBuffer::collect_bool(rows, |index| listed.binary_search(&texts.value(index)).is_ok())
-            }
+            listed => BooleanBuffer::collect_bool(rows, |index| {
+                listed.binary_search(&texts.value(index)).is_ok()
+            }),
         },
     })
 }

@@ -109,9 +109,20 @@ impl TableView {
         let tablet = state.tablets.get(&shape.id);
         let parts = tablet.map(|tablet| tablet.parts.clone()).unwrap_or_default();
         let latest_resolved = tablet.map_or(Timestamp(0), |tablet| tablet.latest_commit);
-        let reader =
-            Arc::new(Reader { store: store.clone(), shape, snapshot, own: None, learned: Vec::new() });
-        Ok(TableView { reader, parts, horizon: state.horizon, latest_resolved, watched: Vec::new() })
+        let reader = Arc::new(Reader {
+            store: store.clone(),
+            shape,
+            snapshot,
+            own: None,
+            learned: Vec::new(),
+        });
+        Ok(TableView {
+            reader,
+            parts,
+            horizon: state.horizon,
+            latest_resolved,
+            watched: Vec::new(),
+        })
     }
 
     /// The columns that the reader asked for, which need not be those that the rows were written
@@ -138,7 +149,8 @@ impl TableView {
     /// Records the outcome of a watched transaction. Its changes become visible if it committed at
     /// or before the snapshot.
     pub fn learn(&mut self, transaction: TransactionId, outcome: Outcome) {
-        let Some(index) = self.watched.iter().position(|(watched, _)| *watched == transaction) else {
+        let Some(index) = self.watched.iter().position(|(watched, _)| *watched == transaction)
+        else {
             return;
         };
         let (_, journal) = self.watched.remove(index);
@@ -154,7 +166,8 @@ impl TableView {
     /// and no later than the view's snapshot. Commits that the view has learned of count too.
     pub fn changed(&self, filter: &Filter, after: Timestamp) -> Result<bool> {
         check_horizon(after, self.horizon)?;
-        let (query, Reader { store, snapshot, learned, .. }) = (self.query(&[], filter), &*self.reader);
+        let (query, Reader { store, snapshot, learned, .. }) =
+            (self.query(&[], filter), &*self.reader);
         for (_, journal) in learned.iter().filter(|(at, _)| *at > after) {
             if self.touches(journal, &query)? {
                 return Ok(true);
@@ -208,7 +221,9 @@ impl TableView {
 
     fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
-        possible.map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() }).collect()
+        possible
+            .map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() })
+            .collect()
     }
 
     fn touches(&self, journal: &UndoJournal, query: &ScanPlan) -> Result<bool> {
@@ -242,14 +257,15 @@ impl PartView {
         self.part.rows() as usize
     }
 
-    /// The least and greatest values stored in a column, if this is a segment and its summary has them.
+    /// The least and greatest values stored in a column, if this is a segment and its summary has
+    /// them.
     pub fn bounds(&self, column: ColumnId) -> Option<(&Value, &Value)> {
         let index = self.part.columns().iter().position(|stored| stored.id == column)?;
         self.part.segment()?.zone_maps[index].bounds()
     }
 
-    /// Exactly the visible rows that pass `filter`, with the schema `shape.schema_of(projection)`. An empty
-    /// projection gives row counts.
+    /// Exactly the visible rows that pass `filter`, with the schema `shape.schema_of(projection)`.
+    /// An empty projection gives row counts.
     pub fn scan(&self, projection: &[usize], filter: &Filter) -> Scan {
         Scan::new(
             ScanPlan::new(&self.reader.store, &self.reader.shape, projection, filter),
@@ -267,7 +283,8 @@ impl PartView {
     /// Whether a scan with `filter` would still have at least `rows` rows to examine after using
     /// zone maps and binary search.
     pub fn examines_at_least(&self, rows: usize, filter: &Filter) -> Result<bool> {
-        ScanPlan::new(&self.reader.store, &self.reader.shape, &[], filter).examines_at_least(&self.part, rows)
+        ScanPlan::new(&self.reader.store, &self.reader.shape, &[], filter)
+            .examines_at_least(&self.part, rows)
     }
 
     pub(super) fn part(&self) -> &Arc<Part> {
@@ -297,10 +314,12 @@ impl PartView {
     /// The unresolved changes to this part that the reader sees.
     fn unresolved(&self) -> impl Iterator<Item = Effect> {
         let Reader { own, learned, .. } = &*self.reader;
-        let learned =
-            learned.iter().filter_map(|(_, journal)| Some(journal.parts.get(&self.id)?.total.clone()));
+        let learned = learned
+            .iter()
+            .filter_map(|(_, journal)| Some(journal.parts.get(&self.id)?.total.clone()));
         learned.chain(
-            own.iter().filter_map(|(journal, before)| Some(journal.parts.get(&self.id)?.before(*before))),
+            own.iter()
+                .filter_map(|(journal, before)| Some(journal.parts.get(&self.id)?.before(*before))),
         )
     }
 }
@@ -317,9 +336,13 @@ fn commits_between(
     if part.has_stamps_after(after) {
         let stamp = |at: Timestamp| Value::Integer(i64::try_from(at.0).unwrap_or(i64::MAX));
         let between = Test::Between(Bound::Excluded(stamp(after)), Bound::Included(stamp(upto)));
-        let stamped = |column: Column| ScanPlan::testing(store, column, between.clone()).positions(part);
+        let stamped =
+            |column: Column| ScanPlan::testing(store, column, between.clone()).positions(part);
         sum = Effect { created: stamped(CREATED)?, replaced: stamped(REPLACED)? };
     }
-    part.history.after(after).take_while(|(at, _)| *at <= upto).for_each(|(_, effect)| sum.add(effect));
+    part.history
+        .after(after)
+        .take_while(|(at, _)| *at <= upto)
+        .for_each(|(_, effect)| sum.add(effect));
     Ok(sum)
 }

@@ -34,8 +34,9 @@ impl Visible {
             Visible::AllBut(hidden) if hidden.contains_range(block.clone()) => 0..0,
             Visible::AllBut(_) => 0..block.len(),
             Visible::Only(positions) => {
-                let mut inside =
-                    positions.range(block.clone()).map(|position| (position - block.start) as usize);
+                let mut inside = positions
+                    .range(block.clone())
+                    .map(|position| (position - block.start) as usize);
                 inside.next().map_or(0..0, |first| first..inside.next_back().unwrap_or(first) + 1)
             }
         }
@@ -63,8 +64,9 @@ impl Visible {
             return Some(Chosen::Range(rows));
         }
         let mut listed = Vec::with_capacity(passed);
-        let mut list =
-            |bits: &BooleanBuffer| listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit));
+        let mut list = |bits: &BooleanBuffer| {
+            listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit))
+        };
         match passing {
             Some(passing) if all_visible => list(&passing),
             Some(passing) if passed * 4 < members => {
@@ -74,8 +76,9 @@ impl Visible {
             passing => {
                 let mut visible = BooleanBufferBuilder::new(rows.len());
                 visible.append_n(rows.len(), !wanted);
-                set.range(positions.clone())
-                    .for_each(|member| visible.set_bit((member - positions.start) as usize, wanted));
+                set.range(positions.clone()).for_each(|member| {
+                    visible.set_bit((member - positions.start) as usize, wanted)
+                });
                 let visible = visible.finish();
                 list(&passing.map_or_else(|| visible.clone(), |passing| &passing & &visible));
             }

@@ -114,8 +114,10 @@ impl SegmentBuilder<'_> {
         columns.extend([CREATED, REPLACED].into_iter().filter(|_| stamped));
 
         let block_rows = self.store.settings.block_rows;
-        let blocks: Vec<_> = self.sorted.chunks(block_rows).map(|rows| self.gather(rows, stamped)).collect();
-        let (bytes, directory, zone_maps) = self.encode(&columns, &blocks).map_err(ArrowError::from)?;
+        let blocks: Vec<_> =
+            self.sorted.chunks(block_rows).map(|rows| self.gather(rows, stamped)).collect();
+        let (bytes, directory, zone_maps) =
+            self.encode(&columns, &blocks).map_err(ArrowError::from)?;
 
         let mut key_range = Keys::default();
         key_range.push(self.key_of(self.index[0].0));
@@ -139,11 +141,16 @@ impl SegmentBuilder<'_> {
 
     fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, ZoneMap)> {
         let indices = UInt32Array::from(rows.to_vec());
-        let mut arrays: Vec<ArrayRef> = self.rows.arrays.iter().map(|array| take(array, &indices)).collect();
+        let mut arrays: Vec<ArrayRef> =
+            self.rows.arrays.iter().map(|array| take(array, &indices)).collect();
         if stamped {
             let stamps = || rows.iter().map(|&row| self.stamps_of(row));
-            arrays.push(Arc::new(Int64Array::from_iter_values(stamps().map(|of| of.created.0 as i64))));
-            arrays.push(Arc::new(Int64Array::from_iter_values(stamps().map(|of| of.replaced.0 as i64))));
+            arrays.push(Arc::new(Int64Array::from_iter_values(
+                stamps().map(|of| of.created.0 as i64),
+            )));
+            arrays.push(Arc::new(Int64Array::from_iter_values(
+                stamps().map(|of| of.replaced.0 as i64),
+            )));
         }
         arrays.into_iter().map(|array| (array.clone(), ZoneMap::of(&array))).collect()
     }
@@ -161,8 +168,9 @@ impl SegmentBuilder<'_> {
                 .fold(blocks[0][column].1.clone(), |all, block| all.followed_by(&block[column].1))
         };
         let zone_maps: Vec<ZoneMap> = (0..columns.len()).map(whole).collect();
-        let mut writer =
-            FileWriter::new(columns.iter().zip(zone_maps.iter().map(|zone_map| zone_map.has_nulls)))?;
+        let mut writer = FileWriter::new(
+            columns.iter().zip(zone_maps.iter().map(|zone_map| zone_map.has_nulls)),
+        )?;
 
         let mut listed_blocks = Vec::new();
         for block in blocks {
@@ -170,7 +178,8 @@ impl SegmentBuilder<'_> {
             listed_blocks.push(writer.write_block(&arrays)?.into_iter().zip(zone_maps).collect());
         }
 
-        let (mut index_pages, mut last_key_of_page, mut bytes) = (Vec::new(), Keys::default(), Vec::new());
+        let (mut index_pages, mut last_key_of_page, mut bytes) =
+            (Vec::new(), Keys::default(), Vec::new());
         for page in self.index.chunks(self.store.settings.index_page_keys) {
             bytes.clear();
             encode_page(page.iter().map(|&(row, position)| self.entry(row, position)), &mut bytes);
@@ -187,7 +196,10 @@ impl SegmentBuilder<'_> {
 
     fn entry(&self, row: u32, position: u32) -> (&[u8], Entry) {
         let stamps = self.stamps_of(row);
-        (self.key_of(row), Entry { position, replaced: stamps.is_replaced(), stamp: stamps.latest() })
+        (
+            self.key_of(row),
+            Entry { position, replaced: stamps.is_replaced(), stamp: stamps.latest() },
+        )
     }
 
     fn filter(&self) -> KeyFilter {

@@ -42,15 +42,21 @@ pub(super) struct Page {
 }
 
 /// Encodes entries with prefix compression for the keys and delta encoding for the positions.
-pub(super) fn encode_page<'k>(entries: impl Iterator<Item = (&'k [u8], Entry)>, into: &mut Vec<u8>) {
+pub(super) fn encode_page<'k>(
+    entries: impl Iterator<Item = (&'k [u8], Entry)>,
+    into: &mut Vec<u8>,
+) {
     let (mut previous_key, mut previous_position): (&[u8], u32) = (&[], 0);
     for (key, entry) in entries {
-        let shared = key.iter().zip(previous_key).take_while(|(ours, theirs)| ours == theirs).count();
+        let shared =
+            key.iter().zip(previous_key).take_while(|(ours, theirs)| ours == theirs).count();
         let step = i64::from(entry.position) - i64::from(previous_position);
         let stamped = entry.stamp != Timestamp(0);
         put_number(shared as u64, into);
         put_number(
-            ((key.len() - shared) as u64) << 2 | u64::from(entry.replaced) << 1 | u64::from(stamped),
+            ((key.len() - shared) as u64) << 2
+                | u64::from(entry.replaced) << 1
+                | u64::from(stamped),
             into,
         );
         into.extend_from_slice(&key[shared..]);
@@ -67,7 +73,9 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
     while !bytes.is_empty() {
         key.truncate(take_number(&mut bytes)? as usize);
         let flagged = take_number(&mut bytes)?;
-        key.extend_from_slice(bytes.split_off(..(flagged >> 2) as usize).ok_or("a key is cut short")?);
+        key.extend_from_slice(
+            bytes.split_off(..(flagged >> 2) as usize).ok_or("a key is cut short")?,
+        );
         let step = take_number(&mut bytes)? as i64;
         position = i64::wrapping_add(position, step >> 1 ^ -(step & 1));
         let stamp = Timestamp(if flagged & 1 == 1 { take_number(&mut bytes)? } else { 0 });
@@ -114,7 +122,11 @@ impl Segment {
     /// The versions of some sorted, distinct keys that can matter to a writer, in order of
     /// position. They are the versions that the file does not record as replaced, and the newest
     /// one that it does.
-    pub fn find_keys<R: ReadMode>(&self, store: &Store, keys: &Keys) -> Result<Vec<Hit>, R::Failure> {
+    pub fn find_keys<R: ReadMode>(
+        &self,
+        store: &Store,
+        keys: &Keys,
+    ) -> Result<Vec<Hit>, R::Failure> {
         let directory = self.directory::<R>(store)?;
         let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
         let mut hits = Vec::new();
@@ -122,7 +134,8 @@ impl Segment {
             let key = keys.get(index);
             // When the previous key was found, this one probably will be too, so the Bloom filter
             // would only add to the cost.
-            let previous_was_found = hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
+            let previous_was_found =
+                hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
             if previous_was_found || cursor.filter.may_hold(key) {
                 cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
                     hits.push(Hit { key: index as u32, position, stamp });
@@ -170,14 +183,16 @@ struct Cursor<'a> {
     open: OpenSegment<'a>,
     filter: Arc<KeyFilter>,
     page: Option<(usize, Arc<Page>)>,
-    /// The page and entry at which the last search began. Everything before is less than the next key.
+    /// The page and entry at which the last search began. Everything before is less than the next
+    /// key.
     start: (usize, usize),
 }
 
 impl<'a> Cursor<'a> {
     fn new<R: ReadMode>(open: OpenSegment<'a>) -> Result<Cursor<'a>, R::Failure> {
         let OpenSegment { store, segment, directory } = open;
-        let filter = store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))?;
+        let filter =
+            store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))?;
         Ok(Cursor { open, filter, page: None, start: (0, 0) })
     }
 
@@ -217,8 +232,9 @@ impl<'a> Cursor<'a> {
         let OpenSegment { store, segment, directory } = self.open;
         let page = match self.page.take() {
             Some((held, page)) if held == number => page,
-            _ => store
-                .load::<R, _>(segment.file, &directory.index_pages[number], |bytes| decode_page(&bytes))?,
+            _ => store.load::<R, _>(segment.file, &directory.index_pages[number], |bytes| {
+                decode_page(&bytes)
+            })?,
         };
         Ok(&self.page.insert((number, page)).1)
     }

@@ -153,8 +153,10 @@ impl Segment {
     ) -> Result<Row, R::Failure> {
         let directory = self.directory::<R>(store)?;
         let open = self.open(store, &directory);
-        let (block, offset) = ((position / self.block_rows) as usize, (position % self.block_rows) as usize);
-        let value = |column: &Column| match self.columns.iter().position(|stored| stored == column) {
+        let (block, offset) =
+            ((position / self.block_rows) as usize, (position % self.block_rows) as usize);
+        let value = |column: &Column| match self.columns.iter().position(|stored| stored == column)
+        {
             Some(index) => Ok(stored_value(&*open.column::<R>(block, index)?, offset)),
             None => Ok(column.missing.clone()),
         };
@@ -163,7 +165,11 @@ impl Segment {
 }
 
 impl OpenSegment<'_> {
-    pub fn column<R: ReadMode>(&self, block: usize, index: usize) -> Result<Arc<ArrayRef>, R::Failure> {
+    pub fn column<R: ReadMode>(
+        &self,
+        block: usize,
+        index: usize,
+    ) -> Result<Arc<ArrayRef>, R::Failure> {
         let OpenSegment { store, segment, directory } = self;
         store.load::<R, _>(segment.file, &directory.blocks[block][index].0, |bytes| {
             let nullable = segment.zone_maps[index].has_nulls;

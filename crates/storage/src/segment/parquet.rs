@@ -1,13 +1,18 @@
 //! The encoding of a segment's columns, which is Parquet's. Nothing else in the crate knows that.
 //!
-//! A column chunk is decoded from its own bytes alone, as if it were a file of one column and one row group.
-//! That spares us parsing and caching the footer, and lets the bytes be checksummed before they are trusted.
+//! A column chunk is decoded from its own bytes alone, as if it were a file of one column and one
+//! row group. That spares us parsing and caching the footer, and lets the bytes be checksummed
+//! before they are trusted.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray, RecordBatch};
+use arrow::array::{
+    Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonthDayNanoArray, RecordBatch,
+};
 use arrow::buffer::{Buffer, ScalarBuffer};
-use arrow::datatypes::{DataType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema, SchemaRef};
+use arrow::datatypes::{
+    DataType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema, SchemaRef,
+};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
@@ -15,7 +20,9 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding};
 use parquet::errors::Result;
-use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
+};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use understudy_rows::{Column, ColumnType};
@@ -46,17 +53,21 @@ impl FileWriter {
             let field = field_of(column, nullable);
             let path = ColumnPath::from(field.name().as_str());
             properties = match column.column_type {
-                ColumnType::Text | ColumnType::Bytes => properties.set_column_dictionary_enabled(path, true),
-                ColumnType::Boolean | ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval => {
-                    properties
+                ColumnType::Text | ColumnType::Bytes => {
+                    properties.set_column_dictionary_enabled(path, true)
                 }
+                ColumnType::Boolean
+                | ColumnType::Float32
+                | ColumnType::Float64
+                | ColumnType::Interval => properties,
                 ColumnType::Numeric { precision: 19.., .. } => properties,
                 _ => properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED),
             };
             fields.push(field);
         }
         let schema = Arc::new(Schema::new(fields));
-        let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build()))?;
+        let mut writer =
+            ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build()))?;
         writer.write_all(&[0; HEADER_BYTES - MAGIC.len()])?;
         Ok(FileWriter { schema, writer })
     }
@@ -90,7 +101,12 @@ impl FileWriter {
     }
 }
 
-pub(super) fn decode(chunk: Bytes, column: &Column, nullable: bool, rows: usize) -> DecodeResult<ArrayRef> {
+pub(super) fn decode(
+    chunk: Bytes,
+    column: &Column,
+    nullable: bool,
+    rows: usize,
+) -> DecodeResult<ArrayRef> {
     let schema = Arc::new(Schema::new(vec![field_of(column, nullable)]));
     let descriptor = Arc::new(ArrowSchemaConverter::new().convert(&schema)?);
     let chunk_metadata = ColumnChunkMetaData::builder(descriptor.column(0))
@@ -102,14 +118,22 @@ pub(super) fn decode(chunk: Bytes, column: &Column, nullable: bool, rows: usize)
         .set_num_rows(rows as i64)
         .set_column_metadata(vec![chunk_metadata])
         .build()?;
-    let file =
-        ParquetMetaData::new(FileMetaData::new(1, rows as i64, None, None, descriptor, None), vec![group]);
-    let metadata =
-        ArrowReaderMetadata::try_new(Arc::new(file), ArrowReaderOptions::new().with_schema(schema))?;
-    let mut reader =
-        ParquetRecordBatchReaderBuilder::new_with_metadata(chunk, metadata).with_batch_size(rows).build()?;
-    let batch =
-        reader.next().transpose()?.filter(|batch| batch.num_rows() == rows).ok_or("a column is cut short")?;
+    let file = ParquetMetaData::new(
+        FileMetaData::new(1, rows as i64, None, None, descriptor, None),
+        vec![group],
+    );
+    let metadata = ArrowReaderMetadata::try_new(
+        Arc::new(file),
+        ArrowReaderOptions::new().with_schema(schema),
+    )?;
+    let mut reader = ParquetRecordBatchReaderBuilder::new_with_metadata(chunk, metadata)
+        .with_batch_size(rows)
+        .build()?;
+    let batch = reader
+        .next()
+        .transpose()?
+        .filter(|batch| batch.num_rows() == rows)
+        .ok_or("a column is cut short")?;
     Ok(bytes_to_intervals(batch.column(0)))
 }
 
@@ -118,12 +142,15 @@ fn field_of(column: &Column, nullable: bool) -> Field {
         ColumnType::Interval => DataType::FixedSizeBinary(INTERVAL_BYTES),
         other => other.arrow(),
     };
-    // The type is in the name because an id can recur, after the addition of a column is rolled back.
+    // The type is in the name because an id can recur, after the addition of a column is rolled
+    // back.
     Field::new(format!("c{} {:?}", column.id.0, column.column_type), data_type, nullable)
 }
 
 fn intervals_to_bytes(array: &ArrayRef) -> ArrayRef {
-    let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else { return array.clone() };
+    let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else {
+        return array.clone();
+    };
     Arc::new(FixedSizeBinaryArray::new(
         INTERVAL_BYTES,
         spans.values().inner().clone(),

@@ -31,7 +31,12 @@ fn hash(value: &[u8]) -> u64 {
 impl Segment {
     /// The positions at which the stored `column` may have one of `values`, or `None` if they are
     /// too many to help. Hashes can collide, so the caller must still test the rows.
-    pub fn find_values(&self, store: &Store, column: usize, values: &Keys) -> Result<Option<RoaringBitmap>> {
+    pub fn find_values(
+        &self,
+        store: &Store,
+        column: usize,
+        values: &Keys,
+    ) -> Result<Option<RoaringBitmap>> {
         let most = (self.rows as usize).div_ceil(ROWS_PER_CANDIDATE);
         if values.len() > most {
             return Ok(None);
@@ -55,7 +60,8 @@ impl Segment {
         for block in 0..directory.blocks.len() {
             let array = self.open(store, &directory).column::<CacheOrDisk>(block, column)?;
             let (values, start) = (Keys::of_columns([&*array], array.len()), postings.len() as u64);
-            postings.extend(values.iter().zip(start..).map(|(value, position)| hash(value) | position));
+            postings
+                .extend(values.iter().zip(start..).map(|(value, position)| hash(value) | position));
         }
         postings.sort_unstable();
         Ok(Postings(postings))

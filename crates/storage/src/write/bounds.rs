@@ -48,7 +48,9 @@ impl KeyBounds {
     /// Whether rows with these zone maps might include one of the keys.
     pub fn may_overlap<'e>(&self, zone_map_of: impl Fn(&Column) -> Option<&'e ZoneMap>) -> bool {
         self.0.iter().all(|(column, least, greatest)| {
-            let Some((first, last)) = zone_map_of(column).and_then(ZoneMap::bounds) else { return true };
+            let Some((first, last)) = zone_map_of(column).and_then(ZoneMap::bounds) else {
+                return true;
+            };
             // Values of different kinds, null among them, do not compare as their keys do.
             let is_alike = |value| discriminant(value) == discriminant(first);
             !is_alike(least) || !is_alike(greatest) || (least <= last && first <= greatest)

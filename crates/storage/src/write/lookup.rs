@@ -35,7 +35,8 @@ pub struct Lookup {
 pub struct Current {
     /// The asking transaction's own latest version, or else the newest committed one.
     pub row: Option<Row>,
-    /// The newest commit that inserted, changed or deleted the row, if it came after the given snapshot.
+    /// The newest commit that inserted, changed or deleted the row, if it came after the given
+    /// snapshot.
     pub changed_at: Option<Timestamp>,
     /// Another transaction that has changed the row and is not yet resolved here.
     pub pending: Option<TransactionId>,
@@ -46,12 +47,14 @@ impl Lookup {
     pub fn new(shape: Arc<TableShape>, keys: &[Key]) -> Lookup {
         let (columns, mut encoded) = (key::index_columns(&shape), Keys::default());
         for key in keys {
-            encoded.push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
+            encoded
+                .push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
         }
         let (distinct, asked) = encoded.distinct();
         let table = &*shape;
-        let bounds =
-            KeyBounds::of_values(table, |at| keys.iter().filter_map(move |key| table.key_value(key, at)));
+        let bounds = KeyBounds::of_values(table, |at| {
+            keys.iter().filter_map(move |key| table.key_value(key, at))
+        });
         Lookup {
             shape,
             search: Search::new(distinct, bounds),
@@ -85,9 +88,13 @@ impl Lookup {
         // saves a further attempt.
         for (store, part) in &self.search.cold {
             let Some(segment) = part.segment() else { continue };
-            let current =
-                self.search.hits_in(segment).iter().filter(|hit| !part.hidden.contains(hit.position));
-            self.cold_rows.extend(current.map(|hit| (store.clone(), segment.clone(), hit.position)));
+            let current = self
+                .search
+                .hits_in(segment)
+                .iter()
+                .filter(|hit| !part.hidden.contains(hit.position));
+            self.cold_rows
+                .extend(current.map(|hit| (store.clone(), segment.clone(), hit.position)));
         }
         let mut bytes = FetchedBytes::default();
         for (store, segment, position) in std::mem::take(&mut self.cold_rows) {

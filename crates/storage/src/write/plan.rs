@@ -50,7 +50,8 @@ impl SliceRows {
     ) -> Result<Attempt<Planned>> {
         let snapshot = unchanged_since.unwrap_or(Timestamp(u64::MAX));
         check_horizon(snapshot, self.horizon())?;
-        let Some(findings) = write.search.attempt(self, write.shape.id, transaction, snapshot) else {
+        let Some(findings) = write.search.attempt(self, write.shape.id, transaction, snapshot)
+        else {
             return Ok(Attempt::Cold);
         };
         write.refuse_conflicts(&findings)?;
@@ -64,7 +65,10 @@ impl SliceRows {
             }
             Content::Bulk(bulk) => {
                 builder.bulk(bulk, &findings);
-                bulk.counts(&findings, tablet.map_or(0, |tablet| builder.rewritten(tablet, transaction)))
+                bulk.counts(
+                    &findings,
+                    tablet.map_or(0, |tablet| builder.rewritten(tablet, transaction)),
+                )
             }
         };
         Ok(Attempt::Ready(Planned {
@@ -78,7 +82,8 @@ impl SliceRows {
 
 impl Write {
     fn refuse_conflicts(&self, findings: &FoundVersions) -> Result<()> {
-        let inserting = matches!(self.content, Content::Bulk(Bulk { action: BulkAction::Insert, .. }));
+        let inserting =
+            matches!(self.content, Content::Bulk(Bulk { action: BulkAction::Insert, .. }));
         if let Some(&(key, by)) = findings.pending.first() {
             Err(StorageError::Pending { key: self.key_values(key), by })
         } else if let Some((_, hit)) = inserting.then(|| findings.current().next()).flatten() {
@@ -121,7 +126,13 @@ impl WriteBuilder {
         let run = open
             .filter(|(_, run)| run.weight() < flush_rows)
             .map_or((next_part, 0), |(id, run)| (id, run.rows()));
-        WriteBuilder { next_part, run, rows: Vec::new(), segments: Vec::new(), entries: BTreeMap::new() }
+        WriteBuilder {
+            next_part,
+            run,
+            rows: Vec::new(),
+            segments: Vec::new(),
+            entries: BTreeMap::new(),
+        }
     }
 
     fn edit(&mut self, edits: &[KeyedEdit], keys: usize, findings: &FoundVersions) {
@@ -166,7 +177,8 @@ impl WriteBuilder {
     /// How many of its before-images were created by an earlier write of the same statement.
     fn rewritten(&self, tablet: &Tablet, transaction: TransactionId) -> u64 {
         let count = |((id, statement), effect): (&(PartId, Statement), &Effect)| {
-            let earlier = tablet.journals.get(&transaction)?.parts.get(id)?.by_statement.get(statement)?;
+            let earlier =
+                tablet.journals.get(&transaction)?.parts.get(id)?.by_statement.get(statement)?;
             Some(earlier.created.intersection_len(&effect.replaced))
         };
         self.entries.iter().filter_map(count).sum()
@@ -174,8 +186,17 @@ impl WriteBuilder {
 
     fn into_change(self, shape: Arc<TableShape>, transaction: TransactionId) -> Change {
         let recent = (!self.rows.is_empty()).then_some((self.run.0, self.rows));
-        let entries =
-            self.entries.into_iter().map(|((id, statement), effect)| (id, statement, effect)).collect();
-        Change::Write(Box::new(Written { shape, transaction, recent, segments: self.segments, entries }))
+        let entries = self
+            .entries
+            .into_iter()
+            .map(|((id, statement), effect)| (id, statement, effect))
+            .collect();
+        Change::Write(Box::new(Written {
+            shape,
+            transaction,
+            recent,
+            segments: self.segments,
+            entries,
+        }))
     }
 }

@@ -93,8 +93,13 @@ impl Write {
                     keys.push_values(columns.iter().map(|&position| &row[position]));
                 }
                 Edit::Delete(key) => {
-                    check_types(key, shape.key.iter().map(|&position| shape.columns[position].column_type))?;
-                    keys.push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
+                    check_types(
+                        key,
+                        shape.key.iter().map(|&position| shape.columns[position].column_type),
+                    )?;
+                    keys.push_values(
+                        columns.iter().filter_map(|&position| shape.key_value(key, position)),
+                    );
                 }
             }
         }
@@ -110,7 +115,11 @@ impl Write {
             Edit::Put(row) => KeyedEdit { statement, key, after: After::Row(row.into()) },
             Edit::Delete(values) => KeyedEdit { statement, key, after: After::Deleted(values) },
         });
-        Ok(Write { shape, search: Search::new(distinct, bounds), content: Content::Edits(keyed.collect()) })
+        Ok(Write {
+            shape,
+            search: Search::new(distinct, bounds),
+            content: Content::Edits(keyed.collect()),
+        })
     }
 
     /// Lets the write replace the uncommitted versions of these transactions, for early lock
@@ -129,18 +138,25 @@ impl Write {
         action: BulkAction,
         batches: &[RecordBatch],
     ) -> Result<Write> {
-        let given =
-            if action == BulkAction::Delete { shape.key.clone() } else { (0..shape.columns.len()).collect() };
-        let arrays = join(batches, given.iter().map(|&position| shape.columns[position].column_type))?;
+        let given = if action == BulkAction::Delete {
+            shape.key.clone()
+        } else {
+            (0..shape.columns.len()).collect()
+        };
+        let arrays =
+            join(batches, given.iter().map(|&position| shape.columns[position].column_type))?;
         let array_of = |position: &usize| {
             &arrays[given.iter().position(|given| given == position).expect("a key column")]
         };
         let key_arrays: Vec<ArrayRef> = shape.key.iter().map(array_of).cloned().collect();
-        let keys = Keys::of_columns(key::index_columns(&shape).iter().map(array_of), arrays[0].len());
+        let keys =
+            Keys::of_columns(key::index_columns(&shape).iter().map(array_of), arrays[0].len());
 
         let (mut distinct, mut by_key) = (Keys::default(), Vec::with_capacity(keys.len()));
         let sorted = keys.sort(0..keys.len() as u32);
-        for same in sorted.chunk_by(|&left, &right| keys.get(left as usize) == keys.get(right as usize)) {
+        for same in
+            sorted.chunk_by(|&left, &right| keys.get(left as usize) == keys.get(right as usize))
+        {
             let last = same[same.len() - 1];
             if same.len() > 1 && action == BulkAction::Insert {
                 return Err(StorageError::DuplicateKey { key: values_at(&key_arrays, last) });
@@ -157,8 +173,13 @@ impl Write {
                 rows = by_key.iter().map(|&row| values_at(&arrays, row)).collect();
             }
             _ => {
-                let unsorted =
-                    Unsorted { shape: &shape, arrays: &arrays, keys: &keys, by_key: &by_key, stamps: &[] };
+                let unsorted = Unsorted {
+                    shape: &shape,
+                    arrays: &arrays,
+                    keys: &keys,
+                    by_key: &by_key,
+                    stamps: &[],
+                };
                 segments = segment::build(store, slice, &unsorted)?.segments;
             }
         }
@@ -180,7 +201,9 @@ impl Write {
     pub fn has_key(&self, key: &Key) -> bool {
         let mut encoded = Keys::default();
         let columns = key::index_columns(&self.shape);
-        encoded.push_values(columns.iter().filter_map(|&position| self.shape.key_value(key, position)));
+        encoded.push_values(
+            columns.iter().filter_map(|&position| self.shape.key_value(key, position)),
+        );
         self.search.keys.position(encoded.get(0)).is_some()
     }
 
@@ -207,14 +230,20 @@ fn values_at<Values: FromIterator<Value>>(arrays: &[ArrayRef], row: u32) -> Valu
 }
 
 /// The batches' columns, each as one array of its stored type.
-fn join(batches: &[RecordBatch], types: impl ExactSizeIterator<Item = ColumnType>) -> Result<Vec<ArrayRef>> {
+fn join(
+    batches: &[RecordBatch],
+    types: impl ExactSizeIterator<Item = ColumnType>,
+) -> Result<Vec<ArrayRef>> {
     if let Some(batch) = batches.iter().find(|batch| batch.num_columns() != types.len()) {
-        return Err(ValueError::WrongWidth { found: batch.num_columns(), expected: types.len() }.into());
+        return Err(
+            ValueError::WrongWidth { found: batch.num_columns(), expected: types.len() }.into()
+        );
     }
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let column = |(index, column_type): (usize, ColumnType)| {
         let stored = column_type.arrow();
-        let pieces = batches.iter().map(|batch| cast_with_options(batch.column(index), &stored, &strictly));
+        let pieces =
+            batches.iter().map(|batch| cast_with_options(batch.column(index), &stored, &strictly));
         let pieces = pieces.collect::<std::result::Result<Vec<_>, _>>()?;
         if pieces.is_empty() {
             return Ok(new_empty_array(&stored));

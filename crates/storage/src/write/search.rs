@@ -86,8 +86,9 @@ impl Search {
         let mut findings = FoundVersions::default();
         let Some(tablet) = rows.tablet(table) else { return Some(findings) };
         self.cold.clear();
-        let in_groups =
-            tablet.parts.in_groups(|group| self.bounds.may_overlap(|column| group.zone_map_of(column)));
+        let in_groups = tablet
+            .parts
+            .in_groups(|group| self.bounds.may_overlap(|column| group.zone_map_of(column)));
         let possible: SmallVec<[_; 32]> = in_groups.collect();
         for &(_, part) in &possible {
             if part.segment().is_some_and(|segment| !self.search_cached(&rows.store, segment)) {
@@ -111,8 +112,13 @@ impl Search {
     }
 
     pub fn fetch(&mut self) -> Result<()> {
-        for (store, segment) in self.cold.iter().filter_map(|(store, part)| Some((store, part.segment()?))) {
-            self.hits.insert(segment.file, Hits::of(segment.find_keys::<CacheOrDisk>(store, &self.keys)?));
+        for (store, segment) in
+            self.cold.iter().filter_map(|(store, part)| Some((store, part.segment()?)))
+        {
+            self.hits.insert(
+                segment.file,
+                Hits::of(segment.find_keys::<CacheOrDisk>(store, &self.keys)?),
+            );
         }
         Ok(())
     }
@@ -167,7 +173,10 @@ impl Hits {
         for unbroken in list.chunk_by(|hit, next| hit.position + 1 == next.position) {
             match unbroken {
                 [only] => _ = positions.insert(only.position),
-                _ => _ = positions.insert_range(unbroken[0].position..=unbroken[unbroken.len() - 1].position),
+                _ => {
+                    _ = positions
+                        .insert_range(unbroken[0].position..=unbroken[unbroken.len() - 1].position)
+                }
             }
         }
         Some(Arc::new(Hits { list, positions, latest_stamp }))
@@ -178,7 +187,11 @@ impl FoundVersions {
     /// The replaceable versions one by one, in order of address.
     pub fn current(&self) -> impl Iterator<Item = (PartId, Hit)> {
         self.replaceable.iter().flat_map(|Replaceable { part, positions, among }| {
-            among.list.iter().filter(|hit| positions.contains(hit.position)).map(|hit| (*part, *hit))
+            among
+                .list
+                .iter()
+                .filter(|hit| positions.contains(hit.position))
+                .map(|hit| (*part, *hit))
         })
     }
 
@@ -203,8 +216,9 @@ impl FoundVersions {
                 hidden -= &entries.total.created;
                 replaced |= positions & &entries.total.replaced;
             } else {
-                self.pending
-                    .extend(entries.total.touched_among(positions).map(|at| (key_at(at), transaction)));
+                self.pending.extend(
+                    entries.total.touched_among(positions).map(|at| (key_at(at), transaction)),
+                );
             }
         }
         let shown = positions - hidden - replaced;
@@ -213,8 +227,9 @@ impl FoundVersions {
         }
 
         if *latest_stamp > snapshot {
-            self.changed
-                .extend(hits.iter().filter(|hit| hit.stamp > snapshot).map(|hit| (hit.key, hit.stamp)));
+            self.changed.extend(
+                hits.iter().filter(|hit| hit.stamp > snapshot).map(|hit| (hit.key, hit.stamp)),
+            );
         }
         for (committed, effect) in part.history.after(snapshot) {
             self.changed.extend(effect.touched_among(positions).map(|at| (key_at(at), committed)));

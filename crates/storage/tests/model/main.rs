@@ -1,8 +1,8 @@
 //! Storage against a versioned map, under random interleavings of everything that can happen to it.
 //!
-//! A second copy applies the same changes after a trip through bytes, is restored from snapshots now and
-//! then, and swaps roles with the first. Jobs, bulk writes and views are begun, and finished many steps
-//! later. Files are deleted as soon as storage says that they are not in use.
+//! A second copy applies the same changes after a trip through bytes, is restored from snapshots
+//! now and then, and swaps roles with the first. Jobs, bulk writes and views are begun, and
+//! finished many steps later. Files are deleted as soon as storage says that they are not in use.
 //!
 //! `STORAGE_SEEDS=5000` runs more histories than the usual few.
 
@@ -112,7 +112,8 @@ impl History {
 
     fn apply(&mut self, change: Change) {
         self.copies[0].apply(&change);
-        self.copies[1].apply(&postcard::from_bytes(&postcard::to_stdvec(&change).unwrap()).unwrap());
+        self.copies[1]
+            .apply(&postcard::from_bytes(&postcard::to_stdvec(&change).unwrap()).unwrap());
         assert_eq!(self.copies[0].undo_bytes(), self.copies[1].undo_bytes());
     }
 
@@ -140,7 +141,10 @@ impl History {
     fn delete_unused_files(&self) -> usize {
         let listed = self.disk.list(&SLICE.to_string()).unwrap();
         let in_use = self.store.files_in_use(SLICE);
-        for path in listed.iter().map(|name| format!("{SLICE}/{name}")).filter(|path| !in_use.contains(path))
+        for path in listed
+            .iter()
+            .map(|name| format!("{SLICE}/{name}"))
+            .filter(|path| !in_use.contains(path))
         {
             self.disk.remove(&path).unwrap();
         }
@@ -172,7 +176,8 @@ impl History {
         for transaction in self.oracle.open.keys().copied().collect::<Vec<_>>() {
             self.resolve(transaction, true);
         }
-        (self.started_job, self.finished_job, self.started_bulk, self.held_view) = Default::default();
+        (self.started_job, self.finished_job, self.started_bulk, self.held_view) =
+            Default::default();
         let now = Timestamp(self.clock + 10);
         let digests = self.copies[0].snapshot().digests(now).unwrap();
         self.apply(Change::AdvanceHorizon(now));
@@ -180,7 +185,10 @@ impl History {
             self.clock += 1;
             self.maintain();
         }
-        assert!(self.started_job.is_none() && self.finished_job.is_none(), "maintenance goes on for ever");
+        assert!(
+            self.started_job.is_none() && self.finished_job.is_none(),
+            "maintenance goes on for ever"
+        );
         assert_eq!(self.copies[1].snapshot().digests(now).unwrap(), digests);
         assert_eq!(self.copies[0].undo_bytes(), 0);
         assert_eq!(

@@ -1,5 +1,5 @@
-//! What storage must behave like: a map from each key to all its versions, and a list of edits for each open
-//! transaction. It forgets nothing and has no layout.
+//! What storage must behave like: a map from each key to all its versions, and a list of edits for
+//! each open transaction. It forgets nothing and has no layout.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,11 @@ pub fn cells_of(shape: &TableShape, row: &Row) -> Cells {
 }
 
 pub fn row_of(shape: &TableShape, cells: &Cells) -> Row {
-    shape.columns.iter().map(|column| cells.get(&column.id).unwrap_or(&column.missing).clone()).collect()
+    shape
+        .columns
+        .iter()
+        .map(|column| cells.get(&column.id).unwrap_or(&column.missing).clone())
+        .collect()
 }
 
 #[derive(Clone, Default)]
@@ -46,20 +50,28 @@ impl Oracle {
         writers.find(|(writer, _)| **writer != own).map(|(writer, _)| *writer)
     }
 
-    pub fn edit(&mut self, transaction: TransactionId, statement: Statement, key: Key, cells: Option<Cells>) {
+    pub fn edit(
+        &mut self,
+        transaction: TransactionId,
+        statement: Statement,
+        key: Key,
+        cells: Option<Cells>,
+    ) {
         if cells.is_some() || self.current(&key, transaction).is_some() {
             self.open.get_mut(&transaction).unwrap().push((statement, key, cells));
         }
     }
 
-    /// The last version that a transaction's statements before `statement` gave each key that they changed.
+    /// The last version that a transaction's statements before `statement` gave each key that they
+    /// changed.
     pub fn net_edits(
         &self,
         transaction: TransactionId,
         statement: Statement,
     ) -> BTreeMap<Key, Option<Cells>> {
         let earlier = self.open[&transaction].iter().filter(|(made_in, _, _)| *made_in < statement);
-        let mut net: BTreeMap<_, _> = earlier.map(|(_, key, cells)| (key.clone(), cells.clone())).collect();
+        let mut net: BTreeMap<_, _> =
+            earlier.map(|(_, key, cells)| (key.clone(), cells.clone())).collect();
         net.retain(|key, cells| cells.is_some() || self.at(key, Timestamp(u64::MAX)).is_some());
         net
     }

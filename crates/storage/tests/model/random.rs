@@ -6,7 +6,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use understudy_rows::{
-    Column, ColumnId, ColumnType, Condition, Filter, Float, Interval, Row, TableId, TableShape, Test, Value,
+    Column, ColumnId, ColumnType, Condition, Filter, Float, Interval, Row, TableId, TableShape,
+    Test, Value,
 };
 
 use crate::support;
@@ -44,8 +45,9 @@ pub fn shape(random: &mut ChaCha8Rng) -> TableShape {
 }
 
 pub fn column(random: &mut ChaCha8Rng, id: u32) -> Column {
-    let column_type =
-        *[*TYPES.choose(random).unwrap(), ColumnType::Boolean, ColumnType::Interval].choose(random).unwrap();
+    let column_type = *[*TYPES.choose(random).unwrap(), ColumnType::Boolean, ColumnType::Interval]
+        .choose(random)
+        .unwrap();
     Column { id: ColumnId(id), column_type, missing: value(random, column_type, 0.5) }
 }
 
@@ -79,7 +81,9 @@ pub fn filter(random: &mut ChaCha8Rng, shape: &TableShape) -> Filter {
 
 fn value(random: &mut ChaCha8Rng, column_type: ColumnType, null_share: f64) -> Value {
     let number: i32 = random.random_range(-8..12);
-    let text = || format!("{}{number}", "a long prefix\0".repeat([0, 2, 10][number.rem_euclid(3) as usize]));
+    let text = || {
+        format!("{}{number}", "a long prefix\0".repeat([0, 2, 10][number.rem_euclid(3) as usize]))
+    };
     match column_type {
         _ if random.random_bool(null_share) => Value::Null,
         ColumnType::Boolean => Value::Boolean(number > 0),

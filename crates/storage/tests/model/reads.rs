@@ -11,8 +11,9 @@ use crate::{History, random, support};
 
 impl History {
     pub fn look_up(&mut self, transaction: TransactionId) {
-        let keys: Vec<Key> =
-            (0..20).map(|_| self.shape.key_of(&random::row(&mut self.random, &self.shape))).collect();
+        let keys: Vec<Key> = (0..20)
+            .map(|_| self.shape.key_of(&random::row(&mut self.random, &self.shape)))
+            .collect();
         let snapshot = self.snapshot();
         let expected = keys.iter().map(|key| Current {
             row: self.oracle.current(key, transaction).map(|cells| row_of(&self.shape, cells)),
@@ -21,7 +22,10 @@ impl History {
         });
         let expected: Vec<Current> = expected.collect();
         for copy in &self.copies {
-            assert_eq!(support::look_up(copy, &self.shape, &keys, transaction, snapshot).unwrap(), expected);
+            assert_eq!(
+                support::look_up(copy, &self.shape, &keys, transaction, snapshot).unwrap(),
+                expected
+            );
         }
     }
 
@@ -37,17 +41,22 @@ impl History {
             .chain([Statement(u32::MAX)])
             .choose(&mut self.random);
         let own = Some(transaction).filter(|own| could_see(self, *own)).zip(statement);
-        let mut view =
-            self.copies[self.random.random_range(0..2)].view(shape.clone(), snapshot, own, |_| true).unwrap();
+        let mut view = self.copies[self.random.random_range(0..2)]
+            .view(shape.clone(), snapshot, own, |_| true)
+            .unwrap();
 
         let mut oracle = self.oracle.clone();
-        let others: Vec<_> =
-            oracle.open.keys().copied().filter(|other| own.is_none_or(|(own, _)| own != *other)).collect();
+        let others: Vec<_> = oracle
+            .open
+            .keys()
+            .copied()
+            .filter(|other| own.is_none_or(|(own, _)| own != *other))
+            .collect();
         let touches = |other: &&TransactionId| {
             let edits = oracle.net_edits(**other, Statement(u32::MAX));
-            edits
-                .iter()
-                .any(|(key, cells)| cells.iter().chain(oracle.at(key, Timestamp(u64::MAX))).any(passes))
+            edits.iter().any(|(key, cells)| {
+                cells.iter().chain(oracle.at(key, Timestamp(u64::MAX))).any(passes)
+            })
         };
         assert_eq!(
             view.undecided(&filter).unwrap(),
@@ -69,12 +78,15 @@ impl History {
         let mut table = oracle.table_at(snapshot);
         table.extend(own.into_iter().flat_map(|(own, statement)| oracle.net_edits(own, statement)));
         let all = sorted(table.values().flatten().map(|cells| row_of(&shape, cells)).collect());
-        let expected: Vec<Row> = all.iter().filter(|row| filter.passes(&shape, row)).cloned().collect();
+        let expected: Vec<Row> =
+            all.iter().filter(|row| filter.passes(&shape, row)).cloned().collect();
         assert_eq!(sorted(view.rows(&filter).unwrap()), expected, "{filter:?}");
         let counted: usize = view.scan(&[], &filter).map(|batch| batch.unwrap().num_rows()).sum();
         assert_eq!(counted, expected.len());
-        let (columns, every) =
-            (Vec::from_iter(shape.columns.iter().map(|it| it.id)), Vec::from_iter(0..shape.columns.len()));
+        let (columns, every) = (
+            Vec::from_iter(shape.columns.iter().map(|it| it.id)),
+            Vec::from_iter(0..shape.columns.len()),
+        );
         let found = view
             .scan(&every, &filter)
             .indexed_by(&columns)

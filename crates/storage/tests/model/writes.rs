@@ -1,5 +1,5 @@
-//! The steps that change rows. Each is made to storage and to the oracle, or refused for a reason that the
-//! oracle agrees with.
+//! The steps that change rows. Each is made to storage and to the oracle, or refused for a reason
+//! that the oracle agrees with.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,9 +26,12 @@ impl History {
     /// Mostly rows that no other transaction is changing.
     fn random_rows(&mut self, most: usize, transaction: TransactionId) -> Vec<Row> {
         let count = self.random.random_range(0..=most);
-        let mut rows: Vec<Row> = (0..count).map(|_| random::row(&mut self.random, &self.shape)).collect();
+        let mut rows: Vec<Row> =
+            (0..count).map(|_| random::row(&mut self.random, &self.shape)).collect();
         if self.random.random_bool(0.9) {
-            rows.retain(|row| self.oracle.other_writer(&self.shape.key_of(row), transaction).is_none());
+            rows.retain(|row| {
+                self.oracle.other_writer(&self.shape.key_of(row), transaction).is_none()
+            });
         }
         rows
     }
@@ -43,7 +46,11 @@ impl History {
                 statement,
                 if deletes { Edit::Delete(shape.key_of(row)) } else { Edit::Put(row.clone()) },
             ));
-            expected.push((statement, shape.key_of(row), (!deletes).then(|| cells_of(&shape, row))));
+            expected.push((
+                statement,
+                shape.key_of(row),
+                (!deletes).then(|| cells_of(&shape, row)),
+            ));
         }
         self.plan(&mut Write::edits(shape, edits).unwrap(), transaction, false, expected);
     }
@@ -58,13 +65,14 @@ impl History {
                 self.resolve(fresh, false);
             }
         }
-        let action =
-            [BulkAction::Insert, BulkAction::Replace, BulkAction::Delete][self.random.random_range(0..3)];
+        let action = [BulkAction::Insert, BulkAction::Replace, BulkAction::Delete]
+            [self.random.random_range(0..3)];
         let mut rows = self.random_rows(120, transaction);
         let (shape, statement) = (self.shape.clone(), Statement(self.clock as u32 + 1));
         if action == BulkAction::Insert && self.random.random_bool(0.8) {
-            let absent =
-                rows.iter().filter(|row| self.oracle.current(&shape.key_of(row), transaction).is_none());
+            let absent = rows
+                .iter()
+                .filter(|row| self.oracle.current(&shape.key_of(row), transaction).is_none());
             rows = absent
                 .map(|row| (shape.key_of(row), row.clone()))
                 .collect::<BTreeMap<_, _>>()
@@ -82,7 +90,9 @@ impl History {
                 drop(support::plan(&self.copies[0], &mut write, transaction, None));
                 self.started_bulk = Some(StartedBulk { write, shape, statement, action, rows });
             }
-            Ok(write) => self.finish_bulk(StartedBulk { write, shape, statement, action, rows }, transaction),
+            Ok(write) => {
+                self.finish_bulk(StartedBulk { write, shape, statement, action, rows }, transaction)
+            }
             Err(StorageError::DuplicateKey { key }) => {
                 assert!(rows.iter().filter(|row| shape.key_of(row) == key).count() > 1);
             }
@@ -93,11 +103,15 @@ impl History {
     fn finish_bulk(&mut self, bulk: StartedBulk, transaction: TransactionId) {
         let StartedBulk { mut write, shape, statement, action, rows } = bulk;
         let cells = |row| (action != BulkAction::Delete).then(|| cells_of(&shape, row));
-        let latest: BTreeMap<Key, _> = rows.iter().map(|row| (shape.key_of(row), cells(row))).collect();
-        let present = latest.keys().filter(|key| self.oracle.current(key, transaction).is_some()).count();
+        let latest: BTreeMap<Key, _> =
+            rows.iter().map(|row| (shape.key_of(row), cells(row))).collect();
+        let present =
+            latest.keys().filter(|key| self.oracle.current(key, transaction).is_some()).count();
         let affected = if action == BulkAction::Delete { present } else { latest.len() };
         let edits = latest.into_iter().map(|(key, cells)| (statement, key, cells)).collect();
-        if let Some(planned) = self.plan(&mut write, transaction, action == BulkAction::Insert, edits) {
+        if let Some(planned) =
+            self.plan(&mut write, transaction, action == BulkAction::Insert, edits)
+        {
             assert_eq!(planned.affected, affected as u64);
         }
     }
@@ -132,9 +146,9 @@ impl History {
                             && changed_at(key).is_none()
                     );
                 }
-                edits
-                    .into_iter()
-                    .for_each(|(statement, key, cells)| self.oracle.edit(transaction, statement, key, cells));
+                edits.into_iter().for_each(|(statement, key, cells)| {
+                    self.oracle.edit(transaction, statement, key, cells)
+                });
                 self.apply(planned.change.clone());
                 return Some(planned);
             }
@@ -142,7 +156,8 @@ impl History {
         None
     }
 
-    /// The earliest timestamp at which the transaction could commit. Commits need not arrive in order.
+    /// The earliest timestamp at which the transaction could commit. Commits need not arrive in
+    /// order.
     pub fn earliest_commit(&self, transaction: TransactionId) -> u64 {
         let changes = self.oracle.open[&transaction]
             .iter()
@@ -151,8 +166,9 @@ impl History {
     }
 
     pub fn resolve(&mut self, transaction: TransactionId, commits: bool) {
-        let at =
-            Timestamp(self.earliest_commit(transaction).max(self.clock - self.random.random_range(0..8)));
+        let at = Timestamp(
+            self.earliest_commit(transaction).max(self.clock - self.random.random_range(0..8)),
+        );
         if commits {
             self.oracle.commit(transaction, at);
         }
@@ -166,8 +182,11 @@ impl History {
 
     pub fn undo(&mut self, transaction: TransactionId) {
         let edits = self.oracle.open.get_mut(&transaction).unwrap();
-        let from =
-            edits.iter().map(|(statement, _, _)| *statement).choose(&mut self.random).unwrap_or_default();
+        let from = edits
+            .iter()
+            .map(|(statement, _, _)| *statement)
+            .choose(&mut self.random)
+            .unwrap_or_default();
         edits.retain(|(statement, _, _)| *statement < from);
         self.apply(Change::Undo { transaction, from });
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use understudy_host::Disk;
 use understudy_placement::{GatewayId, Incarnation, SliceId, Timestamp, TransactionId, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, Key, TableShape, Value};
-use understudy_storage::{Attempt, Current, Lookup, Planned, Result, Settings, SliceRows, Store, Write};
+use understudy_storage::{
+    Attempt, Current, Lookup, Planned, Result, Settings, SliceRows, Store, Write,
+};
 
 pub const SLICE: SliceId = SliceId(7);
 

@@ -47,7 +47,8 @@ const INQUIRY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Every gateway is sent each reservation, so a transaction with more targets is not backdated.
 const MAX_TARGETS: usize = 1_024;
 
-/// Says whether a transaction's user may delay the writers of a table, given the table's catalog key.
+/// Says whether a transaction's user may delay the writers of a table, given the table's catalog
+/// key.
 pub type LockPolicy = Arc<dyn Fn(&Catalog, &str) -> bool + Send + Sync>;
 
 /// What a transaction has used, which others need to know if they are backdated, and the state of
@@ -69,7 +70,8 @@ pub(super) struct Backdating {
     pub listed_changes: BTreeSet<String>,
     reserved: BTreeSet<Resource>,
     has_too_many_targets: bool,
-    /// Each gives a bound on others' reads from before a reservation, or nothing if that is unknown.
+    /// Each gives a bound on others' reads from before a reservation, or nothing if that is
+    /// unknown.
     inquiries: Vec<oneshot::Receiver<Timestamp>>,
     /// Its reads have been overwritten, so its snapshot can never move.
     pub is_pinned: bool,
@@ -96,15 +98,19 @@ impl Transaction {
     }
 
     /// Reserves an entry that the transaction will change only after a long read. It would be
-    /// reserved at commit in any case, but then the failure of any gateway meanwhile would be fatal.
+    /// reserved at commit in any case, but then the failure of any gateway meanwhile would be
+    /// fatal.
     pub async fn reserve_catalog_entry(&mut self, key: &str) -> Result<()> {
         self.require_snapshot()?;
         self.reserve(BTreeSet::from([Resource::catalog_key(key)])).await
     }
 
     pub(super) fn may_lock(&mut self, table: TableId) -> bool {
-        let Backdating { policy: Some(policy), may_lock, .. } = &mut self.backdating else { return true };
-        let decide = || self.catalog.key_of_table(table).is_some_and(|key| policy(&self.catalog, &key));
+        let Backdating { policy: Some(policy), may_lock, .. } = &mut self.backdating else {
+            return true;
+        };
+        let decide =
+            || self.catalog.key_of_table(table).is_some_and(|key| policy(&self.catalog, &key));
         self.private.contains(&table)
             || self.written.contains(&table)
             || *may_lock.entry(table).or_insert_with(decide)
@@ -115,7 +121,9 @@ impl Transaction {
     pub(super) fn may_backdate(&mut self) -> bool {
         let tables = Vec::from_iter(self.reads.tables());
         !self.backdating.snapshot_is_shared
-            && tables.into_iter().any(|table| self.backdating.wrote_in_bulk || !self.may_lock(table))
+            && tables
+                .into_iter()
+                .any(|table| self.backdating.wrote_in_bulk || !self.may_lock(table))
     }
 
     /// Must be called before the transaction reads these tables, with or without a lock.
@@ -123,7 +131,8 @@ impl Transaction {
         self.note_use(tables);
         if !self.backdating.undeclared.is_empty() {
             self.declare_at(&self.backdating.undeclared, self.snapshot).await?;
-            let lists = std::mem::take(&mut self.backdating.undeclared).contains(&Resource::LISTING);
+            let lists =
+                std::mem::take(&mut self.backdating.undeclared).contains(&Resource::LISTING);
             if let Err(outdated) =
                 self.catalog.check_backdated(self.coordinator.council(), self.snapshot, lists)
             {
@@ -161,7 +170,8 @@ impl Transaction {
         undeclared.extend(resources.filter(|&resource| used.insert(resource)));
     }
 
-    /// Everything shared that it has read or written, if its commit gives it a new place in the order.
+    /// Everything shared that it has read or written, if its commit gives it a new place in the
+    /// order.
     pub(super) fn resources_used(&mut self) -> Vec<Resource> {
         if !self.wrote_shared {
             return Vec::new();
@@ -174,7 +184,8 @@ impl Transaction {
     /// Readies the snapshot for a read of these tables that no lock may cover.
     pub(super) async fn prepare_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
         if self.reads_lock
-            && (tables.iter().any(|&table| !self.may_lock(table)) || !self.backdating.reserved.is_empty())
+            && (tables.iter().any(|&table| !self.may_lock(table))
+                || !self.backdating.reserved.is_empty())
         {
             Box::pin(self.reserve_targets()).await?;
         }
@@ -209,14 +220,16 @@ impl Transaction {
     async fn reserve_targets(&mut self) -> Result<()> {
         let tables = self.written.difference(&self.private).copied().map(Resource::table);
         let entries = self.catalog.changed_keys().map(Resource::catalog_key);
-        let is_listed = self.catalog.changed_keys().any(|key| self.backdating.listed_changes.contains(key));
+        let is_listed =
+            self.catalog.changed_keys().any(|key| self.backdating.listed_changes.contains(key));
         let targets = tables.chain(entries).chain(is_listed.then_some(Resource::LISTING)).collect();
         self.reserve(targets).await
     }
 
     async fn reserve(&mut self, mut targets: BTreeSet<Resource>) -> Result<()> {
         targets.retain(|target| !self.backdating.reserved.contains(target));
-        self.backdating.has_too_many_targets |= self.backdating.reserved.len() + targets.len() > MAX_TARGETS;
+        self.backdating.has_too_many_targets |=
+            self.backdating.reserved.len() + targets.len() > MAX_TARGETS;
         if targets.is_empty() || self.backdating.has_too_many_targets {
             return Ok(());
         }
@@ -262,7 +275,11 @@ impl Transaction {
 
 /// The error to give for a conflict of a transaction that could otherwise have been backdated.
 pub(super) fn as_target_used(error: TransactionError) -> TransactionError {
-    if let TransactionError::Conflict { .. } = error { CouncilError::TargetUsed.into() } else { error }
+    if let TransactionError::Conflict { .. } = error {
+        CouncilError::TargetUsed.into()
+    } else {
+        error
+    }
 }
 
 impl Coordinator {
@@ -275,7 +292,8 @@ impl Coordinator {
         resources: BTreeSet<Resource>,
     ) -> Option<Timestamp> {
         let ask = async |(gateway, incarnation): (GatewayId, Incarnation)| {
-            let question = GatewayRequest::LastRead { incarnation, resources: resources.clone(), except };
+            let question =
+                GatewayRequest::LastRead { incarnation, resources: resources.clone(), except };
             if self.host().node == gateway.into() {
                 return self.last_read_here(incarnation, &resources, except).await.ok_or(());
             }

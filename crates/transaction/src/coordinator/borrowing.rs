@@ -35,7 +35,8 @@ use super::phase::Phase;
 use crate::protocol::{Answer, Loan, Request};
 use crate::{Result, TransactionError};
 
-/// A lender that takes longer than this to reach the council may be in a deadlock, which only its slice can report.
+/// A lender that takes longer than this to reach the council may be in a deadlock, which only its
+/// slice can report.
 const LENDER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Says whether a statement would succeed on each of these rows. A row comes after the position of
@@ -107,10 +108,10 @@ impl Loans {
 impl Transaction {
     /// Like [`lock`](Self::lock), but a row may be one that is still being committed.
     ///
-    /// `succeeds_on` is given every version that such rows may turn out to have. Unless it says that
-    /// the statement would succeed on all of them, this waits for the lenders and gives committed
-    /// rows. The client may be told that the statement succeeded and which keys had a row, and
-    /// nothing else about the rows.
+    /// `succeeds_on` is given every version that such rows may turn out to have. Unless it says
+    /// that the statement would succeed on all of them, this waits for the lenders and gives
+    /// committed rows. The client may be told that the statement succeeded and which keys had a
+    /// row, and nothing else about the rows.
     pub async fn borrow(
         &mut self,
         table: &Arc<TableShape>,
@@ -120,7 +121,8 @@ impl Transaction {
         self.lock_or_borrow(table, keys, Some(succeeds_on)).await
     }
 
-    /// Waits until every borrowed row is committed. If one never will be, this fails, and so will the commit.
+    /// Waits until every borrowed row is committed. If one never will be, this fails, and so will
+    /// the commit.
     pub(super) async fn confirm_loans(&mut self) -> Result<()> {
         while let Some(loan) = self.loans.0.values().next().cloned() {
             probe!("transaction: a loan is confirmed before the commit");
@@ -133,8 +135,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Given the answers to its prepare, waits until the lenders have committed or, if it `may_follow` them to the
-    /// council, until they are ahead of it there.
+    /// Given the answers to its prepare, waits until the lenders have committed or, if it
+    /// `may_follow` them to the council, until they are ahead of it there.
     pub(super) async fn await_lenders(
         &mut self,
         answers: Vec<(SliceId, Answer)>,
@@ -148,9 +150,11 @@ impl Transaction {
             return Ok(Lenders::default());
         }
         let follow = |&lender| Some((lender, self.coordinator.registry().follow(lender)?));
-        let followed: Option<_> = behind.iter().flat_map(|(_, lenders)| lenders).map(follow).collect();
+        let followed: Option<_> =
+            behind.iter().flat_map(|(_, lenders)| lenders).map(follow).collect();
         if let Some(mut lenders) = followed.map(Lenders).filter(|_| may_follow) {
-            let proposed = lenders.reach(|phase| matches!(phase, Phase::Proposed | Phase::Ended(_)));
+            let proposed =
+                lenders.reach(|phase| matches!(phase, Phase::Proposed | Phase::Ended(_)));
             if timeout(LENDER_TIMEOUT, proposed).await == Ok(true) {
                 return Ok(lenders);
             }
@@ -161,6 +165,10 @@ impl Transaction {
     }
 
     pub(super) async fn confirm_loans_of(&mut self, table: TableId, keys: &[Key]) -> Result<()> {
-        if self.loans.include_any(table, keys) { Box::pin(self.confirm_loans()).await } else { Ok(()) }
+        if self.loans.include_any(table, keys) {
+            Box::pin(self.confirm_loans()).await
+        } else {
+            Ok(())
+        }
     }
 }

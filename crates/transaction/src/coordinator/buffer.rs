@@ -20,12 +20,19 @@ pub struct Buffer {
 
 struct TableBuffer {
     shape: Arc<TableShape>,
-    /// What each statement left under each key, oldest first, so that a savepoint can bring it back.
+    /// What each statement left under each key, oldest first, so that a savepoint can bring it
+    /// back.
     versions: BTreeMap<Key, Vec<(Statement, Option<Row>)>>,
 }
 
 impl Buffer {
-    pub fn set(&mut self, shape: &Arc<TableShape>, statement: Statement, key: Key, row: Option<Row>) {
+    pub fn set(
+        &mut self,
+        shape: &Arc<TableShape>,
+        statement: Statement,
+        key: Key,
+        row: Option<Row>,
+    ) {
         self.bytes += key.iter().chain(row.iter().flatten()).map(weight).sum::<usize>();
         self.first_statement.get_or_insert(statement);
         let new = || TableBuffer { shape: shape.clone(), versions: BTreeMap::new() };
@@ -46,7 +53,9 @@ impl Buffer {
         let Some(table) = self.tables.get(&table) else { return Ok(()) };
         let mut bytes = FetchedBytes::default();
         for (key, row) in keys.iter().zip(rows) {
-            if let Some((_, buffered)) = table.versions.get(key).and_then(|versions| versions.last()) {
+            if let Some((_, buffered)) =
+                table.versions.get(key).and_then(|versions| versions.last())
+            {
                 buffered.iter().try_for_each(|row| bytes.add(row))?;
                 row.clone_from(buffered);
             }
@@ -97,8 +106,9 @@ impl Buffer {
         for TableBuffer { shape, versions } in self.tables.values() {
             let mut edits = BTreeMap::<SliceId, Vec<_>>::new();
             for (key, versions) in versions {
-                let edit =
-                    |row: &Option<Row>| row.clone().map_or_else(|| Edit::Delete(key.clone()), Edit::Put);
+                let edit = |row: &Option<Row>| {
+                    row.clone().map_or_else(|| Edit::Delete(key.clone()), Edit::Put)
+                };
                 let versions = versions.iter().map(|(statement, row)| (*statement, edit(row)));
                 edits.entry(layout.slice_for_key(shape, key)).or_default().extend(versions);
             }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use understudy_council::{
-    Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError, Resource,
-    check_catalog_changes,
+    Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError,
+    Resource, check_catalog_changes,
 };
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
@@ -55,7 +55,9 @@ impl KeysByTimestamp {
     }
 
     fn check(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
-        self.0.range(..upto).try_for_each(|(&read_at, keys)| council.check_catalog(keys, read_at, upto))
+        self.0
+            .range(..upto)
+            .try_for_each(|(&read_at, keys)| council.check_catalog(keys, read_at, upto))
     }
 
     /// Call this only after a successful check at `snapshot`.
@@ -86,7 +88,8 @@ impl Catalog {
         }
     }
 
-    /// Notes that the transaction relies on no entry under `prefix` being added, changed or removed.
+    /// Notes that the transaction relies on no entry under `prefix` being added, changed or
+    /// removed.
     pub fn rely_on_all(&self, prefix: &str) {
         self.rely_on(&format!("{prefix}*"));
     }
@@ -112,7 +115,10 @@ impl Catalog {
     }
 
     /// The entries whose keys start with `prefix`, in order. The read is not recorded.
-    pub fn scan<'c>(&'c self, prefix: &'c str) -> impl Iterator<Item = (&'c str, &'c CatalogEntry)> {
+    pub fn scan<'c>(
+        &'c self,
+        prefix: &'c str,
+    ) -> impl Iterator<Item = (&'c str, &'c CatalogEntry)> {
         let committed = self.committed.scan(prefix).filter(|(key, _)| !self.own.contains_key(*key));
         let own = self.own.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         let own = own.take_while(|(key, _)| key.starts_with(prefix));
@@ -120,7 +126,8 @@ impl Catalog {
         committed.chain(own).collect::<BTreeMap<_, _>>().into_iter()
     }
 
-    /// A key for caches: equal versions hold equal entries. `None` once the transaction has changed any.
+    /// A key for caches: equal versions hold equal entries. `None` once the transaction has changed
+    /// any.
     pub fn version(&self) -> Option<CatalogVersion> {
         (self.own.is_empty() && !self.committed.has_gaps()).then(|| self.committed.version())
     }
@@ -135,12 +142,20 @@ impl Catalog {
     }
 
     /// Fails if a part of the catalog that the client was shown has changed by `upto`.
-    pub(super) fn check_listed(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
+    pub(super) fn check_listed(
+        &self,
+        council: &Client,
+        upto: Timestamp,
+    ) -> Result<(), CouncilError> {
         self.reads.lock().listed.check(council, upto)
     }
 
     /// Moves to a later snapshot, unless something that has been read is different there.
-    pub(super) fn advance(&mut self, council: &Client, snapshot: Timestamp) -> Result<(), CouncilError> {
+    pub(super) fn advance(
+        &mut self,
+        council: &Client,
+        snapshot: Timestamp,
+    ) -> Result<(), CouncilError> {
         let CatalogReads { used, listed, .. } = &mut *self.reads.lock();
         used.check(council, snapshot)?;
         listed.check(council, snapshot)?;
@@ -154,18 +169,20 @@ impl Catalog {
         std::mem::take(&mut self.reads.lock().newly_used)
     }
 
-    /// Fails if this view lacks a backdated change that `snapshot` should see, and the change is to an
-    /// entry in use or the transaction `lists` the catalog.
+    /// Fails if this view lacks a backdated change that `snapshot` should see, and the change is to
+    /// an entry in use or the transaction `lists` the catalog.
     pub(super) fn check_backdated(
         &self,
         council: &Client,
         snapshot: Timestamp,
         lists: bool,
     ) -> Result<(), CouncilError> {
-        let is_used = |key| lists || self.reads.lock().used.0.values().any(|keys| keys.contains(key));
+        let is_used =
+            |key| lists || self.reads.lock().used.0.values().any(|keys| keys.contains(key));
         let changes = council.backdated_changes(snapshot);
-        let missed =
-            changes.iter().find(|it| self.committed.get(&it.key) != it.entry.as_ref() && is_used(&it.key));
+        let missed = changes
+            .iter()
+            .find(|it| self.committed.get(&it.key) != it.entry.as_ref() && is_used(&it.key));
         missed.map_or(Ok(()), |change| Err(CouncilError::Conflict { key: change.key.clone() }))
     }
 
@@ -177,17 +194,22 @@ impl Catalog {
 
     /// The key of the entry that owns a table, which the transaction must have looked up to use it.
     pub(super) fn key_of_table(&self, table: TableId) -> Option<String> {
-        let owns = |key: &&String| self.committed.get(key).is_some_and(|entry| entry.table == Some(table));
+        let owns =
+            |key: &&String| self.committed.get(key).is_some_and(|entry| entry.table == Some(table));
         self.reads.lock().used.0.values().flatten().find(owns).cloned()
     }
 
     /// The keys whose entries the transaction has made different.
     pub(super) fn changed_keys(&self) -> impl Iterator<Item = &str> {
-        let changed = self.own.iter().filter(|(key, entry)| self.committed.get(key) != entry.as_ref());
+        let changed =
+            self.own.iter().filter(|(key, entry)| self.committed.get(key) != entry.as_ref());
         changed.map(|(key, _)| key.as_str())
     }
 
     pub(super) fn changes(&self) -> Vec<CatalogChange> {
-        self.own.iter().map(|(key, entry)| CatalogChange { key: key.clone(), entry: entry.clone() }).collect()
+        self.own
+            .iter()
+            .map(|(key, entry)| CatalogChange { key: key.clone(), entry: entry.clone() })
+            .collect()
     }
 }

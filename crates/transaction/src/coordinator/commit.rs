@@ -65,7 +65,10 @@ impl Transaction {
     /// [`TransactionError::OutcomeUnknown`] means that the transaction was rolled back.
     pub async fn commit(mut self) -> Result<Option<Timestamp>> {
         self.close_grants();
-        if self.id.is_none() && self.buffer.first_statement().is_none() && self.catalog.own.is_empty() {
+        if self.id.is_none()
+            && self.buffer.first_statement().is_none()
+            && self.catalog.own.is_empty()
+        {
             return Ok(None);
         }
         let (sender, receiver) = oneshot::channel();
@@ -118,7 +121,8 @@ impl Transaction {
             edits.entry(slice).or_default();
         }
         if !changes_catalog && !self.has_sent_rows() {
-            // It only locked. What it read under those locks is right if the slices still have them.
+            // It only locked. What it read under those locks is right if the slices still have
+            // them.
             return self.send_edits(edits, None, BTreeMap::new()).await.map(|_| None);
         }
         if self.wrote_shared || changes_catalog {
@@ -129,7 +133,8 @@ impl Transaction {
         // A borrowed row is newer than any snapshot.
         let may_backdate = must_validate && self.loans.is_empty() && self.may_backdate();
         // Forward validation cannot be tried first, because a failure of it is final.
-        let backdates = may_backdate && changes_catalog && Box::pin(self.ready_to_backdate()).await?;
+        let backdates =
+            may_backdate && changes_catalog && Box::pin(self.ready_to_backdate()).await?;
         let validates_forward = must_validate && changes_catalog && !backdates;
         let mut read_sets = BTreeMap::new();
         if validates_forward && !self.coordinator.host().planted(Bug::SkipReadCheck) {
@@ -137,10 +142,14 @@ impl Transaction {
             read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
         }
         self.coordinator.registry().set_phase(id, Phase::Preparing);
-        let floor =
-            if may_backdate { Timestamp(self.snapshot.0 - 1) } else { self.coordinator.newest_timestamp() };
+        let floor = if may_backdate {
+            Timestamp(self.snapshot.0 - 1)
+        } else {
+            self.coordinator.newest_timestamp()
+        };
         let answers = self.send_edits(edits, Some(Prepared { floor, lends }), read_sets).await;
-        let answers = answers.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
+        let answers =
+            answers.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
         let lenders = self.await_lenders(answers, !must_validate).await?;
         if backdates {
             return Box::pin(self.backdate(id)).await.map(Some);
@@ -148,12 +157,15 @@ impl Transaction {
             return Box::pin(self.check_and_decide(id, may_backdate)).await.map(Some);
         }
         if !lends {
-            // An unknown outcome is costly for a bulk load or DDL, so fail early if the council is down.
+            // An unknown outcome is costly for a bulk load or DDL, so fail early if the council is
+            // down.
             self.coordinator.timestamp().await?;
         }
         match (self.propose(id, lenders).await, self.reads.first_table()) {
             // The council does not record why a slice asked it to abort the transaction.
-            (Err(TransactionError::Council(CouncilError::Aborted(_))), Some(table)) if validates_forward => {
+            (Err(TransactionError::Council(CouncilError::Aborted(_))), Some(table))
+                if validates_forward =>
+            {
                 Err(if may_backdate {
                     CouncilError::TargetUsed.into()
                 } else {
@@ -198,8 +210,15 @@ impl Transaction {
         }
     }
 
-    async fn check_and_decide(&mut self, id: TransactionId, may_backdate: bool) -> Result<Timestamp> {
-        assert!(self.catalog.own.is_empty(), "a change to the catalog never takes its timestamp early");
+    async fn check_and_decide(
+        &mut self,
+        id: TransactionId,
+        may_backdate: bool,
+    ) -> Result<Timestamp> {
+        assert!(
+            self.catalog.own.is_empty(),
+            "a change to the catalog never takes its timestamp early"
+        );
         self.coordinator.registry().set_phase(id, Phase::AwaitingTimestamp);
         let timestamp =
             self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
@@ -224,7 +243,10 @@ impl Transaction {
     }
 
     async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
-        assert!(self.loans.is_empty(), "a backdated transaction has read nothing newer than its snapshot");
+        assert!(
+            self.loans.is_empty(),
+            "a backdated transaction has read nothing newer than its snapshot"
+        );
         assert!(
             !self.backdating.snapshot_is_shared,
             "a backdated commit does not reuse its snapshot from another commit"
@@ -265,7 +287,8 @@ impl Transaction {
 
     fn completion(&mut self) -> Option<Completion> {
         self.close_grants();
-        let (coordinator, participants) = (self.coordinator.clone(), self.slices.keys().copied().collect());
+        let (coordinator, participants) =
+            (self.coordinator.clone(), self.slices.keys().copied().collect());
         Some(Completion { coordinator, id: self.id.take()?, participants })
     }
 }

@@ -19,8 +19,8 @@ use crate::protocol::Request;
 
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// How rarely an outcome carries the list of all open transactions. A slice remembers about this many
-/// finished ones for each gateway, however long another stays open.
+/// How rarely an outcome carries the list of all open transactions. A slice remembers about this
+/// many finished ones for each gateway, however long another stays open.
 const COMPLETE_WATERMARK_ONE_IN: u64 = 64;
 
 pub struct Completion {
@@ -30,8 +30,8 @@ pub struct Completion {
 }
 
 impl Completion {
-    /// Tells the participants. `on_sent` runs once the messages are on their way, so that the next transaction
-    /// in line for a hot row is not kept waiting by the client's answer.
+    /// Tells the participants. `on_sent` runs once the messages are on their way, so that the next
+    /// transaction in line for a hot row is not kept waiting by the client's answer.
     pub async fn notify_participants(self, outcome: Outcome, on_sent: impl FnOnce()) {
         let Completion { ref coordinator, id: transaction, .. } = self;
         // Drawn at random, so that no pattern in a workload can keep it from some slice.
@@ -44,12 +44,17 @@ impl Completion {
         let requests = resolutions(transaction, outcome, &self.participants, &watermark);
         let answers = coordinator.router().ask_all(&requests);
         on_sent();
-        let all_told = answers.fold(true, |all, (_, answer)| std::future::ready(all && answer.is_ok())).await;
+        let all_told =
+            answers.fold(true, |all, (_, answer)| std::future::ready(all && answer.is_ok())).await;
         coordinator.registry().remove(transaction);
         match outcome {
             Outcome::Aborted => {}
-            Outcome::Committed(_) if all_told => coordinator.council().forget(transaction, watermark),
-            Outcome::Committed(_) => coordinator.notify_until_acknowledged(transaction, requests).await,
+            Outcome::Committed(_) if all_told => {
+                coordinator.council().forget(transaction, watermark)
+            }
+            Outcome::Committed(_) => {
+                coordinator.notify_until_acknowledged(transaction, requests).await
+            }
         }
     }
 
@@ -76,13 +81,19 @@ impl Completion {
 }
 
 impl Coordinator {
-    pub(super) async fn finish_earlier_incarnations(self, gateway: GatewayId, incarnation: Incarnation) {
+    pub(super) async fn finish_earlier_incarnations(
+        self,
+        gateway: GatewayId,
+        incarnation: Incarnation,
+    ) {
         for (transaction, commit) in self.council().unfinished_commits(gateway, incarnation).await {
             probe!("transaction: a gateway finishes a commit of its last run");
             let (coordinator, outcome) = (self.clone(), Outcome::Committed(commit.timestamp));
-            let requests = resolutions(transaction, outcome, &commit.participants, &Watermark::default());
-            self.host()
-                .spawn(async move { coordinator.notify_until_acknowledged(transaction, requests).await });
+            let requests =
+                resolutions(transaction, outcome, &commit.participants, &Watermark::default());
+            self.host().spawn(async move {
+                coordinator.notify_until_acknowledged(transaction, requests).await
+            });
         }
     }
 
@@ -106,6 +117,8 @@ fn resolutions(
 ) -> BTreeMap<SliceId, Request> {
     participants
         .iter()
-        .map(|&slice| (slice, Request::Resolve { transaction, outcome, watermark: watermark.clone() }))
+        .map(|&slice| {
+            (slice, Request::Resolve { transaction, outcome, watermark: watermark.clone() })
+        })
         .collect()
 }

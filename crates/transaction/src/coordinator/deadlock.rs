@@ -33,7 +33,8 @@ const GATEWAY_TIMEOUT: Duration = Duration::from_millis(250);
 type Graph = BTreeMap<TransactionId, Waiter>;
 
 impl Coordinator {
-    /// Notes whom a transaction's coordinator, or one of its bulk writers, waits for, and says what to do.
+    /// Notes whom a transaction's coordinator, or one of its bulk writers, waits for, and says what
+    /// to do.
     pub(super) async fn advise(
         &self,
         waiter: TransactionId,
@@ -45,7 +46,11 @@ impl Coordinator {
             return Advice::Wait;
         }
         let noted = self.registry().update(waiter, |active| {
-            let wait = Wait { blockers: blockers.clone(), reported: Instant::now(), suspected_since: None };
+            let wait = Wait {
+                blockers: blockers.clone(),
+                reported: Instant::now(),
+                suspected_since: None,
+            };
             active.waits.insert(writer, wait).and_then(|earlier| earlier.suspected_since)
         });
         let Some(suspected_since) = noted else { return Advice::GiveUp };
@@ -98,19 +103,24 @@ impl Coordinator {
         if self.host().node == gateway.into() {
             return self.registry().waiters(ids);
         }
-        let reply =
-            self.host().call(gateway.into(), Service::Coordinator, &GatewayRequest::Waits(ids.to_vec()));
+        let reply = self.host().call(
+            gateway.into(),
+            Service::Coordinator,
+            &GatewayRequest::Waits(ids.to_vec()),
+        );
         timeout(GATEWAY_TIMEOUT, reply).await.ok().and_then(Result::ok).unwrap_or_default()
     }
 }
 
-/// A cycle through a barrier is broken by letting that waiter pass. Any other is broken by its cheapest
-/// member: a light transaction before a heavy one, and then the youngest.
+/// A cycle through a barrier is broken by letting that waiter pass. Any other is broken by its
+/// cheapest member: a light transaction before a heavy one, and then the youngest.
 fn choose_advice(graph: &Graph, waiter: TransactionId, blockers: &[Blocker]) -> Advice {
-    let cost =
-        |id: TransactionId| graph.get(&id).map(|waiter| (waiter.heavy, Reverse((waiter.start_order, id))));
+    let cost = |id: TransactionId| {
+        graph.get(&id).map(|waiter| (waiter.heavy, Reverse((waiter.start_order, id))))
+    };
     let barriers = blockers.iter().filter(|blocker| blocker.barrier);
-    let is_costlier = |blocker: &Blocker| !blocker.barrier && cost(blocker.transaction) >= cost(waiter);
+    let is_costlier =
+        |blocker: &Blocker| !blocker.barrier && cost(blocker.transaction) >= cost(waiter);
     if leads_to(graph, barriers, waiter, |_| true) {
         Advice::PassBarriers
     } else if leads_to(graph, blockers.iter(), waiter, is_costlier) {
@@ -131,7 +141,9 @@ fn leads_to<'g>(
     let mut waits: Vec<_> = from.collect();
     while let Some(wait) = waits.pop() {
         if may_follow(wait) && seen.insert(wait.transaction) {
-            waits.extend(graph.get(&wait.transaction).into_iter().flat_map(|waiter| &waiter.blockers));
+            waits.extend(
+                graph.get(&wait.transaction).into_iter().flat_map(|waiter| &waiter.blockers),
+            );
         }
     }
     seen.contains(&goal)
@@ -146,10 +158,17 @@ mod tests {
 
     /// Each transaction, oldest first, as (heavy, whom it waits for, at a barrier).
     fn advice(waits: &[(bool, u64, bool)]) -> Vec<Advice> {
-        let id = |sequence| TransactionId { gateway: GatewayId(0), incarnation: Incarnation(1), sequence };
+        let id = |sequence| TransactionId {
+            gateway: GatewayId(0),
+            incarnation: Incarnation(1),
+            sequence,
+        };
         let waiter = |(sequence, &(heavy, on, barrier))| {
             let blockers = vec![Blocker { transaction: id(on), barrier }];
-            (id(sequence), Waiter { heavy, start_order: LockOrder(sequence), blockers, age: Duration::ZERO })
+            (
+                id(sequence),
+                Waiter { heavy, start_order: LockOrder(sequence), blockers, age: Duration::ZERO },
+            )
         };
         let graph: Graph = (0..).zip(waits).map(waiter).collect();
         graph.iter().map(|(&id, waiter)| choose_advice(&graph, id, &waiter.blockers)).collect()
@@ -159,7 +178,10 @@ mod tests {
     fn exactly_one_member_of_a_cycle_gives_way() {
         use Advice::*;
         assert_eq!(advice(&[(false, 1, false), (false, 9, false)]), [Wait, Wait]);
-        assert_eq!(advice(&[(false, 1, false), (false, 0, false), (false, 0, false)]), [Wait, GiveUp, Wait]);
+        assert_eq!(
+            advice(&[(false, 1, false), (false, 0, false), (false, 0, false)]),
+            [Wait, GiveUp, Wait]
+        );
         assert_eq!(advice(&[(false, 1, false), (true, 0, false)]), [GiveUp, Wait]);
         assert_eq!(
             advice(&[(true, 1, false), (false, 2, true), (false, 0, false)]),

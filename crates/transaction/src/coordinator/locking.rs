@@ -36,7 +36,9 @@ use super::Transaction;
 use super::borrowing::VersionTest;
 use super::reading::KeysBySlice;
 use crate::Result;
-use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow};
+use crate::protocol::{
+    Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow,
+};
 use crate::router::unexpected;
 
 /// Calls are numbered from 1, so releasing this one gives nothing back.
@@ -53,10 +55,14 @@ pub(super) struct LockedRows {
 }
 
 impl Transaction {
-    /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows under all of
-    /// this transaction's changes so far. Keys may repeat. Pass all of a statement's keys in one call: such
-    /// calls never deadlock each other.
-    pub async fn lock(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
+    /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows
+    /// under all of this transaction's changes so far. Keys may repeat. Pass all of a statement's
+    /// keys in one call: such calls never deadlock each other.
+    pub async fn lock(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Row>>> {
         self.lock_or_borrow(table, keys, None).await
     }
 
@@ -84,7 +90,9 @@ impl Transaction {
             locked = Box::pin(self.take_locks(table, keys, false)).await?;
         }
         let LockedRows { mut rows, borrowed, .. } = locked;
-        borrowed.into_iter().for_each(|at| self.loans.add(table, keys[at].clone(), rows[at].clone()));
+        borrowed
+            .into_iter()
+            .for_each(|at| self.loans.add(table, keys[at].clone(), rows[at].clone()));
         self.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
@@ -114,7 +122,8 @@ impl Transaction {
                 if self.coordinator.host().planted(Bug::TrustLenders) {
                     earlier_versions.clear();
                 }
-                let latest = uncommitted.into_iter().filter_map(|nth| Some((nth, rows[nth].clone()?)));
+                let latest =
+                    uncommitted.into_iter().filter_map(|nth| Some((nth, rows[nth].clone()?)));
                 let versions = earlier_versions.into_iter().chain(latest);
                 locked.possible_versions.extend(versions.map(|(nth, row)| (positions[nth], row)));
             }
@@ -156,8 +165,11 @@ impl Transaction {
             let mut requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
                 Request::LockKeys(key_lock(caller, keys))
             });
-            let call =
-                requests.values_mut().find_map(Request::caller).expect("there are keys to lock").number;
+            let call = requests
+                .values_mut()
+                .find_map(Request::caller)
+                .expect("there are keys to lock")
+                .number;
             self.open_call = Some((call, requests.keys().copied().collect()));
             let answers = self.send_until_granted(requests).await?;
             match answers.last() {
@@ -172,14 +184,16 @@ impl Transaction {
                     met_range = true;
                     self.release_open_call().await?;
                     let part = keys_by_slice.parts().filter(|(other, _)| *other == slice);
-                    let requests =
-                        self.make_requests(part, |caller, keys| Request::AwaitKeys(key_lock(caller, keys)));
+                    let requests = self.make_requests(part, |caller, keys| {
+                        Request::AwaitKeys(key_lock(caller, keys))
+                    });
                     self.send_until_granted(requests).await?;
                 }
                 _ => {
                     self.open_call = None;
                     if met_range {
-                        // Its owner may have changed the table's definition, and now a retry costs least.
+                        // Its owner may have changed the table's definition, and now a retry costs
+                        // least.
                         self.check_catalog(self.coordinator.timestamp().await?)?;
                     }
                     return Ok(answers);
@@ -223,10 +237,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// Locks every row that passes `filter`, now or later, until the transaction ends. Later reads see the
-    /// newest of them. Bulk `Replace` and `Delete` need an exclusive lock on the rows that they change.
-    /// A shared lock that the [policy](Self::restrict_locks) forbids is not taken: reads of those
-    /// rows are then validated like any that no lock covers.
+    /// Locks every row that passes `filter`, now or later, until the transaction ends. Later reads
+    /// see the newest of them. Bulk `Replace` and `Delete` need an exclusive lock on the rows that
+    /// they change. A shared lock that the [policy](Self::restrict_locks) forbids is not taken:
+    /// reads of those rows are then validated like any that no lock covers.
     pub async fn lock_where(
         &mut self,
         table: &Arc<TableShape>,
@@ -234,7 +248,9 @@ impl Transaction {
         mode: LockMode,
     ) -> Result<()> {
         self.require_snapshot()?;
-        if self.is_guarded(table.id, filter, mode) || (mode == LockMode::Shared && !self.may_lock(table.id)) {
+        if self.is_guarded(table.id, filter, mode)
+            || (mode == LockMode::Shared && !self.may_lock(table.id))
+        {
             return Ok(());
         }
         let id = self.ensure_id();
@@ -242,7 +258,8 @@ impl Transaction {
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let (call, lock_order) = (self.next_request(), self.coordinator.next_lock_order());
         self.open_call = Some((call, slices.clone()));
-        let range = |blocks_all| Range { call, lock_order, filter: filter.clone(), mode, blocks_all };
+        let range =
+            |blocks_all| Range { call, lock_order, filter: filter.clone(), mode, blocks_all };
         for round in 0_u64.. {
             let requests = self.range_requests(table, &slices, range(true));
             if self.try_once(requests).await? {
@@ -252,8 +269,10 @@ impl Transaction {
             let requests = self.range_requests(table, &slices, range(false));
             self.send_until_granted(requests).await?;
             if round > 0 {
-                // Two old transactions pass each other's barriers, and could collide in step for ever.
-                sleep(Duration::from_millis(self.coordinator.host().random() % round.min(50))).await;
+                // Two old transactions pass each other's barriers, and could collide in step for
+                // ever.
+                sleep(Duration::from_millis(self.coordinator.host().random() % round.min(50)))
+                    .await;
             }
         }
         self.open_call = None;
@@ -278,7 +297,9 @@ impl Transaction {
         let answers = self.coordinator.router().gather(&requests).await?;
         let granted = answers.iter().all(|(_, answer)| matches!(answer, Answer::Done));
         if granted {
-            answers.into_iter().for_each(|(slice, _)| self.acknowledge(slice, requests.remove(&slice)));
+            answers
+                .into_iter()
+                .for_each(|(slice, _)| self.acknowledge(slice, requests.remove(&slice)));
         }
         Ok(granted)
     }

@@ -79,7 +79,8 @@ impl Coordinator {
             Service::Coordinator,
             Arc::new(move |_, question| {
                 let coordinator = serving.clone();
-                async move { Some(coordinator.answer(codec::decode(&question).ok()?).await) }.boxed()
+                async move { Some(coordinator.answer(codec::decode(&question).ok()?).await) }
+                    .boxed()
             }),
         );
         coordinator
@@ -134,7 +135,9 @@ impl Coordinator {
             GatewayRequest::LastRead { incarnation, resources, except } => {
                 codec::encode(&self.last_read_here(incarnation, &resources, except).await)
             }
-            GatewayRequest::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
+            GatewayRequest::Waits(transactions) => {
+                codec::encode(&self.registry().waiters(&transactions))
+            }
             GatewayRequest::Enlist { transaction, statement, slices, rows } => {
                 codec::encode(&self.registry().enlist(transaction, statement, slices, rows))
             }
@@ -144,10 +147,17 @@ impl Coordinator {
         }
     }
 
-    async fn visibilities(&self, transactions: &[TransactionId], snapshot: Timestamp) -> Vec<Visibility> {
+    async fn visibilities(
+        &self,
+        transactions: &[TransactionId],
+        snapshot: Timestamp,
+    ) -> Vec<Visibility> {
         let look = || -> Vec<_> {
             let registry = self.registry();
-            transactions.iter().map(|&id| registry.visibility(self.council(), id, snapshot)).collect()
+            transactions
+                .iter()
+                .map(|&id| registry.visibility(self.council(), id, snapshot))
+                .collect()
         };
         let mut visibilities = look();
         if visibilities.contains(&None) {

@@ -30,7 +30,9 @@ impl Phase {
         Some(match self {
             Phase::Open | Phase::Preparing => Visibility::Later,
             Phase::Proposed => match council.visibility_of(transaction, snapshot) {
-                ProposalVisibility::Committed(timestamp) => Visibility::Ended(Outcome::Committed(timestamp)),
+                ProposalVisibility::Committed(timestamp) => {
+                    Visibility::Ended(Outcome::Committed(timestamp))
+                }
                 ProposalVisibility::Later => Visibility::Later,
                 ProposalVisibility::Unknown => return None,
             },

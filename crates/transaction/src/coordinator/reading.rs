@@ -52,7 +52,8 @@ impl Reads {
     }
 
     pub fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
-        let (shape, filters) = self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
+        let (shape, filters) =
+            self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
         // After a change of columns, no one shape need have all those that the filters name.
         let whole = filter.passes_all() || filters.len() >= MAX_FILTERS || shape != table;
         if whole {
@@ -69,7 +70,9 @@ impl Reads {
                 for slice in layout.slices_for_filter(shape, filter) {
                     let tables = slices.entry(slice).or_default();
                     match tables.last_mut() {
-                        Some((last, filters)) if last.id == shape.id => filters.push(filter.clone()),
+                        Some((last, filters)) if last.id == shape.id => {
+                            filters.push(filter.clone())
+                        }
                         _ => tables.push((shape.clone(), vec![filter.clone()])),
                     }
                 }
@@ -130,7 +133,9 @@ impl Transaction {
         let view = self.view_before(self.statement.next(), &[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
-        let get = |(slice, keys)| (slice, Request::Get { view: view.clone(), table: table.clone(), keys });
+        let get = |(slice, keys)| {
+            (slice, Request::Get { view: view.clone(), table: table.clone(), keys })
+        };
         let requests = keys_by_slice.parts().map(get).collect();
         let mut rows = vec![None; keys.len()];
         for (slice, answer) in self.coordinator.router().gather(&requests).await? {
@@ -141,9 +146,9 @@ impl Transaction {
         Ok(rows)
     }
 
-    /// The rows that pass `filter`, in no order, under all of this transaction's changes so far. For filters
-    /// that name a few slices: `None` means that one slice has more than `limit` such rows,
-    /// or that they are too large.
+    /// The rows that pass `filter`, in no order, under all of this transaction's changes so far.
+    /// For filters that name a few slices: `None` means that one slice has more than `limit` such
+    /// rows, or that they are too large.
     pub async fn scan(
         &mut self,
         table: &Arc<TableShape>,
@@ -155,7 +160,15 @@ impl Transaction {
         self.note_read(table, filter);
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let scan = |slice| {
-            (slice, Request::Scan { view: view.clone(), table: table.clone(), filter: filter.clone(), limit })
+            (
+                slice,
+                Request::Scan {
+                    view: view.clone(),
+                    table: table.clone(),
+                    filter: filter.clone(),
+                    limit,
+                },
+            )
         };
         let requests = slices.into_iter().map(scan).collect();
         let mut rows = Vec::new();
@@ -169,7 +182,8 @@ impl Transaction {
         Ok(Some(rows))
     }
 
-    /// Readies a query that reads no more than `reads`. It sees the changes of earlier statements only.
+    /// Readies a query that reads no more than `reads`. It sees the changes of earlier statements
+    /// only.
     pub async fn view(&mut self, reads: &[(Arc<TableShape>, Filter)]) -> Result<ReadView> {
         for (table, filter) in reads {
             self.ready_to_scan(table, filter).await?;
@@ -203,7 +217,8 @@ impl Transaction {
         self.map_is_behind = false;
         self.declare_reads(tables).await?;
         let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
-        let outcomes = self.coordinator.registry().outcomes(self.coordinator.council(), self.snapshot);
+        let outcomes =
+            self.coordinator.registry().outcomes(self.coordinator.council(), self.snapshot);
         Ok(ReadView { snapshot: self.snapshot, own, outcomes })
     }
 
@@ -241,8 +256,11 @@ impl Transaction {
         }
         // This also leaves the gateway with a map and a catalog that are at least as new as `to`.
         self.confirm_locks(to).await?;
-        let old_catalog =
-            self.coordinator.host().planted(Bug::KeepOldCatalog).then(|| self.catalog.committed.clone());
+        let old_catalog = self
+            .coordinator
+            .host()
+            .planted(Bug::KeepOldCatalog)
+            .then(|| self.catalog.committed.clone());
         self.catalog.advance(self.coordinator.council(), to)?;
         old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
         (self.snapshot, self.backdating.snapshot_is_shared) = (to, false);
@@ -259,8 +277,9 @@ impl Transaction {
     }
 
     pub(super) async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
-        let check =
-            |(slice, reads)| (slice, Request::Check { checker: self.id, after: self.snapshot, upto, reads });
+        let check = |(slice, reads)| {
+            (slice, Request::Check { checker: self.id, after: self.snapshot, upto, reads })
+        };
         let reads = reads.by_slice(&self.coordinator.council().map().layout);
         self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)
     }

@@ -147,8 +147,9 @@ impl Registry {
         transaction: TransactionId,
         snapshot: Timestamp,
     ) -> Option<Visibility> {
-        self.get(transaction)
-            .map_or(Some(Visibility::Unknown), |it| it.phase.visibility(council, transaction, snapshot))
+        self.get(transaction).map_or(Some(Visibility::Unknown), |it| {
+            it.phase.visibility(council, transaction, snapshot)
+        })
     }
 
     /// The outcomes to send with a read at a snapshot that this gateway obtained. A transaction
@@ -162,7 +163,9 @@ impl Registry {
                     Some((sequence, Visible::At(at)))
                 }
                 Visibility::Later | Visibility::Ended(_) => Some((sequence, Visible::Never)),
-                Visibility::AwaitingTimestamp | Visibility::Timestamped(_) | Visibility::Unknown => None,
+                Visibility::AwaitingTimestamp
+                | Visibility::Timestamped(_)
+                | Visibility::Unknown => None,
             }
         };
         let committing = self.open.iter().filter(|(_, active)| active.phase != Phase::Open);
@@ -207,12 +210,19 @@ impl Registry {
         let describe = |(&sequence, active): (&u64, &ActiveTransaction)| {
             let waits = active.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
             OpenTransaction {
-                id: TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence },
+                id: TransactionId {
+                    gateway: self.gateway,
+                    incarnation: self.incarnation,
+                    sequence,
+                },
                 session: active.session,
                 is_heavy: active.heavy,
                 is_committing: !matches!(active.phase, Phase::Open | Phase::Preparing),
                 bulk_rows: active.bulk.as_ref().map(|bulk| bulk.rows),
-                blockers: waits.flat_map(|wait| &wait.blockers).map(|blocker| blocker.transaction).collect(),
+                blockers: waits
+                    .flat_map(|wait| &wait.blockers)
+                    .map(|blocker| blocker.transaction)
+                    .collect(),
             }
         };
         self.open

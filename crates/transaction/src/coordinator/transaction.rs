@@ -1,7 +1,8 @@
 //! One transaction's state on its gateway, and the steps that all its operations share.
 //!
-//! Any future here may be dropped at any `await`. So whatever a request might do to a slice is noted before
-//! the request is sent, and a rollback then reaches every slice that could have been affected.
+//! Any future here may be dropped at any `await`. So whatever a request might do to a slice is
+//! noted before the request is sent, and a rollback then reaches every slice that could have been
+//! affected.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,13 +22,13 @@ use super::{Catalog, Coordinator};
 use crate::protocol::{Advice, Answer, Caller, LockMode, LockOrder, Request, RequestNumber};
 use crate::{Result, TransactionError};
 
-/// A request that is kept waiting reports back, which starts a search for deadlock. It does so less and less
-/// often, or a long queue would spend more on reporting than on moving.
+/// A request that is kept waiting reports back, which starts a search for deadlock. It does so less
+/// and less often, or a long queue would spend more on reporting than on moving.
 const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// One transaction, rolled back if dropped. Any of its futures may be dropped half way; after that, or after
-/// an error, roll back: wholly, or to a savepoint.
+/// One transaction, rolled back if dropped. Any of its futures may be dropped half way; after that,
+/// or after an error, roll back: wholly, or to a savepoint.
 pub struct Transaction {
     pub(super) coordinator: Coordinator,
     /// Given when it first locks or writes, and taken by whatever ends it.
@@ -133,8 +134,8 @@ impl Transaction {
         }
     }
 
-    /// Starts a statement, or a further step of one that must see the steps before. Call it before anything
-    /// else. Only the first call costs a round trip.
+    /// Starts a statement, or a further step of one that must see the steps before. Call it before
+    /// anything else. Only the first call costs a round trip.
     pub async fn next_statement(&mut self) -> Result<()> {
         if self.hold.is_none() {
             let snapshot = self.coordinator.timestamp().await?;
@@ -148,7 +149,8 @@ impl Transaction {
             self.flush().await?;
             self.catalog_changed = false;
         }
-        // A statement that follows `LOCK TABLE` is best planned under the catalog that it will run in.
+        // A statement that follows `LOCK TABLE` is best planned under the catalog that it will run
+        // in.
         if self.snapshot_is_behind && self.reads.is_empty() {
             Box::pin(self.refresh_snapshot()).await?;
         }
@@ -156,7 +158,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Limits each later wait for another transaction. The limit is noticed within a tenth of a second.
+    /// Limits each later wait for another transaction. The limit is noticed within a tenth of a
+    /// second.
     pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
         self.lock_timeout = timeout;
     }
@@ -171,15 +174,22 @@ impl Transaction {
         &self.catalog
     }
 
-    /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit gets 40001.
+    /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit
+    /// gets 40001.
     pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {
         self.change_catalog_for(Audience::Everybody, key, entry);
     }
 
     /// Like [`change_catalog`](Self::change_catalog), for a change that fewer transactions can
     /// notice, and that therefore causes fewer conflicts.
-    pub fn change_catalog_for(&mut self, audience: Audience, key: String, entry: Option<CatalogEntry>) {
-        self.wrote_shared |= audience != Audience::OwnSession && self.catalog.committed.get(&key).is_some();
+    pub fn change_catalog_for(
+        &mut self,
+        audience: Audience,
+        key: String,
+        entry: Option<CatalogEntry>,
+    ) {
+        self.wrote_shared |=
+            audience != Audience::OwnSession && self.catalog.committed.get(&key).is_some();
         if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {
             self.backdating.listed_changes.insert(key.clone());
         }
@@ -193,8 +203,8 @@ impl Transaction {
         self.catalog.author = author;
     }
 
-    /// An id that no table has had. The table is private to this transaction, and its rows are discarded unless
-    /// the transaction commits a catalog entry that owns them.
+    /// An id that no table has had. The table is private to this transaction, and its rows are
+    /// discarded unless the transaction commits a catalog entry that owns them.
     pub async fn create_table(&mut self) -> Result<TableId> {
         self.create_table_for(None).await
     }
@@ -203,21 +213,23 @@ impl Transaction {
     /// count against that user's quota.
     pub async fn create_table_for(&mut self, temporary_owner: Option<u64>) -> Result<TableId> {
         let number = self.coordinator.council().allocate_ids(1).await?.start;
-        let table = temporary_owner.map_or(TableId(number), |owner| TableId::temporary(number, owner));
+        let table =
+            temporary_owner.map_or(TableId(number), |owner| TableId::temporary(number, owner));
         self.created.insert(table);
         self.private.insert(table);
         Ok(table)
     }
 
-    /// Declares that nobody else can see this table, as with a temporary one. Its reads are not checked, and a
-    /// transaction that writes only private tables never conflicts.
+    /// Declares that nobody else can see this table, as with a temporary one. Its reads are not
+    /// checked, and a transaction that writes only private tables never conflicts.
     pub fn mark_private(&mut self, table: TableId) {
         self.private.insert(table);
     }
 
     /// Fails unless there is a snapshot, and all that has been read of the catalog agrees with it.
     pub(super) fn require_snapshot(&self) -> Result<()> {
-        let misuse = || TransactionError::Misuse("a transaction was used before its first statement".into());
+        let misuse =
+            || TransactionError::Misuse("a transaction was used before its first statement".into());
         self.hold.as_ref().ok_or_else(misuse)?;
         self.check_catalog(self.snapshot)
     }
@@ -270,8 +282,8 @@ impl Transaction {
         parts.into_iter().map(addressed).collect()
     }
 
-    /// Sends the requests until none is still waiting for another transaction, and gives the answers. An answer
-    /// that tells a lock call to give way ends it early, and comes last.
+    /// Sends the requests until none is still waiting for another transaction, and gives the
+    /// answers. An answer that tells a lock call to give way ends it early, and comes last.
     pub(super) async fn send_until_granted(
         &mut self,
         mut requests: BTreeMap<SliceId, Request>,
@@ -302,7 +314,8 @@ impl Transaction {
             if requests.is_empty() {
                 return Ok(answered);
             }
-            let time_left = self.lock_timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+            let time_left =
+                self.lock_timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
             if time_left == Some(Duration::ZERO) && !blockers.is_empty() {
                 return Err(TransactionError::LockTimeout);
             }
@@ -328,7 +341,8 @@ impl Transaction {
     }
 }
 
-/// Takes a wait off the record however it ends, so that it cannot be mistaken for part of a deadlock.
+/// Takes a wait off the record however it ends, so that it cannot be mistaken for part of a
+/// deadlock.
 struct Waiting<'c>(&'c Coordinator, TransactionId);
 
 impl Drop for Waiting<'_> {

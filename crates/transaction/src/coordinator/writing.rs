@@ -15,7 +15,9 @@ use super::Transaction;
 use super::buffer::Buffer;
 use super::catalog::OwnChanges;
 use super::registry::BulkStatement;
-use crate::protocol::{Answer, Prepared, ReadSet, ReadView, Request, TableEdits, TableReads, WriteRequest};
+use crate::protocol::{
+    Answer, Prepared, ReadSet, ReadView, Request, TableEdits, TableReads, WriteRequest,
+};
 use crate::{BulkGrant, Result, TransactionError};
 
 /// A place in a transaction to roll back to. It can be used many times.
@@ -26,7 +28,8 @@ pub struct Savepoint {
 }
 
 impl Transaction {
-    /// Inserts or replaces a row that is locked, by key or by an exclusive `lock_where`. It is only buffered.
+    /// Inserts or replaces a row that is locked, by key or by an exclusive `lock_where`. It is only
+    /// buffered.
     pub fn put(&mut self, table: &Arc<TableShape>, row: Row) {
         self.note_write(table.id);
         self.buffer.set(table, self.statement, table.key_of(&row), Some(row));
@@ -38,8 +41,9 @@ impl Transaction {
         self.buffer.set(table, self.statement, key, None);
     }
 
-    /// Lets any node write to `table` in bulk, until the next statement. Call it *before* [`view`](Self::view):
-    /// from now on the transaction's reads lock what they read, where they may, unless it writes only private tables.
+    /// Lets any node write to `table` in bulk, until the next statement. Call it *before*
+    /// [`view`](Self::view): from now on the transaction's reads lock what they read, where they
+    /// may, unless it writes only private tables.
     pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
         self.require_snapshot()?;
         self.flush().await?;
@@ -73,7 +77,15 @@ impl Transaction {
         });
         let map_version = self.coordinator.council().map().version;
         let Transaction { start_order, lock_timeout, .. } = *self;
-        BulkGrant { table, once_only, transaction, statement, start_order, map_version, lock_timeout }
+        BulkGrant {
+            table,
+            once_only,
+            transaction,
+            statement,
+            start_order,
+            map_version,
+            lock_timeout,
+        }
     }
 
     /// Refuses further bulk writers, and learns where those so far have sent rows.
@@ -88,8 +100,9 @@ impl Transaction {
         }
     }
 
-    /// Undoes what the current statement has written in bulk, so that it can run again from the start after the
-    /// loss of a node that was producing rows. Gives the grant and the view to run it with.
+    /// Undoes what the current statement has written in bulk, so that it can run again from the
+    /// start after the loss of a node that was producing rows. Gives the grant and the view to run
+    /// it with.
     pub async fn restart_statement(
         &mut self,
         grant: &BulkGrant,
@@ -99,15 +112,21 @@ impl Transaction {
         Ok((self.open_grant(grant.table.clone(), grant.once_only), view))
     }
 
-    /// Undoes what the statement that began with `grant` has written to these slices, and gives the grant with
-    /// which to write them again. They refuse older grants from now on, while the other slices go on taking them,
-    /// so no writer that is still wanted may have rows for these.
-    pub async fn restart_slices(&mut self, grant: &BulkGrant, slices: &[SliceId]) -> Result<BulkGrant> {
+    /// Undoes what the statement that began with `grant` has written to these slices, and gives the
+    /// grant with which to write them again. They refuse older grants from now on, while the other
+    /// slices go on taking them, so no writer that is still wanted may have rows for these.
+    pub async fn restart_slices(
+        &mut self,
+        grant: &BulkGrant,
+        slices: &[SliceId],
+    ) -> Result<BulkGrant> {
         let (from, next) = (grant.statement, self.advance_statement());
-        // If this is cut short, the rollback must go there too, and so make a late copy of this request stale.
+        // If this is cut short, the rollback must go there too, and so make a late copy of this
+        // request stale.
         slices.iter().for_each(|&slice| self.note_rows_sent(slice, from));
         let slices = slices.iter().map(|&slice| (slice, ()));
-        let requests = self.make_requests(slices, |caller, ()| Request::Undo { caller, from, next });
+        let requests =
+            self.make_requests(slices, |caller, ()| Request::Undo { caller, from, next });
         self.send_until_granted(requests).await?;
         Ok(self.open_grant(grant.table.clone(), grant.once_only))
     }
@@ -118,7 +137,8 @@ impl Transaction {
         Savepoint { statement: self.advance_statement(), catalog: self.catalog.own.clone() }
     }
 
-    /// Undoes all changes since the savepoint. Locks are kept, since the client has seen what they guard.
+    /// Undoes all changes since the savepoint. Locks are kept, since the client has seen what they
+    /// guard.
     pub async fn rollback_to(&mut self, savepoint: &Savepoint) -> Result<()> {
         self.catalog_changed |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
         self.catalog.own = savepoint.catalog.clone();
@@ -131,11 +151,13 @@ impl Transaction {
         let from = self.doubtful_from.map_or(from, |doubtful| doubtful.min(from));
         self.doubtful_from = Some(from);
         let next = self.advance_statement();
-        let written = self.slices.iter().filter(|(_, progress)| progress.written_upto >= Some(from));
+        let written =
+            self.slices.iter().filter(|(_, progress)| progress.written_upto >= Some(from));
         let written: Vec<_> = written.map(|(&slice, _)| (slice, ())).collect();
         if !written.is_empty() {
             self.map_is_behind = true;
-            let requests = self.make_requests(written, |caller, ()| Request::Undo { caller, from, next });
+            let requests =
+                self.make_requests(written, |caller, ()| Request::Undo { caller, from, next });
             self.send_until_granted(requests).await?;
         }
         self.doubtful_from = None;
@@ -186,13 +208,19 @@ impl Transaction {
             prepare.is_some() || self.loans.is_empty(),
             "writes on borrowed rows leave only with the prepare"
         );
-        assert!(prepare.is_some() || read_sets.is_empty(), "a read set leaves only with the prepare");
+        assert!(
+            prepare.is_some() || read_sets.is_empty(),
+            "a read set leaves only with the prepare"
+        );
         self.doubtful_from = self.buffer.first_statement();
         let mut loans = self.loans.by_slice(&self.coordinator.council().map().layout);
         let snapshot = self.snapshot;
         let parts = edits.into_iter().map(|(slice, edits)| {
             let loans = loans.remove(&slice).unwrap_or_default();
-            (slice, (edits, loans, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })))
+            (
+                slice,
+                (edits, loans, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })),
+            )
         });
         let requests = self.make_requests(parts, |caller, (edits, loans, read_set)| {
             Request::Write(WriteRequest { caller, edits, prepare, loans, read_set })

@@ -1,8 +1,9 @@
 //! The undo budget, as it bears on open transactions.
 //!
-//! A worker's undo journals serve open transactions, and keep history for old snapshots. When they outgrow the
-//! budget, a transaction is rolled back only if the open ones are to blame, and then it is the one that uses
-//! most, whoever happened to write last. Otherwise it is history that has to go, which is the worker's business.
+//! A worker's undo journals serve open transactions, and keep history for old snapshots. When they
+//! outgrow the budget, a transaction is rolled back only if the open ones are to blame, and then it
+//! is the one that uses most, whoever happened to write last. Otherwise it is history that has to
+//! go, which is the worker's business.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,8 @@ use super::slice_request::SliceRequest;
 use super::{BackgroundJob, Participant};
 use crate::{Result, TransactionError};
 
-/// A write looks at the whole worker's usage only once its transaction has this share of the budget in one slice.
+/// A write looks at the whole worker's usage only once its transaction has this share of the budget
+/// in one slice.
 const NOTICEABLE_SHARE: u64 = 64;
 
 /// The undo journals of all of a worker's copies.
@@ -55,20 +57,32 @@ impl Participant {
         let victim = self.undo_usage().victim(self.0.budgets.undo_bytes)?;
         probe!("transaction: the undo budget is full");
         for slice in self.0.fallback.copies().map(|copy| copy.slice()) {
-            self.spawn_unless_running(BackgroundJob::Resolve(slice, victim), |participant| async move {
-                // This fails on a standby, whose primary has a budget of its own to keep.
-                if let Ok(slice_request) = participant.slice_request(slice, Epoch::default()).await {
-                    _ = slice_request
-                        .abort_unprepared(victim, TransactionError::UndoBudget(participant.0.member.worker))
-                        .await;
-                }
-            });
+            self.spawn_unless_running(
+                BackgroundJob::Resolve(slice, victim),
+                |participant| async move {
+                    // This fails on a standby, whose primary has a budget of its own to keep.
+                    if let Ok(slice_request) =
+                        participant.slice_request(slice, Epoch::default()).await
+                    {
+                        _ = slice_request
+                            .abort_unprepared(
+                                victim,
+                                TransactionError::UndoBudget(participant.0.member.worker),
+                            )
+                            .await;
+                    }
+                },
+            );
         }
         Some(victim)
     }
 
     /// Fails a transaction whose latest write has filled the budget.
-    pub(super) fn charge(&self, slice_request: &SliceRequest<'_>, transaction: TransactionId) -> Result<()> {
+    pub(super) fn charge(
+        &self,
+        slice_request: &SliceRequest<'_>,
+        transaction: TransactionId,
+    ) -> Result<()> {
         let bytes = slice_request.copy.inspect().rows.undo_bytes_of(transaction);
         if bytes > self.0.budgets.undo_bytes / NOTICEABLE_SHARE
             && self.enforce_undo_budget() == Some(transaction)

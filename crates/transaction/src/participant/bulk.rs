@@ -28,7 +28,8 @@ use crate::{Result, TransactionError};
 
 /// Longer than a small request's, because a batch that is asked for again is built again.
 const MAX_BULK_TIMEOUT: Duration = Duration::from_secs(1);
-/// One that is cheap to build reports its wait as soon as a small request does, since it may be in a deadlock.
+/// One that is cheap to build reports its wait as soon as a small request does, since it may be in
+/// a deadlock.
 const MIN_BULK_TIMEOUT: Duration = Duration::from_millis(100);
 const WAITING_PER_BUILDING: u32 = 10;
 const SHIPPING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,7 +66,9 @@ impl SliceRequest<'_> {
 
     fn already_logged(&self, state: &SliceState, request: &BulkRequest) -> Result<Option<u64>> {
         state.transactions.require_live(self.slice, request.transaction)?;
-        let Some(record) = state.transactions.open.get(&request.transaction) else { return Ok(None) };
+        let Some(record) = state.transactions.open.get(&request.transaction) else {
+            return Ok(None);
+        };
         if record.prepared.is_some() || request.statement < record.first_live_statement {
             probe!("transaction: a batch outlives its statement");
             return Err(TransactionError::Cancelled);
@@ -96,11 +99,13 @@ impl SliceRequest<'_> {
         };
         let began = Instant::now();
         let built = self.host().compute_in_bulk(build).await;
-        let (mut write, mut footprint) = built.map_err(|error| self.explain_bulk(request, error))?;
+        let (mut write, mut footprint) =
+            built.map_err(|error| self.explain_bulk(request, error))?;
         let _pinned = self.copy.pin(write.files());
         self.ship(&write.files()).await?;
 
-        let max_wait = (WAITING_PER_BUILDING * began.elapsed()).clamp(MIN_BULK_TIMEOUT, MAX_BULK_TIMEOUT);
+        let max_wait =
+            (WAITING_PER_BUILDING * began.elapsed()).clamp(MIN_BULK_TIMEOUT, MAX_BULK_TIMEOUT);
         let until = Instant::now() + max_wait;
         loop {
             match self.try_batch(request, &mut write, &mut footprint)? {
@@ -150,10 +155,12 @@ impl SliceRequest<'_> {
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
             return Ok(StepResult::Blocked(blocked));
         }
-        // Under the range that the caller should hold this cannot fail, and without it no update is lost.
+        // Under the range that the caller should hold this cannot fail, and without it no update is
+        // lost.
         let unchanged_since = (action != BulkAction::Insert).then_some(request.snapshot);
         match state.rows.plan(write, transaction, unchanged_since) {
-            // The statement found its rows under a lock, so one that is gone was deleted by the statement itself.
+            // The statement found its rows under a lock, so one that is gone was deleted by the
+            // statement itself.
             Ok(Attempt::Ready(planned))
                 if request.once_only
                     && action != BulkAction::Insert
@@ -162,8 +169,12 @@ impl SliceRequest<'_> {
                 Err(TransactionError::ChangedTwice { table: table.id })
             }
             Ok(Attempt::Ready(planned)) => {
-                let step =
-                    Step::Bulk { batch, table: table.id, change: planned.change, affected: planned.affected };
+                let step = Step::Bulk {
+                    batch,
+                    table: table.id,
+                    change: planned.change,
+                    affected: planned.affected,
+                };
                 Ok(StepResult::Done((state.append(step.of(transaction)), planned.affected)))
             }
             Ok(Attempt::Cold) => Ok(StepResult::Cold),
@@ -179,7 +190,9 @@ impl SliceRequest<'_> {
             StorageError::DuplicateKey { key } => {
                 TransactionError::DuplicateKey { table: request.table.id, key }
             }
-            StorageError::ChangedSince { .. } => TransactionError::Conflict { table: request.table.id },
+            StorageError::ChangedSince { .. } => {
+                TransactionError::Conflict { table: request.table.id }
+            }
             other => self.explain(other),
         }
     }
@@ -187,7 +200,8 @@ impl SliceRequest<'_> {
 
 impl Footprint {
     fn new(table: Arc<TableShape>, action: BulkAction, batch: &RecordBatch) -> Footprint {
-        let columns = columns_of(&table, action).into_iter().zip(batch.columns().iter().cloned()).collect();
+        let columns =
+            columns_of(&table, action).into_iter().zip(batch.columns().iter().cloned()).collect();
         Footprint { table, columns, rows: batch.num_rows(), enters: BTreeMap::new() }
     }
 
@@ -213,7 +227,8 @@ impl Footprint {
                 blockers.extend((*enters == Some(true)).then_some(blocker));
             }
         }
-        let held = state.locks.held_by_others(transaction, table.id).filter(|(key, _)| write.has_key(key));
+        let held =
+            state.locks.held_by_others(transaction, table.id).filter(|(key, _)| write.has_key(key));
         blockers.extend(held.map(|(_, holder)| Blocker::holder(holder)));
         if cold && blockers.is_empty() { Attempt::Cold } else { Attempt::Ready(blockers) }
     }
@@ -221,12 +236,15 @@ impl Footprint {
     fn test_ranges(&mut self) {
         for (filter, enters) in self.enters.values_mut().filter(|(_, enters)| enters.is_none()) {
             let column = |id| self.columns.get(&self.table.position_of(id)?);
-            let tests: Vec<_> =
-                filter.conditions.iter().filter_map(|on| Some((column(on.column)?, &on.test))).collect();
+            let tests: Vec<_> = filter
+                .conditions
+                .iter()
+                .filter_map(|on| Some((column(on.column)?, &on.test)))
+                .collect();
             let passes = |row| {
-                tests
-                    .iter()
-                    .all(|(column, test)| value_at(*column, row).ok().is_none_or(|value| test.passes(&value)))
+                tests.iter().all(|(column, test)| {
+                    value_at(*column, row).ok().is_none_or(|value| test.passes(&value))
+                })
             };
             *enters = Some((0..self.rows).any(passes));
         }
@@ -234,5 +252,7 @@ impl Footprint {
 }
 
 fn decode(mut stream: Buffer) -> Result<RecordBatch, ArrowError> {
-    StreamDecoder::new().decode(&mut stream)?.ok_or_else(|| ArrowError::IpcError("no rows were sent".into()))
+    StreamDecoder::new()
+        .decode(&mut stream)?
+        .ok_or_else(|| ArrowError::IpcError("no rows were sent".into()))
 }

@@ -43,7 +43,8 @@ impl SliceState {
         let mut ahead = Ahead::default();
         for key in keys {
             for (nth, other) in self.locks.ahead_of(transaction, table, key).enumerate() {
-                if !may_borrow || nth == MAX_LENDERS || !self.transactions.lends(other, transaction) {
+                if !may_borrow || nth == MAX_LENDERS || !self.transactions.lends(other, transaction)
+                {
                     ahead.in_the_way.push(other);
                     break;
                 }
@@ -78,18 +79,25 @@ impl SliceRequest<'_> {
         let borrower = request.caller.transaction;
         let mut positions_by_survivors = BTreeMap::<Vec<TransactionId>, Vec<usize>>::new();
         for (position, key) in request.keys.iter().enumerate() {
-            let nearest_first = Vec::from_iter(state.locks.ahead_of(borrower, request.table.id, key));
+            let nearest_first =
+                Vec::from_iter(state.locks.ahead_of(borrower, request.table.id, key));
             for aborted in 1..=nearest_first.len() {
-                positions_by_survivors.entry(nearest_first[aborted..].to_vec()).or_default().push(position);
+                positions_by_survivors
+                    .entry(nearest_first[aborted..].to_vec())
+                    .or_default()
+                    .push(position);
             }
         }
         let mut versions = Vec::new();
         for (survivors, positions) in positions_by_survivors {
             lookup.build_on(&survivors);
-            let Attempt::Ready(mut found) = self.look_up(state, lookup, borrower, END_OF_TIME)? else {
+            let Attempt::Ready(mut found) = self.look_up(state, lookup, borrower, END_OF_TIME)?
+            else {
                 return Ok(Attempt::Cold);
             };
-            versions.extend(positions.into_iter().map(|position| (position, found[position].row.take())));
+            versions.extend(
+                positions.into_iter().map(|position| (position, found[position].row.take())),
+            );
         }
         Ok(Attempt::Ready(versions))
     }
@@ -131,6 +139,7 @@ impl SliceRequest<'_> {
 }
 
 pub fn behind_lenders(state: &mut SliceState, borrower: TransactionId) -> Option<Blocked> {
-    let lenders = state.transactions.lenders_of(borrower).iter().copied().map(Blocker::holder).collect();
+    let lenders =
+        state.transactions.lenders_of(borrower).iter().copied().map(Blocker::holder).collect();
     Blocked::by(state, lenders)
 }

@@ -1,7 +1,8 @@
 //! Serving lock calls.
 //!
-//! A lock is granted once the standby has received it, without waiting for a disk. It then outlives either
-//! copy, and if it dies with both, the transaction's next request here shows that it is missing.
+//! A lock is granted once the standby has received it, without waiting for a disk. It then outlives
+//! either copy, and if it dies with both, the transaction's next request here shows that it is
+//! missing.
 
 use std::sync::Arc;
 
@@ -54,9 +55,18 @@ impl SliceRequest<'_> {
 
     /// Gives the ticket of the log entry that queued the call, or the answer that tells the call to
     /// start again.
-    fn join_queues(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<Attempt<Result<Ticket, Answer>>> {
-        let KeyLock { caller: Caller { transaction, number, .. }, lock_order, ref table, ref keys, .. } =
-            *request;
+    fn join_queues(
+        &self,
+        request: &KeyLock,
+        lookup: &mut Lookup,
+    ) -> Result<Attempt<Result<Ticket, Answer>>> {
+        let KeyLock {
+            caller: Caller { transaction, number, .. },
+            lock_order,
+            ref table,
+            ref keys,
+            ..
+        } = *request;
         let mut state = self.primary()?;
         if !state.transactions.is_new(self.slice, &request.caller)? {
             return Ok(Attempt::Ready(Ok(state.ticket())));
@@ -66,11 +76,14 @@ impl SliceRequest<'_> {
         };
         Ok(Attempt::Ready(if !obstructions.is_empty() {
             Err(Answer::Obstructed)
-        } else if let Some(later) = state.locks.later_in_queue(transaction, lock_order, table.id, keys) {
+        } else if let Some(later) =
+            state.locks.later_in_queue(transaction, lock_order, table.id, keys)
+        {
             Err(Answer::OutOfOrder(later))
         } else {
             Ok(state.append_lazily(
-                Step::LockKeys { number, lock_order, table: table.id, keys: keys.clone() }.of(transaction),
+                Step::LockKeys { number, lock_order, table: table.id, keys: keys.clone() }
+                    .of(transaction),
             ))
         }))
     }
@@ -82,7 +95,9 @@ impl SliceRequest<'_> {
         request: &KeyLock,
         lookup: &mut Lookup,
     ) -> Result<Attempt<Vec<Blocker>>> {
-        let KeyLock { caller: Caller { transaction, start_order, .. }, ref table, ref keys, .. } = *request;
+        let KeyLock {
+            caller: Caller { transaction, start_order, .. }, ref table, ref keys, ..
+        } = *request;
         let blocking_ranges = || state.locks.blocking_ranges(transaction, start_order, table.id);
         if blocking_ranges().next().is_none()
             && !state.transactions.has_bulk_rows_of_others(table.id, transaction)
@@ -98,7 +113,9 @@ impl SliceRequest<'_> {
             if is_queued(transaction, key) {
                 continue;
             }
-            blockers.extend(current.pending.filter(|writer| !is_queued(*writer, key)).map(Blocker::holder));
+            blockers.extend(
+                current.pending.filter(|writer| !is_queued(*writer, key)).map(Blocker::holder),
+            );
             let over = blocking_ranges()
                 .filter(|(_, range)| covers(&range.filter, table, key, current.row.as_ref()));
             blockers.extend(over.map(|(blocker, _)| blocker));
@@ -118,9 +135,12 @@ impl SliceRequest<'_> {
         if let Some(&next) = in_the_way.last() {
             let holders = request.keys.iter().filter_map(|key| {
                 let ahead = state.locks.ahead_of(transaction, request.table.id, key);
-                // A lender is about to finish, so it is the first of the others that may be in a deadlock.
+                // A lender is about to finish, so it is the first of the others that may be in a
+                // deadlock.
                 ahead
-                    .filter(|other| !request.may_borrow || !state.transactions.lends(*other, transaction))
+                    .filter(|other| {
+                        !request.may_borrow || !state.transactions.lends(*other, transaction)
+                    })
                     .last()
             });
             let blockers = holders.chain([next]).map(Blocker::holder).collect();
@@ -140,14 +160,17 @@ impl SliceRequest<'_> {
                 return Ok(StepResult::Cold);
             };
             for (position, version) in versions {
-                // The client is told how many rows were found, so that must not hang on the lenders.
+                // The client is told how many rows were found, so that must not hang on the
+                // lenders.
                 if version.is_some() != found[position].row.is_some() {
                     writers.extend(&lenders);
                 }
                 earlier_versions.extend(version.map(|row| (position, row)));
             }
         }
-        if let Some(blocked) = Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect()) {
+        if let Some(blocked) =
+            Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect())
+        {
             return Ok(StepResult::Blocked(blocked));
         }
         note_loans(&lenders, transaction);
@@ -165,9 +188,8 @@ impl SliceRequest<'_> {
                 let mut state = self.primary()?;
                 state.transactions.require_live(self.slice, request.caller.transaction)?;
                 match self.obstructions(&state, request, &mut lookup)? {
-                    Attempt::Ready(blockers) => {
-                        Blocked::by(&mut state, blockers).map_or(StepResult::Done(()), StepResult::Blocked)
-                    }
+                    Attempt::Ready(blockers) => Blocked::by(&mut state, blockers)
+                        .map_or(StepResult::Done(()), StepResult::Blocked),
                     Attempt::Cold => StepResult::Cold,
                 }
             };
@@ -204,7 +226,10 @@ impl SliceRequest<'_> {
                 };
                 state.append_lazily(step.of(caller.transaction));
             }
-            (state.ticket(), state.locks.range(caller.transaction, table.id, range.call) == Some(range))
+            (
+                state.ticket(),
+                state.locks.range(caller.transaction, table.id, range.call) == Some(range),
+            )
         };
         if !as_asked {
             return Ok(Answer::Waiting(Vec::new()));
@@ -236,7 +261,8 @@ impl SliceRequest<'_> {
         let RangeRequest { caller, table, range } = request;
         let keys: Vec<Key> = {
             let state = self.primary()?;
-            let conflicts = state.locks.conflicts((caller.transaction, caller.start_order), table, range);
+            let conflicts =
+                state.locks.conflicts((caller.transaction, caller.start_order), table, range);
             if !range.blocks_all && !conflicts.is_empty() {
                 return Ok(conflicts);
             }
@@ -279,14 +305,19 @@ impl SliceRequest<'_> {
         let inside = |(key, current): &(&Key, Current)| {
             covers(&request.range.filter, table, key, current.row.as_ref())
         };
-        let holder = |(key, _): (&Key, _)| match state.locks.queue_position(transaction, table.id, key) {
-            QueuePosition::Absent { holder } => holder.map(Blocker::holder),
-            QueuePosition::Holding | QueuePosition::Waiting { .. } => None,
-        };
+        let holder =
+            |(key, _): (&Key, _)| match state.locks.queue_position(transaction, table.id, key) {
+                QueuePosition::Absent { holder } => holder.map(Blocker::holder),
+                QueuePosition::Holding | QueuePosition::Waiting { .. } => None,
+            };
         let holders = keys.iter().zip(found).filter(inside).filter_map(holder).collect();
-        let possible_conflicts =
-            state.locks.possible_conflicts((transaction, request.caller.start_order), table, &request.range);
-        let view = state.rows.view(table.clone(), END_OF_TIME, None, |writer| writer != transaction);
+        let possible_conflicts = state.locks.possible_conflicts(
+            (transaction, request.caller.start_order),
+            table,
+            &request.range,
+        );
+        let view =
+            state.rows.view(table.clone(), END_OF_TIME, None, |writer| writer != transaction);
         Ok(Attempt::Ready(RangeConflicts {
             holders,
             possible_conflicts,
@@ -298,7 +329,9 @@ impl SliceRequest<'_> {
         let ticket = {
             let mut state = self.primary()?;
             if state.transactions.is_new(self.slice, &caller)? {
-                state.append_lazily(Step::Release { number: caller.number, call }.of(caller.transaction));
+                state.append_lazily(
+                    Step::Release { number: caller.number, call }.of(caller.transaction),
+                );
             }
             state.ticket()
         };

@@ -42,8 +42,15 @@ impl Locks {
         self.queues.get(&table)?.get(key)
     }
 
-    pub fn queue_position(&self, transaction: TransactionId, table: TableId, key: &Key) -> QueuePosition {
-        let Some(queue) = self.queue(table, key) else { return QueuePosition::Absent { holder: None } };
+    pub fn queue_position(
+        &self,
+        transaction: TransactionId,
+        table: TableId,
+        key: &Key,
+    ) -> QueuePosition {
+        let Some(queue) = self.queue(table, key) else {
+            return QueuePosition::Absent { holder: None };
+        };
         let holder = queue[0].transaction;
         match queue.iter().position(|lock| lock.transaction == transaction) {
             Some(0) => QueuePosition::Holding,
@@ -63,7 +70,8 @@ impl Locks {
         table: TableId,
         key: &Key,
     ) -> impl Iterator<Item = TransactionId> {
-        let from_the_back = self.queue(table, key).into_iter().flatten().rev().map(|lock| lock.transaction);
+        let from_the_back =
+            self.queue(table, key).into_iter().flatten().rev().map(|lock| lock.transaction);
         from_the_back.skip_while(move |other| *other != transaction).skip(1)
     }
 
@@ -77,8 +85,12 @@ impl Locks {
         keys: &[Key],
     ) -> Option<LockOrder> {
         let queues = keys.iter().filter_map(|key| self.queue(table, key));
-        let joined = queues.filter(|queue| queue.iter().all(|lock| lock.transaction != transaction));
-        let last = joined.filter_map(VecDeque::back).map(|lock| (lock.lock_order, lock.transaction)).max()?;
+        let joined =
+            queues.filter(|queue| queue.iter().all(|lock| lock.transaction != transaction));
+        let last = joined
+            .filter_map(VecDeque::back)
+            .map(|lock| (lock.lock_order, lock.transaction))
+            .max()?;
         (last > (lock_order, transaction)).then_some(last.0)
     }
 
@@ -110,8 +122,12 @@ impl Locks {
         transaction: TransactionId,
         table: TableId,
     ) -> impl Iterator<Item = (&Key, TransactionId)> {
-        let held =
-            self.queues.get(&table).into_iter().flatten().map(|(key, queue)| (key, queue[0].transaction));
+        let held = self
+            .queues
+            .get(&table)
+            .into_iter()
+            .flatten()
+            .map(|(key, queue)| (key, queue[0].transaction));
         held.filter(move |(_, holder)| *holder != transaction)
     }
 
@@ -120,7 +136,12 @@ impl Locks {
         self.ranges.entry(table).or_default().insert((transaction, range.call), range);
     }
 
-    pub fn range(&self, transaction: TransactionId, table: TableId, call: RequestNumber) -> Option<&Range> {
+    pub fn range(
+        &self,
+        transaction: TransactionId,
+        table: TableId,
+        call: RequestNumber,
+    ) -> Option<&Range> {
         self.ranges.get(&table)?.get(&(transaction, call))
     }
 
@@ -146,7 +167,9 @@ impl Locks {
             *owner != transaction && (range.blocks_all || range.lock_order < start_order)
         };
         let ranges = self.ranges_on(table).filter(binding);
-        ranges.map(|(owner, range)| (Blocker { transaction: owner, barrier: !range.blocks_all }, range))
+        ranges.map(|(owner, range)| {
+            (Blocker { transaction: owner, barrier: !range.blocks_all }, range)
+        })
     }
 
     /// The blocking ranges whose modes and filters conflict with `wanted`.
@@ -158,7 +181,8 @@ impl Locks {
         wanted: &Range,
     ) -> impl Iterator<Item = (Blocker, &Range)> {
         self.blocking_ranges(transaction, start_order, table).filter(|(_, held)| {
-            held.mode.max(wanted.mode) == LockMode::Exclusive && held.filter.may_overlap(&wanted.filter)
+            held.mode.max(wanted.mode) == LockMode::Exclusive
+                && held.filter.may_overlap(&wanted.filter)
         })
     }
 
@@ -170,7 +194,8 @@ impl Locks {
         wanted: &Range,
     ) -> Vec<Blocker> {
         let clashing = self.clashing(caller.0, caller.1, table.id, wanted);
-        let certain = clashing.filter(|(_, held)| !meet_only_in_rows(table, &held.filter, &wanted.filter));
+        let certain =
+            clashing.filter(|(_, held)| !meet_only_in_rows(table, &held.filter, &wanted.filter));
         certain.map(|(blocker, _)| blocker).collect()
     }
 
@@ -183,7 +208,8 @@ impl Locks {
         wanted: &Range,
     ) -> Vec<(Blocker, Filter)> {
         let clashing = self.clashing(caller.0, caller.1, table.id, wanted);
-        let possible = clashing.filter(|(_, held)| meet_only_in_rows(table, &held.filter, &wanted.filter));
+        let possible =
+            clashing.filter(|(_, held)| meet_only_in_rows(table, &held.filter, &wanted.filter));
         let both = |held: &Range| Filter {
             conditions: [&held.filter.conditions[..], &wanted.filter.conditions].concat(),
         };
@@ -239,7 +265,8 @@ fn meet_only_in_rows(table: &TableShape, one: &Filter, other: &Filter) -> bool {
 }
 
 fn tests_only_key(filter: &Filter, table: &TableShape) -> bool {
-    let in_key = |column| table.position_of(column).is_some_and(|position| table.key.contains(&position));
+    let in_key =
+        |column| table.position_of(column).is_some_and(|position| table.key.contains(&position));
     filter.conditions.iter().all(|condition| in_key(condition.column))
 }
 
@@ -271,7 +298,10 @@ mod tests {
             None,
             "it holds the key already"
         );
-        assert_eq!(locks.queue_position(id(3), TABLE, &key), QueuePosition::Waiting { holder: id(1) });
+        assert_eq!(
+            locks.queue_position(id(3), TABLE, &key),
+            QueuePosition::Waiting { holder: id(1) }
+        );
         assert!(locks.ahead_of(id(3), TABLE, &key).eq([id(2), id(1)]));
 
         locks.release(id(1), Some(RequestNumber(2)));
@@ -293,7 +323,8 @@ mod tests {
             blocks_all,
         };
         let mut locks = Locks::default();
-        let column = Column { id: ColumnId(0), column_type: ColumnType::Int64, missing: Value::Null };
+        let column =
+            Column { id: ColumnId(0), column_type: ColumnType::Int64, missing: Value::Null };
         let table = TableShape {
             id: TABLE,
             columns: vec![column],

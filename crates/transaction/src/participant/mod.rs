@@ -109,7 +109,8 @@ impl Participant {
         participant
     }
 
-    /// This worker's copy of a table's slice as `view` sees it, right for the rows that pass `filter`.
+    /// This worker's copy of a table's slice as `view` sees it, right for the rows that pass
+    /// `filter`.
     pub async fn open_view(
         &self,
         slice: SliceId,
@@ -118,18 +119,23 @@ impl Participant {
         table: &Arc<TableShape>,
         filter: &Filter,
     ) -> Result<TableView> {
-        self.slice_request(slice, epoch).await?.view(view, table, std::slice::from_ref(filter)).await
+        self.slice_request(slice, epoch)
+            .await?
+            .view(view, table, std::slice::from_ref(filter))
+            .await
     }
 
-    /// Puts a storage error in a client's terms. A damaged file is replaced from the other copy, so that the
-    /// caller's next attempt can succeed.
+    /// Puts a storage error in a client's terms. A damaged file is replaced from the other copy, so
+    /// that the caller's next attempt can succeed.
     pub fn explain(&self, slice: SliceId, error: StorageError) -> TransactionError {
         let worker = self.0.member.worker;
         match error {
             StorageError::SnapshotTooOld { snapshot, .. } => {
                 TransactionError::SnapshotTooOld { snapshot, worker }
             }
-            StorageError::Unwritable { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
+            StorageError::Unwritable { source, .. }
+                if source.kind() == std::io::ErrorKind::StorageFull =>
+            {
                 TransactionError::DiskFull(worker)
             }
             StorageError::Damaged { ref path, .. } => {
@@ -145,7 +151,11 @@ impl Participant {
     }
 
     /// Applies a batch from a writer in this process, if this worker is the slice's acting primary.
-    pub(crate) async fn write_if_acting(&self, slice: SliceId, request: BulkRequest) -> Result<Answer> {
+    pub(crate) async fn write_if_acting(
+        &self,
+        slice: SliceId,
+        request: BulkRequest,
+    ) -> Result<Answer> {
         let roles = *self.0.router.council.map().roles(slice);
         if roles.acting != self.0.member {
             return Err(TransactionError::TryOtherCopy { slice, worker: self.0.member.worker });
@@ -198,7 +208,11 @@ impl Participant {
         if envelope.to.worker != self.0.member.worker {
             probe!("transaction: a request goes through a peer");
             let relayed = self.host().call(envelope.to.worker.into(), service, &envelope);
-            return timeout(2 * DOWN_AFTER, relayed).await.ok().and_then(Result::ok).unwrap_or_default();
+            return timeout(2 * DOWN_AFTER, relayed)
+                .await
+                .ok()
+                .and_then(Result::ok)
+                .unwrap_or_default();
         }
         if envelope.to != self.0.member {
             return Vec::new();
@@ -249,7 +263,9 @@ impl Participant {
             Request::Resolve { transaction, outcome, watermark } => {
                 slice_request.resolve(transaction, outcome, watermark).await.map(|()| Answer::Done)
             }
-            Request::Get { view, table, keys } => Box::pin(slice_request.get(view, table, keys)).await,
+            Request::Get { view, table, keys } => {
+                Box::pin(slice_request.get(view, table, keys)).await
+            }
             Request::Scan { view, table, filter, limit } => {
                 Box::pin(slice_request.scan(view, table, filter, limit)).await
             }

@@ -37,10 +37,12 @@ const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 /// A transaction that blocks nobody is checked only once in this many sweeps.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 
-/// Every worker may be asking one gateway about one transaction, and must not keep it from finishing.
+/// Every worker may be asking one gateway about one transaction, and must not keep it from
+/// finishing.
 const CHECK_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 
-/// A gateway that answers nothing, not even pings, for this long loses the transactions that others are waiting for.
+/// A gateway that answers nothing, not even pings, for this long loses the transactions that others
+/// are waiting for.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
 /// A transaction that has lasted from one sweep to the next.
@@ -67,14 +69,18 @@ impl Participant {
             let seen_before = std::mem::take(&mut seen);
             let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
             for copy in self.0.fallback.copies() {
-                let (slice, Ok(state)) = (copy.slice(), copy.primary(Epoch::default())) else { continue };
+                let (slice, Ok(state)) = (copy.slice(), copy.primary(Epoch::default())) else {
+                    continue;
+                };
                 for &transaction in state.transactions.open.keys() {
-                    let urgent =
-                        state.is_awaited(transaction) || self.0.router.council.is_orphan(transaction);
+                    let urgent = state.is_awaited(transaction)
+                        || self.0.router.council.is_orphan(transaction);
                     let due = urgent
                         || state.transactions.prepared(transaction).is_some()
                         || sweep % SWEEPS_BETWEEN_CHECKS == 0;
-                    if seen.insert((slice, transaction)) && seen_before.contains(&(slice, transaction)) && due
+                    if seen.insert((slice, transaction))
+                        && seen_before.contains(&(slice, transaction))
+                        && due
                     {
                         by_gateway.entry(transaction.gateway).or_default().push(OrphanCandidate {
                             slice,
@@ -85,10 +91,13 @@ impl Participant {
                 }
             }
             for (gateway, candidates) in by_gateway {
-                self.spawn_unless_running(BackgroundJob::CheckOrphans(gateway), |participant| async move {
-                    participant.check_orphans(gateway, candidates).await;
-                    sleep(check_interval).await;
-                });
+                self.spawn_unless_running(
+                    BackgroundJob::CheckOrphans(gateway),
+                    |participant| async move {
+                        participant.check_orphans(gateway, candidates).await;
+                        sleep(check_interval).await;
+                    },
+                );
             }
         }
     }
@@ -96,25 +105,31 @@ impl Participant {
     async fn check_orphans(&self, gateway: GatewayId, candidates: Vec<OrphanCandidate>) {
         let transactions = candidates.iter().map(|one| one.transaction).collect();
         let visibilities = self.ask_visibilities(gateway, transactions, Timestamp::default()).await;
-        for (nth, OrphanCandidate { slice, transaction, urgent }) in candidates.into_iter().enumerate() {
+        for (nth, OrphanCandidate { slice, transaction, urgent }) in
+            candidates.into_iter().enumerate()
+        {
             match visibilities.as_ref().map(|visibilities| visibilities.get(nth)) {
                 Ok(Some(Visibility::Unknown)) | Err(NetworkError::Refused(_)) => {}
                 Err(_) if urgent => {}
                 Ok(_) | Err(_) => continue,
             }
-            self.spawn_unless_running(BackgroundJob::Resolve(slice, transaction), |participant| async move {
-                let resolving = async {
-                    let request = participant.slice_request(slice, Epoch::default()).await?;
-                    request.resolve_orphan(transaction).await
-                };
-                if let Err(error) = resolving.await {
-                    tracing::debug!(%slice, %transaction, %error, "orphan not resolved yet");
-                }
-            });
+            self.spawn_unless_running(
+                BackgroundJob::Resolve(slice, transaction),
+                |participant| async move {
+                    let resolving = async {
+                        let request = participant.slice_request(slice, Epoch::default()).await?;
+                        request.resolve_orphan(transaction).await
+                    };
+                    if let Err(error) = resolving.await {
+                        tracing::debug!(%slice, %transaction, %error, "orphan not resolved yet");
+                    }
+                },
+            );
         }
     }
 
-    /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a while, to others too.
+    /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a
+    /// while, to others too.
     pub(super) async fn ask_visibilities(
         &self,
         gateway: GatewayId,
@@ -139,7 +154,8 @@ impl Participant {
                 let is_hung = timeout_at(hung_at, silence).await.is_err();
                 let max_wait = GATEWAY_SILENCE - WATCH_AFTER - ASK_OTHERS_AFTER;
                 let council = &self.0.router.council;
-                let indirect = council.ask_through_others(gateway, codec::encode(&question), max_wait);
+                let indirect =
+                    council.ask_through_others(gateway, codec::encode(&question), max_wait);
                 tokio::select! {
                     biased;
                     answer = indirect => break answer,
@@ -160,7 +176,8 @@ impl Participant {
 
 impl SliceRequest<'_> {
     async fn resolve_orphan(&self, transaction: TransactionId) -> Result<()> {
-        let record = self.primary()?.transactions.open.get(&transaction).map(|record| record.prepared);
+        let record =
+            self.primary()?.transactions.open.get(&transaction).map(|record| record.prepared);
         match record {
             Some(None) => {
                 probe!("transaction: an orphan's locks are freed");
@@ -171,8 +188,8 @@ impl SliceRequest<'_> {
         }
     }
 
-    /// Forces the outcome of a transaction that is prepared here. Gives its timestamp if it is known to have
-    /// committed; otherwise this copy has logged the outcome.
+    /// Forces the outcome of a transaction that is prepared here. Gives its timestamp if it is
+    /// known to have committed; otherwise this copy has logged the outcome.
     pub async fn force_outcome(&self, transaction: TransactionId) -> Result<Option<Timestamp>> {
         probe!("transaction: a prepared orphan is resolved");
         let committed = match self.participant.0.router.council.abort(transaction).await {
@@ -184,7 +201,8 @@ impl SliceRequest<'_> {
             self.resolve_if_acting(transaction, Outcome::Committed(timestamp));
         } else {
             probe!("transaction: a prepared orphan is aborted");
-            // Had it committed and been forgotten, a copy that is still acting would have logged that.
+            // Had it committed and been forgotten, a copy that is still acting would have logged
+            // that.
             self.replicated(self.copy.confirm_primary()).await?;
             self.resolve_if_acting(transaction, Outcome::Aborted);
             if !self.primary()?.transactions.is_over(transaction) {

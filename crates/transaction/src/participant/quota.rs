@@ -1,9 +1,9 @@
 //! The quota on each user's temporary tables.
 //!
-//! Anybody may create temporary tables, so without a quota anybody could fill the disks. A temporary
-//! table's id [names its owner](TableId::temporary_owner), so a worker can total a user's bytes from
-//! the rows that it holds. That covers all of the user's sessions on all gateways, committed or not,
-//! and needs no state that a failover could lose.
+//! Anybody may create temporary tables, so without a quota anybody could fill the disks. A
+//! temporary table's id [names its owner](TableId::temporary_owner), so a worker can total a user's
+//! bytes from the rows that it holds. That covers all of the user's sessions on all gateways,
+//! committed or not, and needs no state that a failover could lose.
 
 use understudy_rows::TableId;
 

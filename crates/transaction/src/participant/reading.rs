@@ -37,7 +37,12 @@ struct Reader<'v> {
 }
 
 impl SliceRequest<'_> {
-    pub async fn get(&self, view: ReadView, table: Arc<TableShape>, keys: Vec<Key>) -> Result<Answer> {
+    pub async fn get(
+        &self,
+        view: ReadView,
+        table: Arc<TableShape>,
+        keys: Vec<Key>,
+    ) -> Result<Answer> {
         let filters: Vec<_> = keys.iter().map(|key| Filter::for_key(&table, key)).collect();
         let view = self.view(view, &table, &filters).await?;
         let is_small = keys.len() <= FEW_KEYS;
@@ -93,10 +98,12 @@ impl SliceRequest<'_> {
         let reader = Reader { view, transaction: checker, is_check: true };
         for (table, filters) in reads {
             let view = self.resolved_view(reader, &table, &filters).await?;
-            let is_small =
-                filters.len() <= FEW_KEYS && filters.iter().all(|filter| names_few_keys(&table, filter));
+            let is_small = filters.len() <= FEW_KEYS
+                && filters.iter().all(|filter| names_few_keys(&table, filter));
             let changed = move || {
-                filters.iter().try_fold(false, |changed, filter| Ok(changed || view.changed(filter, after)?))
+                filters
+                    .iter()
+                    .try_fold(false, |changed, filter| Ok(changed || view.changed(filter, after)?))
             };
             if self.read(is_small, changed).await? {
                 return Err(TransactionError::Conflict { table: table.id });
@@ -112,7 +119,8 @@ impl SliceRequest<'_> {
         filters: &[Filter],
     ) -> Result<TableView> {
         let transaction = view.own.map(|(transaction, _)| transaction);
-        self.resolved_view(Reader { view: &view, transaction, is_check: false }, table, filters).await
+        self.resolved_view(Reader { view: &view, transaction, is_check: false }, table, filters)
+            .await
     }
 
     /// A view that shows every commit by the snapshot, among the rows that pass any of the filters.
@@ -128,24 +136,29 @@ impl SliceRequest<'_> {
         }
         let (examined, filters) = (view.clone(), filters.to_vec());
         let is_small = filters.len() <= FEW_KEYS && self.has_only_small_writes(table.id)?;
-        let undecided =
-            move || filters.iter().map(|filter| examined.undecided(filter)).collect::<Result<Vec<_>, _>>();
-        let undecided: BTreeSet<_> = self.read(is_small, undecided).await?.into_iter().flatten().collect();
+        let undecided = move || {
+            filters.iter().map(|filter| examined.undecided(filter)).collect::<Result<Vec<_>, _>>()
+        };
+        let undecided: BTreeSet<_> =
+            self.read(is_small, undecided).await?.into_iter().flatten().collect();
         if undecided.is_empty() {
             return Ok(view);
         }
         let learned =
-            try_join_all(undecided.iter().map(|&writer| self.learn(reader, table.id, writer))).await?;
+            try_join_all(undecided.iter().map(|&writer| self.learn(reader, table.id, writer)))
+                .await?;
         let learned: BTreeMap<_, _> = undecided.into_iter().zip(learned).collect();
-        let visible =
-            |writer| Some(learned.get(&writer).copied().flatten().map_or(Visible::Never, Visible::At));
+        let visible = |writer| {
+            Some(learned.get(&writer).copied().flatten().map_or(Visible::Never, Visible::At))
+        };
         let (view, in_doubt) = self.view_knowing(reader, table, visible)?;
         assert!(!in_doubt, "a read knows the outcome of every writer that it may see");
         Ok(view)
     }
 
-    /// The table as it is now, with the commits that the reader's gateway or `learned` knows of. It watches the other
-    /// transactions that may commit by the snapshot, and says whether there are any.
+    /// The table as it is now, with the commits that the reader's gateway or `learned` knows of. It
+    /// watches the other transactions that may commit by the snapshot, and says whether there are
+    /// any.
     fn view_knowing(
         &self,
         reader: Reader<'_>,
@@ -159,14 +172,18 @@ impl SliceRequest<'_> {
         }
         let may_precede = |writer: &_| {
             Some(*writer) != reader.transaction
-                && state.transactions.prepared(*writer).is_some_and(|prepared| prepared.floor < snapshot)
+                && state
+                    .transactions
+                    .prepared(*writer)
+                    .is_some_and(|prepared| prepared.floor < snapshot)
         };
         let writers = state.rows.writers(table.id).into_iter().filter(may_precede);
-        let writers =
-            writers.map(|writer| (writer, outcomes.of(writer, snapshot).or_else(|| learned(writer))));
+        let writers = writers
+            .map(|writer| (writer, outcomes.of(writer, snapshot).or_else(|| learned(writer))));
         let watched: BTreeMap<_, _> =
             writers.filter(|(_, visible)| *visible != Some(Visible::Never)).collect();
-        let view = state.rows.view(table.clone(), snapshot, own, |writer| watched.contains_key(&writer));
+        let view =
+            state.rows.view(table.clone(), snapshot, own, |writer| watched.contains_key(&writer));
         drop(state);
         let mut view = view.map_err(|error| self.explain(error))?;
         for (&writer, visible) in &watched {
@@ -181,7 +198,8 @@ impl SliceRequest<'_> {
         Ok(self.current()?.transactions.bulk_writers.iter().all(|(written, _)| *written != table))
     }
 
-    /// The writer's timestamp, if it committed and this copy may not know. Otherwise a new view is right as it is.
+    /// The writer's timestamp, if it committed and this copy may not know. Otherwise a new view is
+    /// right as it is.
     async fn learn(
         &self,
         reader: Reader<'_>,
@@ -226,7 +244,8 @@ impl SliceRequest<'_> {
             {
                 Visibility::Later | Visibility::Ended(Outcome::Aborted) => return Ok(None),
                 Visibility::Timestamped(timestamp) if timestamp == snapshot && reader.is_check => {
-                    // Each of two transactions with one timestamp could be waiting for the other's check.
+                    // Each of two transactions with one timestamp could be waiting for the other's
+                    // check.
                     return Err(TransactionError::Conflict { table });
                 }
                 Visibility::AwaitingTimestamp | Visibility::Timestamped(_) => {

@@ -1,7 +1,8 @@
 //! Logging what became of a transaction.
 //!
-//! The council keeps a commit only until every participant has logged it. So "no commit on record" means abort
-//! only to a copy that is known to be current, and that still has the transaction prepared.
+//! The council keeps a commit only until every participant has logged it. So "no commit on record"
+//! means abort only to a copy that is known to be current, and that still has the transaction
+//! prepared.
 
 use std::time::Duration;
 
@@ -20,11 +21,21 @@ use crate::{Result, TransactionError};
 const LENDERS_FOLLOW_WITHIN: Duration = Duration::from_millis(100);
 
 impl SliceRequest<'_> {
-    /// Aborts a transaction that is not prepared here, which is enough to keep it from committing anywhere.
-    pub async fn abort_unprepared(&self, transaction: TransactionId, reason: TransactionError) -> Result<()> {
+    /// Aborts a transaction that is not prepared here, which is enough to keep it from committing
+    /// anywhere.
+    pub async fn abort_unprepared(
+        &self,
+        transaction: TransactionId,
+        reason: TransactionError,
+    ) -> Result<()> {
         let ticket = {
             let mut state = self.primary()?;
-            if state.transactions.open.get(&transaction).is_none_or(|record| record.prepared.is_some()) {
+            if state
+                .transactions
+                .open
+                .get(&transaction)
+                .is_none_or(|record| record.prepared.is_some())
+            {
                 return Ok(());
             }
             assert!(
@@ -67,9 +78,9 @@ impl SliceRequest<'_> {
     /// Logs the outcome if this copy is still the acting primary. Otherwise its successor finds the
     /// transaction and resolves it.
     pub fn resolve_if_acting(&self, transaction: TransactionId, outcome: Outcome) {
-        _ = self
-            .primary()
-            .and_then(|mut state| self.log_outcome(&mut state, transaction, outcome, Watermark::default()));
+        _ = self.primary().and_then(|mut state| {
+            self.log_outcome(&mut state, transaction, outcome, Watermark::default())
+        });
     }
 
     fn log_outcome(

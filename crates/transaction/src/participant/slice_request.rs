@@ -52,7 +52,11 @@ impl Blocked {
     }
 
     /// Wakes only when `next` moves, so that a queue is woken one waiter at a time.
-    pub fn behind(state: &mut SliceState, next: TransactionId, mut blockers: Vec<Blocker>) -> Blocked {
+    pub fn behind(
+        state: &mut SliceState,
+        next: TransactionId,
+        mut blockers: Vec<Blocker>,
+    ) -> Blocked {
         blockers.sort();
         blockers.dedup();
         Blocked { blockers, change: state.watch(next) }
@@ -64,7 +68,8 @@ impl Blocked {
         if Instant::now() >= until {
             return Some(Answer::Waiting(self.blockers));
         }
-        // Running out of time here leads to one more try, so the blockers that are reported are fresh.
+        // Running out of time here leads to one more try, so the blockers that are reported are
+        // fresh.
         _ = timeout_at(until, self.change.changed()).await;
         None
     }
@@ -82,7 +87,10 @@ impl<'p> SliceRequest<'p> {
     }
 
     pub fn try_other_copy(&self) -> TransactionError {
-        TransactionError::TryOtherCopy { slice: self.slice, worker: self.participant.0.member.worker }
+        TransactionError::TryOtherCopy {
+            slice: self.slice,
+            worker: self.participant.0.member.worker,
+        }
     }
 
     pub fn explain(&self, error: StorageError) -> TransactionError {
@@ -97,7 +105,10 @@ impl<'p> SliceRequest<'p> {
         self.copy.current(self.epoch).map_err(|_| self.try_other_copy())
     }
 
-    pub async fn replicated(&self, wait: impl Future<Output = Result<(), NotPrimary>>) -> Result<()> {
+    pub async fn replicated(
+        &self,
+        wait: impl Future<Output = Result<(), NotPrimary>>,
+    ) -> Result<()> {
         self.with_timeout(wait).await?.map_err(|_| self.try_other_copy())
     }
 
@@ -125,7 +136,9 @@ impl<'p> SliceRequest<'p> {
 
     /// Waits until the log can take new rows.
     pub async fn room(&self) -> Result<()> {
-        self.with_timeout(self.copy.wait_for_room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
+        self.with_timeout(self.copy.wait_for_room())
+            .await?
+            .map_err(|full| TransactionError::DiskFull(full.0))
     }
 
     /// Fails a large write early enough that small ones never find the disk full.
@@ -135,18 +148,22 @@ impl<'p> SliceRequest<'p> {
             .map_err(|full| TransactionError::DiskFull(full.0))
     }
 
-    /// A write that a full disk has refused is sent again if the slice carries on without that disk.
+    /// A write that a full disk has refused is sent again if the slice carries on without that
+    /// disk.
     pub async fn retry_if_disk_fails_over(&self, written: Result<Answer>) -> Result<Answer> {
         let Err(TransactionError::DiskFull(worker)) = written else { return written };
-        match Box::pin(self.with_timeout(understudy_fallback::fail_over_from(self.copy, DiskFull(worker))))
-            .await?
+        match Box::pin(
+            self.with_timeout(understudy_fallback::fail_over_from(self.copy, DiskFull(worker))),
+        )
+        .await?
         {
             Ok(()) => Err(self.try_other_copy()),
             Err(_) => written,
         }
     }
 
-    /// Runs work that may read segments: here if there is little of it, and otherwise on another thread.
+    /// Runs work that may read segments: here if there is little of it, and otherwise on another
+    /// thread.
     pub async fn read<T: Send + 'static>(
         &self,
         is_small: bool,

@@ -29,7 +29,8 @@ pub struct SliceState {
     pub(super) rows: SliceRows,
     pub(super) locks: Locks,
     pub(super) transactions: TransactionTable,
-    /// For each transaction that somebody is waiting for. Dropping a sender wakes its waiters. Not replicated.
+    /// For each transaction that somebody is waiting for. Dropping a sender wakes its waiters. Not
+    /// replicated.
     awaited: BTreeMap<TransactionId, watch::Sender<()>>,
 }
 
@@ -110,7 +111,8 @@ impl SliceState {
         self.transactions.open.keys().copied()
     }
 
-    /// How many transactions the slice keeps an individual record of, though they are not open here.
+    /// How many transactions the slice keeps an individual record of, though they are not open
+    /// here.
     pub fn remembered_transactions(&self) -> u64 {
         self.transactions.remembered()
     }
@@ -149,7 +151,9 @@ impl SliceState {
                 self.locks.release(transaction, Some(call));
             }
             Step::Write { number, changes, without_key_locks, prepare, lenders, read_set } => {
-                self.transactions.read_sets.extend(read_set.map(|read_set| (transaction, read_set)));
+                self.transactions
+                    .read_sets
+                    .extend(read_set.map(|read_set| (transaction, read_set)));
                 self.transactions
                     .bulk_writers
                     .extend(without_key_locks.into_iter().map(|table| (table, transaction)));
@@ -167,10 +171,13 @@ impl SliceState {
                 (record.last_request, record.first_live_statement) = (number, next);
                 self.rows.apply(&Change::Undo { transaction, from });
             }
-            Step::MustAbort(reason) => _ = self.transactions.must_abort.entry(transaction).or_insert(reason),
+            Step::MustAbort(reason) => {
+                _ = self.transactions.must_abort.entry(transaction).or_insert(reason)
+            }
             Step::Resolve { outcome, watermark } => {
                 if let Outcome::Committed(timestamp) = outcome {
-                    // The simulator learns from this line what became of a commit whose client was not told.
+                    // The simulator learns from this line what became of a commit whose client was
+                    // not told.
                     tracing::trace!(%transaction, committed_at = timestamp.0);
                 }
                 self.rows.apply(&Change::Resolve { transaction, outcome });
@@ -212,7 +219,9 @@ impl Machine for SliceState {
 
     fn files_of_entry(entry: &Entry) -> Vec<FilePath> {
         match &entry.0 {
-            Body::Housekeeping(change) | Body::Transaction(_, Step::Bulk { change, .. }) => change.files(),
+            Body::Housekeeping(change) | Body::Transaction(_, Step::Bulk { change, .. }) => {
+                change.files()
+            }
             Body::Transaction(..) => Vec::new(),
         }
     }
@@ -237,7 +246,11 @@ impl Machine for SliceState {
         codec::encode(&(Bytes::from(snapshot.rows.encode()), snapshot.locks, snapshot.transactions))
     }
 
-    fn restore(store: &Arc<Store>, slice: SliceId, encoded: Bytes) -> Result<SliceState, MachineError> {
+    fn restore(
+        store: &Arc<Store>,
+        slice: SliceId,
+        encoded: Bytes,
+    ) -> Result<SliceState, MachineError> {
         let (rows, locks, transactions): (Bytes, _, _) = codec::decode(&encoded)?;
         Ok(SliceState {
             rows: SliceRows::restore(store.clone(), slice, &rows)?,

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;
-use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId, Watermark};
+use understudy_placement::{
+    GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId, Watermark,
+};
 use understudy_rows::TableId;
 
 use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
@@ -52,7 +54,8 @@ struct Finished {
 impl Finished {
     fn has_passed(&self, transaction: TransactionId) -> bool {
         transaction.incarnation < self.incarnation
-            || (transaction.incarnation == self.incarnation && self.watermark.covers(transaction.sequence))
+            || (transaction.incarnation == self.incarnation
+                && self.watermark.covers(transaction.sequence))
     }
 }
 
@@ -63,7 +66,8 @@ impl TransactionTable {
                 || (transaction.incarnation == finished.incarnation
                     && finished.above.contains(transaction.sequence))
         };
-        !self.open.contains_key(&transaction) && self.finished.get(&transaction.gateway).is_some_and(listed)
+        !self.open.contains_key(&transaction)
+            && self.finished.get(&transaction.gateway).is_some_and(listed)
     }
 
     /// Fails if the transaction can do nothing more here.
@@ -78,7 +82,11 @@ impl TransactionTable {
     /// Whether the request has yet to be logged. One that has is answered again from the state.
     pub fn is_new(&self, slice: SliceId, caller: &Caller) -> Result<bool> {
         self.require_live(slice, caller.transaction)?;
-        let last = self.open.get(&caller.transaction).map(|record| record.last_request).unwrap_or_default();
+        let last = self
+            .open
+            .get(&caller.transaction)
+            .map(|record| record.last_request)
+            .unwrap_or_default();
         if last < caller.after {
             return Err(TransactionError::Lost(slice));
         }
@@ -111,7 +119,9 @@ impl TransactionTable {
     /// Tells those who borrowed from a transaction what became of it.
     pub fn end_loans(&mut self, lender: TransactionId, outcome: Outcome) {
         for (&borrower, record) in &mut self.open {
-            let Some(nth) = record.lenders.iter().position(|other| *other == lender) else { continue };
+            let Some(nth) = record.lenders.iter().position(|other| *other == lender) else {
+                continue;
+            };
             record.lenders.remove(nth);
             if outcome == Outcome::Aborted {
                 probe!("transaction: a lender aborts");

@@ -44,7 +44,11 @@ pub fn coarsen(read_set: &ReadSet) -> ReadSet {
 impl<'p> SliceRequest<'p> {
     /// Finishes a prepare that has been logged on a slice with read sets. Gives an answer if the
     /// request must be sent again.
-    pub async fn validate_prepare(&self, request: &WriteRequest, until: Instant) -> Result<Option<Answer>> {
+    pub async fn validate_prepare(
+        &self,
+        request: &WriteRequest,
+        until: Instant,
+    ) -> Result<Option<Answer>> {
         if !self.host().planted(Bug::IgnoreReadSets) {
             self.abort_invalidated_readers(&request.caller).await?;
         }
@@ -73,8 +77,11 @@ impl<'p> SliceRequest<'p> {
         let mut candidates = Vec::new();
         {
             let state = self.state_with(writer)?;
-            let others =
-                state.transactions.read_sets.iter().filter(|(reader, _)| **reader != writer.transaction);
+            let others = state
+                .transactions
+                .read_sets
+                .iter()
+                .filter(|(reader, _)| **reader != writer.transaction);
             for (&reader, read_set) in others {
                 for (table, filters) in &read_set.tables {
                     if state.rows.writers(table.id).contains(&writer.transaction) {
@@ -101,7 +108,9 @@ impl<'p> SliceRequest<'p> {
                     continue;
                 }
                 // If the reader's prepare is still waiting here, this tells it why it has failed.
-                state.append_lazily(Step::MustAbort(TransactionError::Conflict { table }).of(reader));
+                state.append_lazily(
+                    Step::MustAbort(TransactionError::Conflict { table }).of(reader),
+                );
             }
             self.force_outcome(reader).await?;
         }
@@ -109,20 +118,26 @@ impl<'p> SliceRequest<'p> {
     }
 
     /// Fails if a commit has changed what `reader` read. Gives the prepared transactions that may.
-    async fn earlier_writers(&self, reader: &Caller, read_set: &ReadSet) -> Result<BTreeSet<TransactionId>> {
+    async fn earlier_writers(
+        &self,
+        reader: &Caller,
+        read_set: &ReadSet,
+    ) -> Result<BTreeSet<TransactionId>> {
         let mut writers = BTreeSet::new();
         for (table, filters) in &read_set.tables {
             let view = {
                 let state = self.state_with(reader)?;
-                let is_prepared =
-                    |other| other != reader.transaction && state.transactions.prepared(other).is_some();
+                let is_prepared = |other| {
+                    other != reader.transaction && state.transactions.prepared(other).is_some()
+                };
                 state.rows.view(table.clone(), END_OF_TIME, None, is_prepared)
             };
             let view = view.map_err(|error| self.explain(error))?;
             let (committed, read, snapshot) = (view.clone(), filters.clone(), read_set.snapshot);
             let changed = move || {
-                read.iter()
-                    .try_fold(false, |changed, filter| Ok(changed || committed.changed(filter, snapshot)?))
+                read.iter().try_fold(false, |changed, filter| {
+                    Ok(changed || committed.changed(filter, snapshot)?)
+                })
             };
             if self.read(false, changed).await? {
                 return Err(TransactionError::Conflict { table: table.id });
@@ -133,9 +148,14 @@ impl<'p> SliceRequest<'p> {
     }
 
     /// The transactions that `view` watches, and that have changed a row which passes some filter.
-    async fn writers_among(&self, view: TableView, filters: Vec<Filter>) -> Result<Vec<TransactionId>> {
-        let search =
-            move || filters.iter().map(|filter| view.undecided(filter)).collect::<Result<Vec<_>, _>>();
+    async fn writers_among(
+        &self,
+        view: TableView,
+        filters: Vec<Filter>,
+    ) -> Result<Vec<TransactionId>> {
+        let search = move || {
+            filters.iter().map(|filter| view.undecided(filter)).collect::<Result<Vec<_>, _>>()
+        };
         Ok(self.read(false, search).await?.concat())
     }
 
@@ -143,6 +163,10 @@ impl<'p> SliceRequest<'p> {
     /// since have been given the other's log.
     fn state_with(&self, caller: &Caller) -> Result<Primary<'p, SliceState>> {
         let state = self.primary()?;
-        if state.transactions.is_new(self.slice, caller)? { Err(self.try_other_copy()) } else { Ok(state) }
+        if state.transactions.is_new(self.slice, caller)? {
+            Err(self.try_other_copy())
+        } else {
+            Ok(state)
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Serving small writes, prepares and undos.
 //!
-//! A write replaces rows that its transaction has locked. The one thing that it may still have to wait for is
-//! another's range that a new row would enter.
+//! A write replaces rows that its transaction has locked. The one thing that it may still have to
+//! wait for is another's range that a new row would enter.
 
 use std::time::Duration;
 
@@ -39,10 +39,13 @@ impl SliceRequest<'_> {
                 }
             }
         }
-        let writes = request.edits.iter().map(|(table, edits)| Write::edits(table.clone(), edits.clone()));
-        let mut writes = writes.collect::<Result<Vec<_>, _>>().map_err(|error| self.explain(error))?;
-        let look_up =
-            |loan: &Loan| Lookup::new(loan.table.clone(), &Vec::from_iter(loan.rows.keys().cloned()));
+        let writes =
+            request.edits.iter().map(|(table, edits)| Write::edits(table.clone(), edits.clone()));
+        let mut writes =
+            writes.collect::<Result<Vec<_>, _>>().map_err(|error| self.explain(error))?;
+        let look_up = |loan: &Loan| {
+            Lookup::new(loan.table.clone(), &Vec::from_iter(loan.rows.keys().cloned()))
+        };
         let mut lookups: Vec<_> = request.loans.iter().map(look_up).collect();
         let (ticket, meets_read_sets) = loop {
             match self.try_write(&request, &mut writes, &mut lookups)? {
@@ -105,7 +108,10 @@ impl SliceRequest<'_> {
         let WriteRequest { caller, ref edits, prepare, ref loans, ref read_set } = *request;
         let mut state = self.primary()?;
         if !state.transactions.is_new(self.slice, &caller)? {
-            return Ok(StepResult::Done((state.ticket(), !state.transactions.read_sets.is_empty())));
+            return Ok(StepResult::Done((
+                state.ticket(),
+                !state.transactions.read_sets.is_empty(),
+            )));
         }
         let (mut blockers, mut without_key_locks) = (Vec::new(), Vec::new());
         let mut lenders = Vec::new();
@@ -118,9 +124,9 @@ impl SliceRequest<'_> {
         lenders.dedup();
         for (table, edits) in edits {
             let loan = loans.iter().find(|loan| loan.table.id == table.id);
-            let key_locked = edits
-                .iter()
-                .filter(|(_, edit)| has_key_lock(&state, &caller, table, edit, loan, &mut blockers));
+            let key_locked = edits.iter().filter(|(_, edit)| {
+                has_key_lock(&state, &caller, table, edit, loan, &mut blockers)
+            });
             if key_locked.count() < edits.len() {
                 without_key_locks.push(table.id);
             }
@@ -154,8 +160,14 @@ impl SliceRequest<'_> {
         }
         note_loans(&lenders, caller.transaction);
         let read_set = read_set.as_ref().map(coarsen);
-        let step =
-            Step::Write { number: caller.number, changes, without_key_locks, prepare, lenders, read_set };
+        let step = Step::Write {
+            number: caller.number,
+            changes,
+            without_key_locks,
+            prepare,
+            lenders,
+            read_set,
+        };
         let ticket = state.append(step.of(caller.transaction));
         Ok(StepResult::Done((ticket, !state.transactions.read_sets.is_empty())))
     }
@@ -166,7 +178,9 @@ impl SliceRequest<'_> {
             let mut state = self.primary()?;
             if state.transactions.is_new(self.slice, &caller)? {
                 probe!("transaction: rows are undone");
-                state.append(Step::Undo { number: caller.number, from, next }.of(caller.transaction));
+                state.append(
+                    Step::Undo { number: caller.number, from, next }.of(caller.transaction),
+                );
             }
             state.ticket()
         };

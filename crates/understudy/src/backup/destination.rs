@@ -28,7 +28,9 @@ impl Destination {
         fs::create_dir_all(&root).at(&root)?;
         let was_empty = require_vacant(&root)?;
         let path = root.join(UNFINISHED).join(LOCK);
-        let lock = fs::create_dir_all(root.join(UNFINISHED)).and_then(|()| File::create(&path)).at(&root)?;
+        let lock = fs::create_dir_all(root.join(UNFINISHED))
+            .and_then(|()| File::create(&path))
+            .at(&root)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(BackupError::InUse(root)),
@@ -50,7 +52,8 @@ impl Destination {
             .and_then(|is_complete| if is_complete { Ok(()) } else { remove_saved(&self.root) })
             .and_then(|()| fs::remove_dir_all(self.root.join(UNFINISHED)));
         if let Err(error) = removed {
-            tracing::warn!(%error, path = %self.root.display(), "unfinished files are left in a backup");
+            tracing::warn!(%error, path = %self.root.display(), "unfinished files are left in a \
+                backup");
         }
     }
 }
@@ -60,7 +63,8 @@ impl Drop for Destination {
     fn drop(&mut self) {
         if let Some(lock) = self.lock.take() {
             let root = self.root.clone();
-            _ = std::thread::Builder::new().spawn(|| Destination { root, lock: Some(lock) }.close());
+            _ = std::thread::Builder::new()
+                .spawn(|| Destination { root, lock: Some(lock) }.close());
         }
     }
 }
@@ -68,10 +72,13 @@ impl Drop for Destination {
 /// Fails if `root` holds anything but the remains of a backup. Says whether it is empty.
 fn require_vacant(root: &Path) -> Result<bool> {
     let names = |directory: &Path| -> io::Result<Vec<String>> {
-        fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
     };
     let entries = names(root).at(root)?;
-    let is_ours = |name: &String| [TABLES, UNFINISHED, manifest::TEMPORARY_NAME].contains(&name.as_str());
+    let is_ours =
+        |name: &String| [TABLES, UNFINISHED, manifest::TEMPORARY_NAME].contains(&name.as_str());
     let is_unfinished = |name: &String| name == LOCK || u64::from_str_radix(name, 16).is_ok();
     let holds_remains = entries.iter().all(is_ours)
         && names(&root.join(UNFINISHED)).is_ok_and(|files| files.iter().all(is_unfinished));

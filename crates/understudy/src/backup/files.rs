@@ -1,7 +1,8 @@
 //! A worker's part: one slice of a table into a Parquet file, or one file into a table.
 //!
-//! The files are for other tools too. They have the columns' names and plain Parquet types, and no hidden row id,
-//! which a restore makes anew. Parquet's interval is too coarse, so one is stored as its three parts.
+//! The files are for other tools too. They have the columns' names and plain Parquet types, and no
+//! hidden row id, which a restore makes anew. Parquet's interval is too coarse, so one is stored as
+//! its three parts.
 
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
@@ -11,8 +12,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, RecordBatch, StructArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema,
-    SchemaRef,
+    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    Schema, SchemaRef,
 };
 use arrow::error::ArrowError;
 use parquet::arrow::ArrowWriter;
@@ -67,7 +68,10 @@ impl FileWork {
     }
 
     /// Describes the file, if there is one.
-    pub async fn run(&self, FileTask { path, columns, direction }: FileTask) -> Result<Option<Summary>> {
+    pub async fn run(
+        &self,
+        FileTask { path, columns, direction }: FileTask,
+    ) -> Result<Option<Summary>> {
         let (_turn, worker) = (self.turns.acquire().await, self.worker.clone());
         match direction {
             Direction::Write { slice, epoch, view, even_if_empty } => {
@@ -75,10 +79,13 @@ impl FileWork {
                 let view = worker.open_view(slice, epoch, view, columns.table.clone(), &all).await;
                 let view = view.map_err(unreadable)?;
                 aside(move || {
-                    let positions: Vec<_> = columns.saved.iter().map(|(position, _)| *position).collect();
+                    let positions: Vec<_> =
+                        columns.saved.iter().map(|(position, _)| *position).collect();
                     let batches = view.scan(&positions, &all);
                     let mut batches = batches
-                        .map(|batch| batch.map_err(|error| unreadable(worker.scan_failed(slice, error))))
+                        .map(|batch| {
+                            batch.map_err(|error| unreadable(worker.scan_failed(slice, error)))
+                        })
                         .peekable();
                     (even_if_empty || batches.peek().is_some())
                         .then(|| write(&path, &columns, batches))
@@ -91,8 +98,12 @@ impl FileWork {
                 let summary = expected.clone();
                 let reading = aside(move || read(&path, &columns, &summary, &sender));
                 let writing = async move {
-                    let mut writer =
-                        BulkWriter::new(worker.host().clone(), worker.council().clone(), grant, BUFFER_BYTES);
+                    let mut writer = BulkWriter::new(
+                        worker.host().clone(),
+                        worker.council().clone(),
+                        grant,
+                        BUFFER_BYTES,
+                    );
                     while let Some(batch) = batches.recv().await {
                         writer.write(BulkAction::Insert, batch).await?;
                     }
@@ -101,9 +112,10 @@ impl FileWork {
                 let (read, written) = tokio::join!(reading, writing);
                 match (written.map_err(database_error)?, read?) {
                     (rows, ()) if rows == expected.rows => Ok(Some(expected)),
-                    (rows, ()) => {
-                        Err(database_error(format!("{rows} of a file's {} rows arrived", expected.rows)))
-                    }
+                    (rows, ()) => Err(database_error(format!(
+                        "{rows} of a file's {} rows arrived",
+                        expected.rows
+                    ))),
                 }
             }
         }
@@ -122,9 +134,11 @@ fn write(
     columns: &Columns,
     batches: impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<Summary> {
-    let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    let options =
-        ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
+    let properties =
+        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    let options = ArrowWriterOptions::new()
+        .with_properties(properties.build())
+        .with_skip_arrow_metadata(true);
     let file = File::options().write(true).create_new(true).mode(0o600).open(path).at(path)?;
     let schema = columns.schema();
     let mut writer = ArrowWriter::try_new_with_options(&file, schema.clone(), options).at(path)?;
@@ -138,7 +152,8 @@ fn write(
             .at(path)?;
         if writer.memory_size() > BUFFER_BYTES {
             writer.flush().at(path)?;
-            // A backup that has ended or failed takes its unfinished files away, which is the word to stop.
+            // A backup that has ended or failed takes its unfinished files away, which is the word
+            // to stop.
             std::fs::metadata(path).at(path)?;
         }
         rows += batch.num_rows() as u64;
@@ -149,12 +164,18 @@ fn write(
 }
 
 /// Nothing is decoded until the whole file has matched its checksum.
-fn read(path: &Path, columns: &Columns, expected: &Summary, rows: &mpsc::Sender<RecordBatch>) -> Result<()> {
+fn read(
+    path: &Path,
+    columns: &Columns,
+    expected: &Summary,
+    rows: &mpsc::Sender<RecordBatch>,
+) -> Result<()> {
     if Summary::of(path, expected.rows)? != *expected {
         return Err(damaged(path, "does not match its checksum"));
     }
     let options = ArrowReaderOptions::new().with_schema(columns.schema());
-    let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(File::open(path).at(path)?, options);
+    let reader =
+        ParquetRecordBatchReaderBuilder::try_new_with_options(File::open(path).at(path)?, options);
     for batch in reader.at(path)?.with_batch_size(BATCH_ROWS).build().at(path)? {
         let whole = batch.and_then(|batch| columns.whole_rows(&batch)).at(path)?;
         if rows.blocking_send(whole).is_err() {
@@ -167,8 +188,15 @@ fn read(path: &Path, columns: &Columns, expected: &Summary, rows: &mpsc::Sender<
 impl Columns {
     pub fn of(table: &NamedTable) -> Columns {
         // Parquet cannot count the rows of a table with no columns, so that one keeps its row ids.
-        let saved = table.columns.iter().enumerate().filter(|(_, it)| !it.hidden || table.columns.len() == 1);
-        Columns { table: table.shape.clone(), saved: saved.map(|(at, it)| (at, it.name.clone())).collect() }
+        let saved = table
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| !it.hidden || table.columns.len() == 1);
+        Columns {
+            table: table.shape.clone(),
+            saved: saved.map(|(at, it)| (at, it.name.clone())).collect(),
+        }
     }
 
     fn schema(&self) -> SchemaRef {
@@ -176,7 +204,9 @@ impl Columns {
             let stored = match self.table.columns[*position].column_type {
                 ColumnType::Interval => DataType::Struct(interval_parts()),
                 // Parquet allows no scale below zero or beyond the precision.
-                ColumnType::Numeric { precision, scale } if !(0..=precision as i8).contains(&scale) => {
+                ColumnType::Numeric { precision, scale }
+                    if !(0..=precision as i8).contains(&scale) =>
+                {
                     DataType::Decimal128(38, scale.max(0))
                 }
                 other => other.arrow(),
@@ -198,7 +228,8 @@ impl Columns {
 }
 
 fn interval_parts() -> Fields {
-    let parts = [("months", DataType::Int32), ("days", DataType::Int32), ("nanoseconds", DataType::Int64)];
+    let parts =
+        [("months", DataType::Int32), ("days", DataType::Int32), ("nanoseconds", DataType::Int64)];
     parts.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).collect()
 }
 
@@ -213,8 +244,9 @@ fn convert(array: &ArrayRef, to: &DataType) -> std::result::Result<ArrayRef, Arr
     } else if let Some(parts) = array.as_struct_opt() {
         let [months, days] = [0, 1].map(|part| parts.column(part).as_primitive::<Int32Type>());
         let nanoseconds = parts.column(2).as_primitive::<Int64Type>();
-        let interval =
-            |row| IntervalMonthDayNano::new(months.value(row), days.value(row), nanoseconds.value(row));
+        let interval = |row| {
+            IntervalMonthDayNano::new(months.value(row), days.value(row), nanoseconds.value(row))
+        };
         Ok(Arc::new(IntervalMonthDayNanoArray::new(
             (0..array.len()).map(interval).collect(),
             array.nulls().cloned(),

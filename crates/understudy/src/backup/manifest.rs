@@ -1,4 +1,5 @@
-//! The file that makes a directory a backup. It vouches for every other file, and a checksum vouches for it.
+//! The file that makes a directory a backup. It vouches for every other file, and a checksum
+//! vouches for it.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
@@ -56,14 +57,22 @@ impl Manifest {
             taken_at: humantime::format_rfc3339_seconds(std::time::SystemTime::now()).to_string(),
             tables: Vec::new(),
             next_id: image.next_id,
-            catalog: image.entries.into_iter().map(|(key, value)| (key, BASE64.encode(value))).collect(),
+            catalog: image
+                .entries
+                .into_iter()
+                .map(|(key, value)| (key, BASE64.encode(value)))
+                .collect(),
         }
     }
 
     pub fn image(&self, directory: &Path) -> Result<Image> {
-        let entry =
-            |(key, value): &(String, String)| Ok((key.clone(), BASE64.decode(value).at(directory)?.into()));
-        Ok(Image { entries: self.catalog.iter().map(entry).collect::<Result<_>>()?, next_id: self.next_id })
+        let entry = |(key, value): &(String, String)| {
+            Ok((key.clone(), BASE64.decode(value).at(directory)?.into()))
+        };
+        Ok(Image {
+            entries: self.catalog.iter().map(entry).collect::<Result<_>>()?,
+            next_id: self.next_id,
+        })
     }
 
     /// Only its owner may read it, because the catalog holds the verifiers of passwords.
@@ -71,7 +80,8 @@ impl Manifest {
         let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
         let temporary = directory.join(TEMPORARY_NAME);
         let write = || {
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(&temporary)?;
+            let mut file =
+                File::options().write(true).create_new(true).mode(0o600).open(&temporary)?;
             file.write_all(&serde_json::to_vec_pretty(&sealed)?)?;
             file.sync_all()?;
             fs::rename(&temporary, directory.join(NAME))?;
@@ -90,7 +100,8 @@ impl Manifest {
             read => read.at(&path),
         }?;
         let unreadable = |error| damaged(&path, format!("is unreadable: {error}"));
-        let sealed: Sealed<serde_json::Value> = serde_json::from_slice(&text).map_err(unreadable)?;
+        let sealed: Sealed<serde_json::Value> =
+            serde_json::from_slice(&text).map_err(unreadable)?;
         if sealed.format != FORMAT {
             return Err(BackupError::Format(sealed.format));
         }

@@ -5,9 +5,10 @@
 //! tables/SCHEMA.TABLE/slice-N.parquet    one slice's rows of one table
 //! ```
 //!
-//! A gateway holds the transaction and hands out the work, and the workers read and write the files, so every
-//! machine must see the backup at the same path. The manifest is written last: a directory without one is not a
-//! backup. A restore is one transaction, so it leaves everything or nothing.
+//! A gateway holds the transaction and hands out the work, and the workers read and write the
+//! files, so every machine must see the backup at the same path. The manifest is written last: a
+//! directory without one is not a backup. A restore is one transaction, so it leaves everything or
+//! nothing.
 
 mod destination;
 mod files;
@@ -42,9 +43,11 @@ pub enum BackupError {
     Incomplete(PathBuf),
     #[error("the backup is damaged: {} {flaw}", path.display())]
     Damaged { path: PathBuf, flaw: String },
-    #[error("the backup has format {0}, and this version reads only format {expected}", expected = manifest::FORMAT)]
+    #[error("the backup has format {0}, and this version reads only format \
+             {expected}", expected = manifest::FORMAT)]
     Format(u32),
-    #[error("cannot use {}: {reason} (every machine must see the backup at the same path)", path.display())]
+    #[error("cannot use {}: {reason} (every machine must see the backup at the same \
+             path)", path.display())]
     File { path: PathBuf, reason: String },
     #[error("{0}")]
     Unavailable(String),
@@ -72,7 +75,8 @@ impl<T, E: std::fmt::Display> At<T> for std::result::Result<T, E> {
     }
 }
 
-/// On a thread of its own, of low priority: files may be on a slow or hung mount, which must hold up nothing else.
+/// On a thread of its own, of low priority: files may be on a slow or hung mount, which must hold
+/// up nothing else.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     let run = move || {
@@ -111,12 +115,18 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn new(send_task: SendFileTask) -> Jobs {
-        Jobs { send_task, turn: Default::default(), progress: Mutex::default(), last_asked: Mutex::default() }
+        Jobs {
+            send_task,
+            turn: Default::default(),
+            progress: Mutex::default(),
+            last_asked: Mutex::default(),
+        }
     }
 
     pub async fn run(&self, database: &Database, job: Job) -> Result<Progress> {
         let _turn = self.turn.try_lock().map_err(|_| BackupError::Busy)?;
-        (*self.progress.lock(), *self.last_asked.lock()) = (Progress::default(), Some(Instant::now()));
+        (*self.progress.lock(), *self.last_asked.lock()) =
+            (Progress::default(), Some(Instant::now()));
         let abandoned = async {
             while self.last_asked.lock().is_some_and(|asked| asked.elapsed() < ABANDONED_AFTER) {
                 tokio::time::sleep(Duration::from_secs(1)).await;
@@ -125,7 +135,9 @@ impl Jobs {
         let work = async {
             match &job {
                 Job::Backup(to) => saving::run(database, to, self.send_task, &self.progress).await,
-                Job::Restore(from) => restoring::run(database, from, self.send_task, &self.progress).await,
+                Job::Restore(from) => {
+                    restoring::run(database, from, self.send_task, &self.progress).await
+                }
             }
         };
         let outcome = tokio::select! {

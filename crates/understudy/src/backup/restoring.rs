@@ -1,7 +1,8 @@
 //! A restore, as its gateway runs it.
 //!
-//! The files are dealt out to the workers, which send each row to the slice where it now belongs. Nobody knows how
-//! far a lost worker had got, so its table is rolled back and read again by the others.
+//! The files are dealt out to the workers, which send each row to the slice where it now belongs.
+//! Nobody knows how far a lost worker had got, so its table is rolled back and read again by the
+//! others.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -30,22 +31,30 @@ pub async fn run(
 
     let mut lost = BTreeSet::new();
     for table in &tables {
-        let saved = manifest.tables.iter().find(|it| (&it.schema, &it.name) == (&table.schema, &table.name));
-        let saved = saved.ok_or_else(|| damaged(from, format!("lists no files for {}", table.name)))?;
+        let saved = manifest
+            .tables
+            .iter()
+            .find(|it| (&it.schema, &it.name) == (&table.schema, &table.name));
+        let saved =
+            saved.ok_or_else(|| damaged(from, format!("lists no files for {}", table.name)))?;
         transaction.next_statement().await.map_err(database_error)?;
         let (before, progress_before) = (transaction.savepoint(), *progress.lock());
         loop {
             let grant = transaction.bulk_grant(&table.shape).await.map_err(database_error)?;
             let readers = readers(database, &lost)?;
-            let reads =
-                saved.files.iter().zip(readers.into_iter().cycle()).map(|((file, summary), worker)| {
-                    let direction = Direction::Read { expected: summary.clone(), grant: grant.clone() };
-                    let task = FileTask { path: from.join(file), columns: Columns::of(table), direction };
+            let reads = saved.files.iter().zip(readers.into_iter().cycle()).map(
+                |((file, summary), worker)| {
+                    let direction =
+                        Direction::Read { expected: summary.clone(), grant: grant.clone() };
+                    let task =
+                        FileTask { path: from.join(file), columns: Columns::of(table), direction };
                     async move {
                         let read = send_task(database.host(), worker, task).await;
-                        read.map(|file| progress.lock().count(file.as_ref())).map_err(|error| (worker, error))
+                        read.map(|file| progress.lock().count(file.as_ref()))
+                            .map_err(|error| (worker, error))
                     }
-                });
+                },
+            );
             match try_join_all(reads).await {
                 Ok(_) => break,
                 Err((worker, BackupError::Unavailable(_))) => lost.insert(worker),

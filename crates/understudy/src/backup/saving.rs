@@ -1,8 +1,8 @@
 //! A backup, as its gateway runs it.
 //!
-//! Either copy of a slice can write its file, so a dead worker costs only time. A worker writes under a name of its
-//! own in `unfinished/`, and the gateway moves the file into place: one that was given up on can finish late and
-//! disturb nothing.
+//! Either copy of a slice can write its file, so a dead worker costs only time. A worker writes
+//! under a name of its own in `unfinished/`, and the gateway moves the file into place: one that
+//! was given up on can finish late and disturb nothing.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -19,7 +19,8 @@ use super::files::{Columns, Direction};
 use super::manifest::{Manifest, SavedTable, Summary};
 use super::{At, BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
-/// A slice is given up when each copy has been tried twice, and for as long as a statement waits for a failover.
+/// A slice is given up when each copy has been tried twice, and for as long as a statement waits
+/// for a failover.
 const ATTEMPTS: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
@@ -60,7 +61,8 @@ async fn save_tables(
 
     let unfinished = to.join(UNFINISHED);
     for (position, table) in tables.iter().enumerate() {
-        let directory = Path::new(TABLES).join(directory_name(&table.schema, &table.name, position));
+        let directory =
+            Path::new(TABLES).join(directory_name(&table.schema, &table.name, position));
         let save = async |slice: SliceId| {
             let saved = save_slice(database, send_task, table, slice, &view, &unfinished).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
@@ -69,8 +71,13 @@ async fn save_tables(
         };
         let saved = try_join_all(layout.slices().iter().map(|slice| save(slice.id))).await?;
         let root = to.to_owned();
-        let files = aside(move || move_into_place(&root, &directory, saved.into_iter().flatten())).await?;
-        manifest.tables.push(SavedTable { schema: table.schema.clone(), name: table.name.clone(), files });
+        let files =
+            aside(move || move_into_place(&root, &directory, saved.into_iter().flatten())).await?;
+        manifest.tables.push(SavedTable {
+            schema: table.schema.clone(),
+            name: table.name.clone(),
+            files,
+        });
     }
     Ok(manifest)
 }
@@ -90,8 +97,12 @@ async fn save_slice(
         let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
         let path = directory.join(format!("{:016x}", host.random()));
         // Even an empty table gets one file, which shows its columns.
-        let direction =
-            Direction::Write { slice, epoch: roles.epoch, view: view.clone(), even_if_empty: slice.0 == 0 };
+        let direction = Direction::Write {
+            slice,
+            epoch: roles.epoch,
+            view: view.clone(),
+            even_if_empty: slice.0 == 0,
+        };
         let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
         attempt += 1;
         match send_task(host, worker, task).await {
@@ -122,8 +133,8 @@ fn sync(directory: &Path) -> Result<()> {
     File::open(directory).and_then(|directory| directory.sync_all()).at(directory)
 }
 
-/// `SCHEMA.TABLE`. If escaping makes that too long for a file system, it is cut short, and the table's
-/// position in the backup keeps it unique.
+/// `SCHEMA.TABLE`. If escaping makes that too long for a file system, it is cut short, and the
+/// table's position in the backup keeps it unique.
 fn directory_name(schema: &str, table: &str, position: usize) -> String {
     const MAX_BYTES: usize = 200;
     let name = format!("{}.{}", escape(schema), escape(table));

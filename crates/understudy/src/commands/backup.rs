@@ -1,4 +1,5 @@
-//! `understudy backup` and `understudy restore`: start the job on a gateway, and show how it is going.
+//! `understudy backup` and `understudy restore`: start the job on a gateway, and show how it is
+//! going.
 
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
@@ -31,7 +32,12 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
             bar.set_position(progress.files);
             bar.set_message(amount(progress));
             if !std::io::stderr().is_terminal() && last_line.elapsed() > LINE_GAP {
-                eprintln!("{}/{} files, {}", progress.files, progress.total_files, amount(progress));
+                eprintln!(
+                    "{}/{} files, {}",
+                    progress.files,
+                    progress.total_files,
+                    amount(progress)
+                );
                 last_line = Instant::now();
             }
             tokio::time::sleep(REFRESH).await;
@@ -47,7 +53,9 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     let what = format!("{} tables ({})", progress.tables, amount(progress));
     match job {
         Job::Backup(to) => println!("Backed up {what} to {} in {seconds:.1} s.", to.display()),
-        Job::Restore(from) => println!("Restored {what} from {} in {seconds:.1} s.", from.display()),
+        Job::Restore(from) => {
+            println!("Restored {what} from {} in {seconds:.1} s.", from.display())
+        }
     }
     Ok(())
 }
@@ -62,7 +70,9 @@ async fn a_gateway(system: &System, host: &Host) -> Result<NodeId> {
     locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
     locations.sort_by_key(|location| !system.is_local(location));
     for location in locations {
-        if let Some(Reply::Gateway) = admin::ask(host, location.node, Request::Status, SILENCE_LIMIT).await {
+        if let Some(Reply::Gateway) =
+            admin::ask(host, location.node, Request::Status, SILENCE_LIMIT).await
+        {
             return Ok(location.node);
         }
     }

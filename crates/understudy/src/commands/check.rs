@@ -1,4 +1,5 @@
-//! `understudy check`: each acting primary digests its own copy and its standby's at one log position.
+//! `understudy check`: each acting primary digests its own copy and its standby's at one log
+//! position.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,15 +20,23 @@ pub async fn run(system: &System) -> Result<()> {
     // A slice that is being handed back may be missed by both its workers.
     for _ in 0..ROUNDS {
         let missed = layout.slices().iter().filter(|slice| !findings.contains_key(&slice.id));
-        let workers: BTreeSet<_> = missed.flat_map(|slice| [slice.primary, slice.fallback]).collect();
+        let workers: BTreeSet<_> =
+            missed.flat_map(|slice| [slice.primary, slice.fallback]).collect();
         let found = join_all(workers.into_iter().map(|worker| compare(&host, worker))).await;
-        found.into_iter().flatten().for_each(|(slice, finding)| _ = findings.entry(slice).or_insert(finding));
+        found
+            .into_iter()
+            .flatten()
+            .for_each(|(slice, finding)| _ = findings.entry(slice).or_insert(finding));
     }
     let mut failures = 0;
     for slice in layout.slices() {
         let complaint = match findings.get(&slice.id) {
-            Some(Ok(comparison)) if comparison.acting_digest == comparison.standby_digest => continue,
-            Some(Ok(comparison)) => format!("the copies differ at log entry {}", comparison.position.index),
+            Some(Ok(comparison)) if comparison.acting_digest == comparison.standby_digest => {
+                continue;
+            }
+            Some(Ok(comparison)) => {
+                format!("the copies differ at log entry {}", comparison.position.index)
+            }
             Some(Err(reason)) => reason.clone(),
             None => "no acting primary answered".to_owned(),
         };
@@ -41,7 +50,10 @@ pub async fn run(system: &System) -> Result<()> {
     Ok(())
 }
 
-async fn compare(host: &Host, worker: WorkerId) -> Vec<(SliceId, std::result::Result<Comparison, String>)> {
+async fn compare(
+    host: &Host,
+    worker: WorkerId,
+) -> Vec<(SliceId, std::result::Result<Comparison, String>)> {
     match admin::ask_while_alive(host, worker.into(), Request::CompareCopies).await {
         Some(Reply::Compared(findings)) => findings,
         _ => Vec::new(),

@@ -39,7 +39,8 @@ pub async fn run(options: Options) -> Result<()> {
     .await?;
     // The nodes run in a session of their own, which the terminal's signals do not reach.
     let listen = |kind| signal(kind).doing("listen for signals");
-    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    let (mut interrupt, mut terminate) =
+        (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
     println!(
         "Starting {} workers, a gateway and a council in {}",
         system.machine.workers,

@@ -1,5 +1,5 @@
-//! `understudy plan`: larger and more scattered clusters ease a failure, and make a second one likelier to
-//! matter. The choice recommended is the safest whose extra load the machines can bear.
+//! `understudy plan`: larger and more scattered clusters ease a failure, and make a second one
+//! likelier to matter. The choice recommended is the safest whose extra load the machines can bear.
 
 use std::path::PathBuf;
 
@@ -52,7 +52,8 @@ pub fn run(options: &Options) -> Result<()> {
     let preferred = |a: &Risk, b: &Risk| {
         overload(a).total_cmp(&overload(b)).then(a.chances().lost.total_cmp(&b.chances().lost))
     };
-    let (risk, topology) = choices.iter().min_by(|a, b| preferred(&a.0, &b.0)).ok_or(Error::NoSafeLayout)?;
+    let (risk, topology) =
+        choices.iter().min_by(|a, b| preferred(&a.0, &b.0)).ok_or(Error::NoSafeLayout)?;
     let reason = if overload(risk) > 0.0 { "the nearest to" } else { "the safest within" };
     println!(
         "Recommended: clusters of {}, {}, {reason} {}% extra load.",
@@ -60,7 +61,9 @@ pub fn run(options: &Options) -> Result<()> {
     );
     println!("{}", describe_council(topology.council_size()));
     match &options.to {
-        Some(path) => std::fs::write(path, topology.to_toml()).doing(format!("write {}", path.display()))?,
+        Some(path) => {
+            std::fs::write(path, topology.to_toml()).doing(format!("write {}", path.display()))?
+        }
         None => println!("\n{}", topology.to_toml()),
     }
     Ok(())
@@ -70,9 +73,13 @@ pub fn run(options: &Options) -> Result<()> {
 /// it, which is why three members tolerate less than they would in plain Raft.
 fn describe_council(members: u32) -> &'static str {
     match members {
-        1 => "A council of 1: everything stops while its machine is down. Three machines would survive that.",
+        1 => {
+            "A council of 1: everything stops while its machine is down. Three machines would \
+             survive that."
+        }
         3 => {
-            "A council of 3: it survives one member down, but stops if another restarts meanwhile, until \
+            "A council of 3: it survives one member down, but stops if another restarts \
+             meanwhile, until \
              the first returns or `understudy vouch` is run. Five machines would survive that."
         }
         _ => "A council of 5: it survives two members down, or one down while another restarts.",
@@ -89,10 +96,12 @@ fn machines_for(options: &Options) -> Topology {
     let machine = |number| Machine {
         councils: u32::from(number < council_size),
         gateways: 1,
-        workers: options.workers / options.machines + u32::from(number < options.workers % options.machines),
+        workers: options.workers / options.machines
+            + u32::from(number < options.workers % options.machines),
         ..Machine::new(format!("machine-{number}"), "/var/lib/understudy".into())
     };
-    let topology = Topology::new("understudy".to_owned(), (0..options.machines).map(machine).collect());
+    let topology =
+        Topology::new("understudy".to_owned(), (0..options.machines).map(machine).collect());
     Topology { credentials: Some("/etc/understudy/credentials".into()), ..topology }
 }
 

@@ -1,6 +1,8 @@
-//! `understudy replace`: tell the running nodes that a dead machine's share is now at another address.
+//! `understudy replace`: tell the running nodes that a dead machine's share is now at another
+//! address.
 //!
-//! They cannot be restarted to learn it, because the dead machine's clusters have no worker to spare.
+//! They cannot be restarted to learn it, because the dead machine's clusters have no worker to
+//! spare.
 
 use std::path::Path;
 
@@ -31,7 +33,10 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
         failures += 1;
     }
     for Machine { host, .. } in machines.iter().filter(|machine| is_new(machine)) {
-        println!("On {host}, run:  understudy up --topology {} --machine {host}", topology.display());
+        println!(
+            "On {host}, run:  understudy up --topology {} --machine {host}",
+            topology.display()
+        );
     }
     if failures > 0 { Err(Error::NotTold(failures)) } else { Ok(()) }
 }

@@ -1,4 +1,5 @@
-//! `understudy drain` and `understudy restart`: stopping nodes on purpose, without a failed request.
+//! `understudy drain` and `understudy restart`: stopping nodes on purpose, without a failed
+//! request.
 
 use std::time::{Duration, Instant};
 
@@ -21,7 +22,10 @@ pub async fn drain(system: &System, worker: NodeId) -> Result<()> {
         return Err(Error::NotARunningWorker(worker));
     }
     send_off(&system.operator()?, worker, Departure::Stop).await?;
-    println!("{worker} has handed its slices to its peers and stopped. `understudy start` brings it back.");
+    println!(
+        "{worker} has handed its slices to its peers and stopped. `understudy start` brings it \
+         back."
+    );
     Ok(())
 }
 
@@ -33,16 +37,21 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     if let Some(names) = not_serving(&nodes) {
         return Err(Error::NotWhole(names));
     }
-    save_changed_settings(&host, &Vec::from_iter(locations.iter().map(|it| it.node)), gateways_too).await?;
+    save_changed_settings(&host, &Vec::from_iter(locations.iter().map(|it| it.node)), gateways_too)
+        .await?;
     let mut rounds: Vec<Vec<NodeId>> = Vec::new();
     for worker in layout.workers() {
-        let turn =
-            layout.members(layout.cluster_of(worker)).iter().take_while(|peer| **peer != worker).count();
+        let turn = layout
+            .members(layout.cluster_of(worker))
+            .iter()
+            .take_while(|peer| **peer != worker)
+            .count();
         rounds.resize(rounds.len().max(turn + 1), Vec::new());
         rounds[turn].push(worker.into());
     }
     // The leader goes after the other members, so that there is only one election.
-    let mut others: Vec<_> = locations.iter().zip(&nodes).filter(|(_, node)| node.worker.is_none()).collect();
+    let mut others: Vec<_> =
+        locations.iter().zip(&nodes).filter(|(_, node)| node.worker.is_none()).collect();
     others.retain(|(location, _)| gateways_too || !matches!(location.node, NodeId::Gateway(_)));
     others.sort_by_key(|(_, node)| (node.leader.is_none(), node.leader));
     rounds.extend(others.iter().map(|(location, _)| vec![location.node]));

@@ -34,8 +34,9 @@ pub async fn run(system: &System, confirmed: bool) -> Result<()> {
     {
         // A copy that lacks files cannot read the tables that they belong to, which is worse than
         // being behind.
-        let newest =
-            offers.iter().max_by_key(|(_, it)| (it.assessment.missing_files == 0, it.assessment.last));
+        let newest = offers
+            .iter()
+            .max_by_key(|(_, it)| (it.assessment.missing_files == 0, it.assessment.last));
         println!("{}", describe(slice, &offers, newest));
         plan.extend(newest.map(|(worker, offer)| (*worker, offer.assessment)));
     }
@@ -44,7 +45,8 @@ pub async fn run(system: &System, confirmed: bool) -> Result<()> {
     }
     println!(
         "What is lost stays lost, even if a newer disk comes back: that disk is then overwritten.\n\
-         A lost transaction keeps its changes to other slices, so totals, indexes and foreign keys may disagree."
+         A lost transaction keeps its changes to other slices, so totals, indexes and foreign \
+         keys may disagree."
     );
     if !confirmed && !asks_to_go_on()? {
         return Err(Error::NotConfirmed);
@@ -81,13 +83,16 @@ async fn stranded_slices(host: &Host, map: &Map) -> Vec<Slice> {
 }
 
 async fn offers(host: &Host, slice: &Slice) -> BTreeMap<WorkerId, SalvageOffer> {
-    let ask =
-        async |worker: WorkerId| match admin::ask_while_alive(host, worker.into(), Request::Assess(slice.id))
-            .await
-        {
-            Some(Reply::Assessed(Ok(offer))) => Some((worker, offer)),
-            _ => None,
-        };
+    let ask = async |worker: WorkerId| match admin::ask_while_alive(
+        host,
+        worker.into(),
+        Request::Assess(slice.id),
+    )
+    .await
+    {
+        Some(Reply::Assessed(Ok(offer))) => Some((worker, offer)),
+        _ => None,
+    };
     join_all([slice.primary, slice.fallback].map(ask)).await.into_iter().flatten().collect()
 }
 
@@ -97,10 +102,13 @@ fn describe(
     newest: Option<(&WorkerId, &SalvageOffer)>,
 ) -> String {
     let Slice { id, primary, fallback, .. } = *slice;
-    let mut lines = vec![format!("{id}, the rows on {primary} and {fallback}, has no current copy.")];
+    let mut lines =
+        vec![format!("{id}, the rows on {primary} and {fallback}, has no current copy.")];
     let Some((worker, SalvageOffer { assessment, rows })) = newest else {
-        lines
-            .push("Neither worker answers. Start one, on an empty directory if its disk is gone.".to_owned());
+        lines.push(
+            "Neither worker answers. Start one, on an empty directory if its disk is gone."
+                .to_owned(),
+        );
         return lines.join("\n  ") + "\n";
     };
     lines.push(format!(
@@ -111,7 +119,8 @@ fn describe(
     lines.push(match (assessment.missing_entries(), assessment.is_witnessed) {
         (0, true) => "No commit would be lost.".to_owned(),
         (0, false) => {
-            "No commit is known to be missing, but the witness that could tell is gone or has restarted."
+            "No commit is known to be missing, but the witness that could tell is gone or has \
+             restarted."
                 .to_owned()
         }
         (missing, is_witnessed) => format!(
@@ -122,7 +131,8 @@ fn describe(
     });
     if assessment.missing_files > 0 {
         lines.push(format!(
-            "WOULD BE LOST: {} segment files. The tables that they belong to must be truncated or dropped.",
+            "WOULD BE LOST: {} segment files. The tables that they belong to must be truncated or \
+             dropped.",
             assessment.missing_files
         ));
     }

@@ -37,7 +37,10 @@ async fn launch(system: &System, node: NodeId) -> Result<()> {
         std::fs::write(&request, "").doing(format!("write {}", request.display()))?;
         _ = kill(supervisor, Signal::SIGUSR1);
         let running = || system.pid_of(node).is_some();
-        within(LAUNCH_LIMIT, || !request.exists() || running() || system.pid_of(SUPERVISOR).is_none()).await;
+        within(LAUNCH_LIMIT, || {
+            !request.exists() || running() || system.pid_of(SUPERVISOR).is_none()
+        })
+        .await;
         // If the request can still be withdrawn, the supervisor did not take it.
         if std::fs::remove_file(request).is_err() || running() {
             return Ok(());

@@ -19,9 +19,23 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     }
     let mut table = Table::new();
     table.load_style(presets::NOTHING);
-    table.set_header(["node", "state", "pid", "cluster", "rows", "stored", "undo journal", "missed changes"]);
+    table.set_header([
+        "node",
+        "state",
+        "pid",
+        "cluster",
+        "rows",
+        "stored",
+        "undo journal",
+        "missed changes",
+    ]);
     table.add_rows(statuses.nodes.iter().map(row));
-    println!("{}\n\nSQL:      {}\nConsole:  {}", table.trim_fmt(), statuses.sql.join(" "), statuses.console);
+    println!(
+        "{}\n\nSQL:      {}\nConsole:  {}",
+        table.trim_fmt(),
+        statuses.sql.join(" "),
+        statuses.console
+    );
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
     let outages = outage::find(&host, &statuses.nodes, &poller.map()).await;
     outages.iter().for_each(|outage| println!("Refused:  {outage}"));
@@ -31,16 +45,22 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
 fn warn_of_one_disk(node: &Node) -> Option<String> {
     let slices = &node.worker.as_ref()?.slices_on_one_disk;
     (!slices.is_empty()).then(|| {
-        format!("Warning:  the latest commits to {} are on one disk only, {}'s", slices.join(", "), node.name)
+        format!(
+            "Warning:  the latest commits to {} are on one disk only, {}'s",
+            slices.join(", "),
+            node.name
+        )
     })
 }
 
 fn row(node: &Node) -> Vec<String> {
-    let state = match (node.state, node.worker.as_ref().and_then(|worker| worker.catch_up.as_ref())) {
+    let state = match (node.state, node.worker.as_ref().and_then(|worker| worker.catch_up.as_ref()))
+    {
         (State::Serving, _) if node.leader == Some(true) => "serving, leader".to_owned(),
         (State::Serving, _) => "serving".to_owned(),
         (State::CatchingUp, Some(CatchUp { copied_bytes, total_bytes, seconds_left })) => {
-            let left = seconds_left.map(|seconds| format!(", {seconds:.0} s left")).unwrap_or_default();
+            let left =
+                seconds_left.map(|seconds| format!(", {seconds:.0} s left")).unwrap_or_default();
             format!("catching up, {} of {}{left}", ByteSize(*copied_bytes), ByteSize(*total_bytes))
         }
         (State::CatchingUp, None) => "catching up".to_owned(),
@@ -48,7 +68,8 @@ fn row(node: &Node) -> Vec<String> {
     };
     let is_quarantined = node.worker.as_ref().is_some_and(|worker| worker.quarantined);
     let state = if is_quarantined { format!("{state}, quarantined") } else { state };
-    let mut cells = vec![node.name.clone(), state, node.pid.map(|pid| pid.to_string()).unwrap_or_default()];
+    let mut cells =
+        vec![node.name.clone(), state, node.pid.map(|pid| pid.to_string()).unwrap_or_default()];
     if let Some(worker) = &node.worker {
         cells.push(worker.cluster.to_string());
         if node.state != State::Down {

@@ -109,8 +109,10 @@ pub fn print_addresses(system: &System) {
 /// start, but only once the others serve, and it leaves those running.
 pub async fn detach(system: &System, no_restart: bool) -> Result<()> {
     let mut command = system.command("supervise", SUPERVISOR)?;
-    let mut supervisor =
-        command.args(no_restart.then_some("--no-restart")).spawn().doing("launch the supervisor")?;
+    let mut supervisor = command
+        .args(no_restart.then_some("--no-restart"))
+        .spawn()
+        .doing("launch the supervisor")?;
     let is_supervised = || matches!(supervisor.try_wait(), Ok(None));
     wait_until_serving(system, is_supervised).await
 }
@@ -129,7 +131,8 @@ pub async fn prepare(options: &Options) -> Result<System> {
     };
     options.set.iter().try_for_each(|assignment| topology.settings.set(assignment))?;
     if let Some(credentials) = &options.credentials {
-        topology.credentials = Some(std::path::absolute(credentials).doing("find the credentials")?);
+        topology.credentials =
+            Some(std::path::absolute(credentials).doing("find the credentials")?);
     }
     let system = System::new(&directory, topology, &host)?;
     system.peers()?;
@@ -138,7 +141,8 @@ pub async fn prepare(options: &Options) -> Result<System> {
         require_same_layout(existing, &system.topology)?;
     }
     for location in system.local_seats() {
-        // In a system that exists, a port that is taken is the failure of one node, which reports it.
+        // In a system that exists, a port that is taken is the failure of one node, which reports
+        // it.
         if existing.is_none() {
             let (sql, console) = location.client_addresses().unzip();
             for address in [sql, console, Some(location.address())].into_iter().flatten() {
@@ -180,23 +184,29 @@ async fn topology_from_options(options: &Options) -> Result<(Topology, String)> 
         machine.workers = options.workers.unwrap_or(machine.workers);
         machine.gateways = options.gateways.unwrap_or(machine.gateways);
         machine.sql_port = options.port.unwrap_or(machine.sql_port);
-        // No other machine needs to be told, so ports that others have taken can simply be given up.
+        // No other machine needs to be told, so ports that others have taken can simply be given
+        // up.
         if alone && machine.is_loopback() {
-            let console = u32::from(machine.sql_port) + u32::from(DEFAULT_CONSOLE_PORT - DEFAULT_SQL_PORT);
-            let sql_ports = u32::from(machine.sql_port)..u32::from(machine.sql_port) + machine.gateways;
+            let console =
+                u32::from(machine.sql_port) + u32::from(DEFAULT_CONSOLE_PORT - DEFAULT_SQL_PORT);
+            let sql_ports =
+                u32::from(machine.sql_port)..u32::from(machine.sql_port) + machine.gateways;
             let for_console = |port| {
-                !sql_ports.contains(&u32::from(port)) && TcpListener::bind(machine.address(port)).is_ok()
+                !sql_ports.contains(&u32::from(port))
+                    && TcpListener::bind(machine.address(port)).is_ok()
             };
             machine.console_port = free_ports(console, machine.gateways, for_console)?;
             let for_nodes = |port| TcpListener::bind(machine.node_address(port)).is_ok();
-            machine.node_port = free_ports(machine.node_port.into(), machine.node_count(), for_nodes)?;
+            machine.node_port =
+                free_ports(machine.node_port.into(), machine.node_count(), for_nodes)?;
         }
     }
     Ok((topology, host))
 }
 
 fn on_loopback() -> Topology {
-    // With a loopback address of their own, nodes cannot lose their ports to another system while they are down.
+    // With a loopback address of their own, nodes cannot lose their ports to another system while
+    // they are down.
     let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
     let node_host = Some(format!("127.{second}.{third}.{fourth}"));
     let machine = Machine {
@@ -213,28 +223,41 @@ fn on_loopback() -> Topology {
 fn free_ports(preferred: u32, count: u32, is_free: impl Fn(u16) -> bool) -> Result<u16> {
     let free = |port: u32| port < PRIVATE_PORTS.end && is_free(port as u16);
     let random = std::iter::repeat_with(|| rand::random_range(PRIVATE_PORTS)).take(200);
-    let first =
-        [preferred].into_iter().chain(random).find(|&first| (first..first.saturating_add(count)).all(free));
-    let first =
-        first.ok_or(std::io::ErrorKind::AddrInUse).doing(format!("find {count} consecutive free ports"))?;
+    let first = [preferred]
+        .into_iter()
+        .chain(random)
+        .find(|&first| (first..first.saturating_add(count)).all(free));
+    let first = first
+        .ok_or(std::io::ErrorKind::AddrInUse)
+        .doing(format!("find {count} consecutive free ports"))?;
     Ok(first as u16)
 }
 
 /// Rows stay where the first layout put them.
 fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
     let old = &existing.topology;
-    let locations =
-        |topology: &Topology| topology.machines.iter().map(|machine| machine.workers).collect::<Vec<_>>();
+    let locations = |topology: &Topology| {
+        topology.machines.iter().map(|machine| machine.workers).collect::<Vec<_>>()
+    };
     for (what, has, asked) in [
         ("the name", old.name.clone(), new.name.clone()),
         ("a worker count of", old.worker_count().to_string(), new.worker_count().to_string()),
         ("a cluster size of", old.cluster_size.to_string(), new.cluster_size.to_string()),
         ("a council of", old.council_size().to_string(), new.council_size().to_string()),
         ("the spread", old.spread.to_string(), new.spread.to_string()),
-        ("these workers on its machines:", format!("{:?}", locations(old)), format!("{:?}", locations(new))),
+        (
+            "these workers on its machines:",
+            format!("{:?}", locations(old)),
+            format!("{:?}", locations(new)),
+        ),
     ] {
         if has != asked {
-            return Err(Error::Mismatch { directory: existing.directory.clone(), what, has, asked });
+            return Err(Error::Mismatch {
+                directory: existing.directory.clone(),
+                what,
+                has,
+                asked,
+            });
         }
     }
     Ok(())
@@ -243,7 +266,10 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
 /// Waits until each of this machine's nodes either serves or has failed to start. Each failure is
 /// reported when it is first seen, and makes the result an error unless the node is
 /// serving by the end.
-async fn wait_until_serving(system: &System, mut is_supervised: impl FnMut() -> bool) -> Result<()> {
+async fn wait_until_serving(
+    system: &System,
+    mut is_supervised: impl FnMut() -> bool,
+) -> Result<()> {
     let (locations, mut failed) = (system.local_seats(), BTreeSet::new());
     let is_awaited = |node| {
         if !is_supervised() {

@@ -29,15 +29,22 @@ async fn for_worker(system: &System, worker: NodeId) -> Result<()> {
     if !matches!(reply, Some(Reply::Worker(_))) {
         return Err(Error::NotARunningWorker(worker));
     }
-    println!("{worker} may serve its last copies without a witness, unless they are known to be old.");
-    println!("If rows are still refused, `understudy salvage` says what it would cost to serve them.");
+    println!(
+        "{worker} may serve its last copies without a witness, unless they are known to be old."
+    );
+    println!(
+        "If rows are still refused, `understudy salvage` says what it would cost to serve them."
+    );
     Ok(())
 }
 
 async fn for_council(system: &System) -> Result<()> {
     let heard = Client::new(&system.operator()?, system.council_config()?).start_with_fewer().await;
     if heard.len() <= system.topology.council_size() as usize / 2 {
-        return Err(Error::NoMajority { running: heard.len(), members: system.topology.council_size() });
+        return Err(Error::NoMajority {
+            running: heard.len(),
+            members: system.topology.council_size(),
+        });
     }
     println!(
         "{} may start without the others.",

@@ -33,7 +33,12 @@ impl Connection {
 
 /// Serves `routes` for ever. Authenticated connections are bounded in the same way as the others,
 /// since a browser or a scraper opens a new one when it finds its own closed.
-pub async fn serve(listener: TcpListener, limits: LoginLimits, tls: Option<TlsAcceptor>, routes: Router) {
+pub async fn serve(
+    listener: TcpListener,
+    limits: LoginLimits,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+) {
     let authenticated = ConnectionPool::new("to the console", limits.max_pending);
     accept_clients(listener, limits, move |socket, arrival| {
         let (tls, routes, authenticated) = (tls.clone(), routes.clone(), authenticated.clone());
@@ -62,8 +67,12 @@ async fn converse(socket: TcpStream, tls: Option<TlsAcceptor>, routes: Router) {
         },
     };
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_REQUEST_HEAD_BYTES);
-    if let Err(error) = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await {
+    http.timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_REQUEST_HEAD_BYTES);
+    if let Err(error) =
+        http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await
+    {
         tracing::debug!(%error, "a connection to the console ended");
     }
 }

@@ -1,9 +1,10 @@
 //! Who is asking, and whether it is really they.
 //!
-//! With credentials, each request carries a user's own password, under TLS. Without, the console is on loopback and
-//! every visitor is the administrator, as in SQL. Either way a browser will send requests here for any site that its
-//! user visits. So one that changes anything needs a header that no other site may add, and on loopback the request
-//! must be addressed to loopback, or another site could point its own name here and read the answers.
+//! With credentials, each request carries a user's own password, under TLS. Without, the console is
+//! on loopback and every visitor is the administrator, as in SQL. Either way a browser will send
+//! requests here for any site that its user visits. So one that changes anything needs a header
+//! that no other site may add, and on loopback the request must be addressed to loopback, or
+//! another site could point its own name here and read the answers.
 
 use std::net::IpAddr;
 
@@ -21,8 +22,8 @@ use super::connections::Connection;
 use super::{Console, Shared, refusal};
 
 const OWN_HEADER: &str = "x-understudy-console";
-const POLICY: &str =
-    "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; \
+                      frame-ancestors 'none'";
 
 pub async fn guard(
     State(console): Shared,
@@ -33,12 +34,14 @@ pub async fn guard(
     let headers = request.headers();
     let is_forged = request.method() != Method::GET && !headers.contains_key(OWN_HEADER);
     if is_forged || (console.access.is_none() && !is_for_loopback(headers)) {
-        return (StatusCode::FORBIDDEN, "this request may have come from another site").into_response();
+        return (StatusCode::FORBIDDEN, "this request may have come from another site")
+            .into_response();
     }
     match console.identify(connection.arrival.address.ip(), basic_credentials(headers)).await {
         Ok(Some(user)) => request.extensions_mut().insert(user),
         Ok(None) => {
-            let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Understudy\", charset=\"UTF-8\"")];
+            let challenge =
+                [(header::WWW_AUTHENTICATE, "Basic realm=\"Understudy\", charset=\"UTF-8\"")];
             return (StatusCode::UNAUTHORIZED, challenge).into_response();
         }
         Err(error) => return refusal(error).into_response(),

@@ -17,14 +17,16 @@ use crate::usage::Usage;
 
 pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usage)]) -> String {
     let mut registry = Registry::with_prefix("understudy");
-    let mut gauge =
-        |name: &str, help: &str, label: &'static str, values: &mut dyn Iterator<Item = (String, u64)>| {
-            let family = Family::<[(&str, String); 1], Gauge>::default();
-            for (key, value) in values {
-                family.get_or_create(&[(label, key)]).set(value as i64);
-            }
-            registry.register(name, help, family);
-        };
+    let mut gauge = |name: &str,
+                     help: &str,
+                     label: &'static str,
+                     values: &mut dyn Iterator<Item = (String, u64)>| {
+        let family = Family::<[(&str, String); 1], Gauge>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key)]).set(value as i64);
+        }
+        registry.register(name, help, family);
+    };
 
     let mut serving =
         status.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
@@ -41,13 +43,20 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
 
     let mut of_workers = |name, help, value: fn(&WorkerFacts) -> u64| {
         let alive = status.workers().filter(|(node, _)| node.state != State::Down);
-        gauge(name, help, "node", &mut alive.map(|(node, facts)| (node.name.clone(), value(facts))));
+        gauge(
+            name,
+            help,
+            "node",
+            &mut alive.map(|(node, facts)| (node.name.clone(), value(facts))),
+        );
     };
     of_workers("undo_bytes", "The undo journal and its before-images", |it| it.undo_bytes);
     of_workers("pinned_bytes", "Those before-images alone", |it| it.pinned_bytes);
     of_workers("unswept_bytes", "Files that wait to be deleted", |it| it.unswept_bytes);
     of_workers("missed_change_bytes", "Changes kept for absent peers", |it| it.missed_change_bytes);
-    of_workers("third_copy_bytes", "Missed changes stored for other workers", |it| it.third_copy_bytes);
+    of_workers("third_copy_bytes", "Missed changes stored for other workers", |it| {
+        it.third_copy_bytes
+    });
     of_workers("slices_on_one_disk", "Slices whose latest commits are on this disk only", |it| {
         it.slices_on_one_disk.len() as u64
     });
@@ -56,11 +65,15 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     of_workers("rows", "Rows for which the worker is the acting primary", |it| it.rows);
     of_workers("failovers", "Copies left alone since the worker started", |it| it.failovers);
     of_workers("catch_up_bytes_left", "What the worker has yet to copy", |it| {
-        it.catch_up.as_ref().map_or(0, |progress| progress.total_bytes.saturating_sub(progress.copied_bytes))
+        it.catch_up
+            .as_ref()
+            .map_or(0, |progress| progress.total_bytes.saturating_sub(progress.copied_bytes))
     });
 
     let mut of_sessions = |name, help, counts: fn(&SessionReport) -> bool| {
-        let count = |report: &Report| report.sessions.iter().filter(|session| counts(session)).count() as u64;
+        let count = |report: &Report| {
+            report.sessions.iter().filter(|session| counts(session)).count() as u64
+        };
         gauge(
             name,
             help,
@@ -74,10 +87,13 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     of_sessions("lock_waits", "Statements that wait for a lock", SessionReport::is_blocked);
 
     let mut of_nodes = |name, help, value: fn(&Usage) -> Option<u64>| {
-        let mut values = usage.iter().filter_map(|(node, usage)| Some((node.to_string(), value(usage)?)));
+        let mut values =
+            usage.iter().filter_map(|(node, usage)| Some((node.to_string(), value(usage)?)));
         gauge(name, help, "node", &mut values);
     };
-    of_nodes("free_disk_bytes", "Free space where the node's directory is", |it| it.free_disk_bytes);
+    of_nodes("free_disk_bytes", "Free space where the node's directory is", |it| {
+        it.free_disk_bytes
+    });
     of_nodes("memory_bytes", "The node's own resident memory", |it| it.memory_bytes);
     register_counters(&mut registry, usage);
 
@@ -90,7 +106,8 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
         registry.register(format!("{kind}_wait_seconds"), help, Histograms(waits.collect()));
     }
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a string cannot fail");
     text
 }
 
@@ -102,7 +119,9 @@ fn register_counters(registry: &mut Registry, usage: &[(NodeId, Usage)]) {
             seconds.get_or_create(&[("node", node.to_string())]).inc_by(time.as_secs_f64());
         }
         for (class, &count) in &usage.errors {
-            errors.get_or_create(&[("node", node.to_string()), ("class", class.clone())]).inc_by(count);
+            errors
+                .get_or_create(&[("node", node.to_string()), ("class", class.clone())])
+                .inc_by(count);
         }
     }
     registry.register("cpu_seconds", "Processor time that the node has used", seconds);
@@ -111,7 +130,8 @@ fn register_counters(registry: &mut Registry, usage: &[(NodeId, Usage)]) {
 
 type Buckets = Vec<(f64, u64)>;
 
-/// Each gateway's name, sum and buckets. They were counted elsewhere, so the library's own histogram will not do.
+/// Each gateway's name, sum and buckets. They were counted elsewhere, so the library's own
+/// histogram will not do.
 #[derive(Debug)]
 struct Histograms(Vec<(String, f64, Buckets)>);
 

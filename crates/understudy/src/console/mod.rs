@@ -45,12 +45,16 @@ type Shared = State<Arc<Console>>;
 type Answer = std::result::Result<Json<Value>, (StatusCode, String)>;
 
 pub async fn serve(listener: TcpListener, limits: LoginLimits, console: Arc<Console>) {
-    let file =
-        |kind: &'static str, text: &'static str| get(move || async move { ([(CONTENT_TYPE, kind)], text) });
+    let file = |kind: &'static str, text: &'static str| {
+        get(move || async move { ([(CONTENT_TYPE, kind)], text) })
+    };
     let routes = Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("page/index.html")))
         .route("/console.css", file("text/css; charset=utf-8", include_str!("page/console.css")))
-        .route("/console.js", file("text/javascript; charset=utf-8", include_str!("page/console.js")))
+        .route(
+            "/console.js",
+            file("text/javascript; charset=utf-8", include_str!("page/console.js")),
+        )
         .route("/metrics", get(metrics))
         .route("/api/map", get(map))
         .route("/api/activity", get(activity))
@@ -72,7 +76,8 @@ impl Console {
     /// The answer to a health check that any outage for which `matters` holds will fail.
     async fn health(&self, matters: fn(&Outage) -> bool) -> (StatusCode, &'static str) {
         let status = self.monitor.system_status(self.refresh().max(MIN_HEALTH_REFRESH)).await;
-        if self.database.get().is_none() || self.monitor.outages(&status).await.iter().any(matters) {
+        if self.database.get().is_none() || self.monitor.outages(&status).await.iter().any(matters)
+        {
             (StatusCode::SERVICE_UNAVAILABLE, "unavailable\n")
         } else {
             (StatusCode::OK, "ok\n")
@@ -80,7 +85,8 @@ impl Console {
     }
 
     fn refresh(&self) -> Duration {
-        let workers: u64 = self.monitor.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
+        let workers: u64 =
+            self.monitor.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
         Duration::from_millis(workers * 1000 / POLLED_PER_SECOND)
     }
 }
@@ -124,13 +130,15 @@ async fn activity(State(console): Shared, Extension(user): Extension<Actor>) -> 
             "user": session.role.name,
             "state": session.progress(),
             "seconds": session.seconds_since(session.statement_began),
-            "rows_written": session.transaction.as_ref().and_then(|transaction| transaction.bulk_rows),
+            "rows_written": session.transaction.as_ref()
+                .and_then(|transaction| transaction.bulk_rows),
             "text": session.text,
             "is_own": user.acts_for(&session.role),
         })
     };
     let waits = reports.iter().map(|report| {
-        let kinds = report.waits.by_kind().map(|(kind, histogram)| (kind, json!(histogram.buckets())));
+        let kinds =
+            report.waits.by_kind().map(|(kind, histogram)| (kind, json!(histogram.buckets())));
         (report.gateway.to_string(), Value::from_iter(kinds))
     });
     Json(json!({

@@ -1,7 +1,8 @@
-//! A gateway's view of the whole system, from which the system tables, the metrics and the console are drawn.
+//! A gateway's view of the whole system, from which the system tables, the metrics and the console
+//! are drawn.
 //!
-//! Nothing is collected until somebody looks. A node that does not answer is shown as down, or left out, so that
-//! looking works best when it is most needed.
+//! Nothing is collected until somebody looks. A node that does not answer is shown as down, or left
+//! out, so that looking works best when it is most needed.
 
 mod session_tables;
 mod worker_tables;
@@ -69,7 +70,8 @@ impl Monitor {
         }))
     }
 
-    /// Those who ask together share one poll, and one that is no older than `tolerance` is used again.
+    /// Those who ask together share one poll, and one that is no older than `tolerance` is used
+    /// again.
     pub async fn system_status(&self, tolerance: Duration) -> Arc<SystemStatus> {
         let asked = Instant::now();
         let mut last = self.last.lock().await;
@@ -84,7 +86,8 @@ impl Monitor {
         let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
         let (map, settings) = (self.poller.map(), topology.settings.clone());
         let (outages, usage) = Default::default();
-        last.insert(Arc::new(SystemStatus { nodes, map, settings, outages, usage, workers, began })).clone()
+        last.insert(Arc::new(SystemStatus { nodes, map, settings, outages, usage, workers, began }))
+            .clone()
     }
 
     /// Every reason why rows were refused at the time of `status`.
@@ -94,14 +97,16 @@ impl Monitor {
 
     /// What each node has used, for those that were up at the time of `status` and still answer.
     pub async fn usage<'s>(&self, status: &'s SystemStatus) -> &'s [(NodeId, Usage)] {
-        let ask = async |node| match admin::ask(&self.host, node, Request::Usage, ANSWER_LIMIT).await {
-            Some(Reply::Usage(usage)) => Some((node, usage)),
-            _ => None,
-        };
+        let ask =
+            async |node| match admin::ask(&self.host, node, Request::Usage, ANSWER_LIMIT).await {
+                Some(Reply::Usage(usage)) => Some((node, usage)),
+                _ => None,
+            };
         let ask_all = async || {
             let up = status.nodes.iter().filter(|node| node.state != State::Down);
             let asking: Vec<_> = up.filter_map(|node| node.name.parse().ok()).map(ask).collect();
-            let replies: Vec<_> = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
+            let replies: Vec<_> =
+                stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
             replies.into_iter().flatten().collect()
         };
         status.usage.get_or_init(ask_all).await
@@ -109,10 +114,14 @@ impl Monitor {
 
     /// Those of the gateways that answer.
     pub async fn reports(&self, viewer: &Actor) -> Vec<Report> {
-        let ask = |&gateway| admin::ask(&self.host, gateway, Request::Report(viewer.clone()), ANSWER_LIMIT);
+        let ask = |&gateway| {
+            admin::ask(&self.host, gateway, Request::Report(viewer.clone()), ANSWER_LIMIT)
+        };
         let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
         replies
-            .filter_map(|reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None })
+            .filter_map(
+                |reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None },
+            )
             .collect()
     }
 
@@ -140,10 +149,13 @@ impl Monitor {
         process_id: i32,
         request: Request,
     ) -> std::result::Result<Option<Reply>, SqlError> {
-        let gateway = gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways.contains(it));
+        let gateway =
+            gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways.contains(it));
         let Some(gateway) = gateway else { return Ok(None) };
         let reply = admin::ask(&self.host, gateway, request, SILENCE_LIMIT).await;
-        reply.map(Some).ok_or_else(|| SqlState::SYSTEM_ERROR.error(format!("{gateway} does not answer")))
+        reply
+            .map(Some)
+            .ok_or_else(|| SqlState::SYSTEM_ERROR.error(format!("{gateway} does not answer")))
     }
 }
 
@@ -152,7 +164,10 @@ impl understudy_sql::SystemMonitor for Monitor {
         [session_tables::all(&self, &viewer), worker_tables::all(&self, &viewer)].concat()
     }
 
-    fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, std::result::Result<bool, SqlError>> {
+    fn signal(
+        self: Arc<Self>,
+        signal: Signal,
+    ) -> BoxFuture<'static, std::result::Result<bool, SqlError>> {
         async move { Monitor::signal(&self, signal).await }.boxed()
     }
 
@@ -162,7 +177,8 @@ impl understudy_sql::SystemMonitor for Monitor {
             let ask = |&gateway| {
                 admin::ask(&self.host, gateway, Request::CountSessions(role.clone()), ANSWER_LIMIT)
             };
-            let count = |reply| if let Some(Reply::SessionCount(count)) = reply { count } else { 0 };
+            let count =
+                |reply| if let Some(Reply::SessionCount(count)) = reply { count } else { 0 };
             join_all(others.map(ask)).await.into_iter().map(count).sum()
         }
         .boxed()
@@ -178,10 +194,12 @@ impl SystemStatus {
         self.nodes.iter().filter_map(|node| Some((node, node.worker.as_ref()?)))
     }
 
-    /// The council names a last copy for ever, and may not yet know of a death, so each worker must also answer.
+    /// The council names a last copy for ever, and may not yet know of a death, so each worker must
+    /// also answer.
     pub fn live_copies(&self, slice: SliceId) -> usize {
         let is_live = |node: &Node| {
-            node.state != State::Down && node.worker.as_ref().is_some_and(|it| it.current_copies > 0)
+            node.state != State::Down
+                && node.worker.as_ref().is_some_and(|it| it.current_copies > 0)
         };
         self.map.roles(slice).copies().filter(|copy| is_live(self.worker(copy.worker))).count()
     }

@@ -34,7 +34,9 @@ impl Source<'_> {
         Table::awaited(name, move |_| {
             let (monitor, actor) = (monitor.clone(), viewer.actor());
             async move {
-                Ok(rows(monitor.reports(&actor?).await.into_iter().flat_map(|it| it.sessions).collect()))
+                Ok(rows(
+                    monitor.reports(&actor?).await.into_iter().flat_map(|it| it.sessions).collect(),
+                ))
             }
         })
     }
@@ -80,12 +82,14 @@ impl Source<'_> {
     }
 
     fn queries(&self) -> Arc<dyn SystemTable> {
-        self.sessions("understudy.queries", |all| all.into_iter().filter(SessionReport::is_active).collect())
-            .column("state", Text, SessionReport::progress)
-            .column("seconds", Float8, |session| session.seconds_since(session.statement_began))
-            .column("rows_written", Int8, |session| session.transaction.as_ref()?.bulk_rows)
-            .column("query", Text, |session| session.text.clone())
-            .finish()
+        self.sessions("understudy.queries", |all| {
+            all.into_iter().filter(SessionReport::is_active).collect()
+        })
+        .column("state", Text, SessionReport::progress)
+        .column("seconds", Float8, |session| session.seconds_since(session.statement_began))
+        .column("rows_written", Int8, |session| session.transaction.as_ref()?.bulk_rows)
+        .column("query", Text, |session| session.text.clone())
+        .finish()
     }
 
     fn transactions(&self) -> Arc<dyn SystemTable> {
@@ -95,7 +99,9 @@ impl Source<'_> {
         .column("transaction_id", Text, |session| id_of(session).map(|id| id.to_string()))
         .column("state", Text, |session| session.state.clone())
         .column("seconds", Float8, |session| session.seconds_since(session.transaction_began))
-        .column("is_bulk", Bool, |session| session.transaction.as_ref().is_some_and(|it| it.is_heavy))
+        .column("is_bulk", Bool, |session| {
+            session.transaction.as_ref().is_some_and(|it| it.is_heavy)
+        })
         .column("query", Text, |session| session.text.clone())
         .finish()
     }
@@ -103,7 +109,9 @@ impl Source<'_> {
     fn lock_waits(&self) -> Arc<dyn SystemTable> {
         self.table("understudy.lock_waits", lock_waits)
             .column("pid", Int4, |wait| wait.waiter.process_id)
-            .column("seconds", Float8, |wait| wait.waiter.seconds_since(wait.waiter.statement_began))
+            .column("seconds", Float8, |wait| {
+                wait.waiter.seconds_since(wait.waiter.statement_began)
+            })
             .column("query", Text, |wait| wait.waiter.text.clone())
             .column("blocking_transaction_id", Text, |wait| wait.blocker.to_string())
             .column("blocking_pid", Int4, |wait| Some(wait.holder.as_ref()?.process_id))
@@ -116,10 +124,12 @@ fn lock_waits(sessions: Vec<SessionReport>) -> Vec<LockWait> {
     let holders: BTreeMap<_, _> =
         sessions.iter().filter_map(|session| Some((id_of(session)?, session))).collect();
     let waits = sessions.iter().flat_map(|waiter| {
-        waiter.transaction.iter().flat_map(|transaction| &transaction.blockers).map(|blocker| LockWait {
-            waiter: waiter.clone(),
-            blocker: *blocker,
-            holder: holders.get(blocker).copied().cloned(),
+        waiter.transaction.iter().flat_map(|transaction| &transaction.blockers).map(|blocker| {
+            LockWait {
+                waiter: waiter.clone(),
+                blocker: *blocker,
+                holder: holders.get(blocker).copied().cloned(),
+            }
         })
     });
     waits.collect()

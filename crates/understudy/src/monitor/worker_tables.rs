@@ -35,11 +35,8 @@ fn from_status<T: Send + 'static>(
 }
 
 fn of_workers(monitor: &Arc<Monitor>, name: &'static str) -> Table<Node> {
-    from_status(monitor, name, |status| status.workers().map(|(node, _)| node.clone()).collect()).column(
-        "worker",
-        Text,
-        |node| node.name.clone(),
-    )
+    from_status(monitor, name, |status| status.workers().map(|(node, _)| node.clone()).collect())
+        .column("worker", Text, |node| node.name.clone())
 }
 
 fn told(node: &Node) -> Option<&WorkerFacts> {
@@ -67,7 +64,9 @@ fn slices(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
         let (map, layout) = (&status.map, &status.map.layout);
         let slices = layout.slices().iter();
         slices
-            .map(|it| (*it, layout.cluster_of(it.primary), *map.roles(it.id), status.live_copies(it.id)))
+            .map(|it| {
+                (*it, layout.cluster_of(it.primary), *map.roles(it.id), status.live_copies(it.id))
+            })
             .collect()
     })
     .column("slice", Int4, |(slice, ..)| slice.id.0)
@@ -151,7 +150,9 @@ fn skew(monitor: &Arc<Monitor>, viewer: &Viewer) -> Arc<dyn SystemTable> {
     .column("table_name", Name, |table| table.name.clone())
     .column("workers_counted", Int4, |table| table.sizes.len())
     .column("row_count", Int8, |table| table.rows().sum::<u64>())
-    .column("stored_bytes", Int8, |table| table.sizes.iter().map(|(_, size)| size.bytes).sum::<u64>())
+    .column("stored_bytes", Int8, |table| {
+        table.sizes.iter().map(|(_, size)| size.bytes).sum::<u64>()
+    })
     .column("fewest_rows", Int8, |table| table.rows().min())
     .column("most_rows", Int8, |table| table.rows().max())
     .column("fullest_worker", Text, |table| {

@@ -1,7 +1,9 @@
-//! Forms clusters so that losing a machine costs each cluster at most one worker, whenever that can be done.
+//! Forms clusters so that losing a machine costs each cluster at most one worker, whenever that can
+//! be done.
 //!
-//! Each cluster takes one worker from each of the machines that have most left. Drawing down the fullest
-//! machines first is what keeps the last clusters from being left with a single machine's workers.
+//! Each cluster takes one worker from each of the machines that have most left. Drawing down the
+//! fullest machines first is what keeps the last clusters from being left with a single machine's
+//! workers.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,7 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PeerPlacement {
-    /// The same few. A dead machine's load falls heavily on them, but few second failures refuse any rows.
+    /// The same few. A dead machine's load falls heavily on them, but few second failures refuse
+    /// any rows.
     #[default]
     Shared,
     /// As many as may be. The load spreads thinly, and more second failures matter.
@@ -54,7 +57,8 @@ pub fn across_machines(
             if machines.is_empty() {
                 machines.extend(used.drain(..));
             }
-            let (left, _, Reverse(end)) = machines.pop().expect("there are as many workers as places");
+            let (left, _, Reverse(end)) =
+                machines.pop().expect("there are as many workers as places");
             *member = WorkerId(end - left);
             used.extend(candidate(end, left - 1));
         }
@@ -74,11 +78,15 @@ mod tests {
 
     /// For each cluster, the machines of its workers.
     fn machines_of(workers: &[u32], size: usize, spread: PeerPlacement) -> Vec<BTreeSet<usize>> {
-        let machine_by_worker: Vec<usize> =
-            workers.iter().enumerate().flat_map(|(machine, &count)| vec![machine; count as usize]).collect();
+        let machine_by_worker: Vec<usize> = workers
+            .iter()
+            .enumerate()
+            .flat_map(|(machine, &count)| vec![machine; count as usize])
+            .collect();
         let layout = Layout::try_from(across_machines(workers, size, spread).unwrap()).unwrap();
-        let machines =
-            |cluster: &Vec<WorkerId>| cluster.iter().map(|id| machine_by_worker[id.0 as usize]).collect();
+        let machines = |cluster: &Vec<WorkerId>| {
+            cluster.iter().map(|id| machine_by_worker[id.0 as usize]).collect()
+        };
         layout.clusters().iter().map(machines).collect()
     }
 
@@ -103,7 +111,12 @@ mod tests {
     fn the_spread_decides_how_many_machines_share_a_failure() {
         let peers = |spread| {
             let clusters = machines_of(&[8; 400], 4, spread).into_iter();
-            clusters.filter(|machines| machines.contains(&0)).flatten().collect::<BTreeSet<_>>().len() - 1
+            clusters
+                .filter(|machines| machines.contains(&0))
+                .flatten()
+                .collect::<BTreeSet<_>>()
+                .len()
+                - 1
         };
         assert_eq!(peers(PeerPlacement::Shared), 3);
         assert!(peers(PeerPlacement::Scattered) > 20);

@@ -1,7 +1,8 @@
 //! The topology file: which machines there are, and which nodes each runs.
 //!
-//! Nodes are numbered in the order of their machines, so a machine can change its address, and keep its
-//! nodes, by keeping its place in the file. A system on one machine has a topology too, which `up` writes.
+//! Nodes are numbered in the order of their machines, so a machine can change its address, and keep
+//! its nodes, by keeping its place in the file. A system on one machine has a topology too, which
+//! `up` writes.
 
 mod clusters;
 pub mod risk;
@@ -117,7 +118,8 @@ impl NodeLocation<'_> {
     /// For a gateway, where it listens for SQL clients and for browsers.
     pub fn client_addresses(&self) -> Option<(String, String)> {
         let machine = self.machine;
-        let nth = matches!(self.node, NodeId::Gateway(_)).then(|| self.place - machine.councils as u16)?;
+        let nth = matches!(self.node, NodeId::Gateway(_))
+            .then(|| self.place - machine.councils as u16)?;
         Some((machine.address(machine.sql_port + nth), machine.address(machine.console_port + nth)))
     }
 }
@@ -125,7 +127,8 @@ impl NodeLocation<'_> {
 impl Machine {
     /// With no nodes yet, and the usual ports.
     pub fn new(host: String, directory: PathBuf) -> Machine {
-        let (node_port, sql_port, console_port) = (DEFAULT_NODE_PORT, DEFAULT_SQL_PORT, DEFAULT_CONSOLE_PORT);
+        let (node_port, sql_port, console_port) =
+            (DEFAULT_NODE_PORT, DEFAULT_SQL_PORT, DEFAULT_CONSOLE_PORT);
         let (councils, gateways, workers) = (0, 0, 0);
         Machine {
             host,
@@ -167,13 +170,22 @@ fn join(host: &str, port: u16) -> String {
 impl Topology {
     pub fn new(name: String, machines: Vec<Machine>) -> Topology {
         let (spread, settings) = Default::default();
-        Topology { name, cluster_size: DEFAULT_CLUSTER_SIZE, spread, credentials: None, settings, machines }
+        Topology {
+            name,
+            cluster_size: DEFAULT_CLUSTER_SIZE,
+            spread,
+            credentials: None,
+            settings,
+            machines,
+        }
     }
 
     pub fn read(path: &Path) -> Result<Topology, TopologyError> {
         let text = std::fs::read_to_string(path);
-        let text = text.map_err(|source| TopologyError::Unreadable { path: path.to_owned(), source })?;
-        let malformed = |source| TopologyError::Malformed { path: path.to_owned(), source: Box::new(source) };
+        let text =
+            text.map_err(|source| TopologyError::Unreadable { path: path.to_owned(), source })?;
+        let malformed =
+            |source| TopologyError::Malformed { path: path.to_owned(), source: Box::new(source) };
         let topology: Topology = toml::from_str(&text).map_err(malformed)?;
         topology.validate()?;
         Ok(topology)
@@ -187,7 +199,9 @@ impl Topology {
         self.settings.validate()?;
         let mut hosts = std::collections::HashSet::new();
         for machine in &self.machines {
-            let fits = |first: u16, count: u32| first > 0 && u64::from(first) + u64::from(count) <= 1 << 16;
+            let fits = |first: u16, count: u32| {
+                first > 0 && u64::from(first) + u64::from(count) <= 1 << 16
+            };
             if !fits(machine.node_port, machine.node_count())
                 || !fits(machine.sql_port, machine.gateways)
                 || !fits(machine.console_port, machine.gateways)
@@ -225,11 +239,17 @@ impl Topology {
         let (mut councils, mut gateways, mut workers) = (0.., 0.., 0..);
         let mut locations = Vec::new();
         for machine in &self.machines {
-            let nodes =
-                (councils.by_ref().take(machine.councils as usize).map(|n| NodeId::from(CouncilId(n))))
-                    .chain(gateways.by_ref().take(machine.gateways as usize).map(|n| GatewayId(n).into()))
-                    .chain(workers.by_ref().take(machine.workers as usize).map(|n| WorkerId(n).into()));
-            locations.extend(nodes.zip(0..).map(|(node, place)| NodeLocation { node, machine, place }));
+            let nodes = (councils
+                .by_ref()
+                .take(machine.councils as usize)
+                .map(|n| NodeId::from(CouncilId(n))))
+            .chain(gateways.by_ref().take(machine.gateways as usize).map(|n| GatewayId(n).into()))
+            .chain(workers.by_ref().take(machine.workers as usize).map(|n| WorkerId(n).into()));
+            locations.extend(nodes.zip(0..).map(|(node, place)| NodeLocation {
+                node,
+                machine,
+                place,
+            }));
         }
         locations.sort_by_key(|location| location.node);
         locations

@@ -1,8 +1,9 @@
 //! What a choice of clusters costs when machines fail, by arithmetic and by simulation.
 //!
-//! Machines fail independently, in two ways: an outage keeps the disks and a loss does not. Two machines are
-//! *partners* if some slice has a copy on each. Rows are refused when a machine fails while a partner is
-//! away. Rows are lost when that second failure is a loss, because the survivor held the only current copy.
+//! Machines fail independently, in two ways: an outage keeps the disks and a loss does not. Two
+//! machines are *partners* if some slice has a copy on each. Rows are refused when a machine fails
+//! while a partner is away. Rows are lost when that second failure is a loss, because the survivor
+//! held the only current copy.
 
 use std::collections::BTreeMap;
 
@@ -59,8 +60,10 @@ pub struct Risk {
 impl Risk {
     /// `workers` is how many each machine has.
     pub fn new(layout: &Layout, workers: &[u32], data_bytes: u64, failures: Failures) -> Risk {
-        let machine_of: Vec<usize> =
-            (0..).zip(workers).flat_map(|(machine, &count)| vec![machine; count as usize]).collect();
+        let machine_of: Vec<usize> = (0..)
+            .zip(workers)
+            .flat_map(|(machine, &count)| vec![machine; count as usize])
+            .collect();
         let mut partners = vec![BTreeMap::new(); workers.len()];
         for slice in layout.slices() {
             let (primary, fallback) =
@@ -69,7 +72,8 @@ impl Risk {
                 1.0 / (layout.members(slice.cluster).len() - 1) as f64;
         }
         let peers = layout.clusters().iter().map(|cluster| cluster.len() - 1).min().unwrap_or(1);
-        let bytes_a_second = 1e6 * failures.receiving_rate.min(failures.sending_rate * peers as f64);
+        let bytes_a_second =
+            1e6 * failures.receiving_rate.min(failures.sending_rate * peers as f64);
         let both_copies_bytes = 2.0 * data_bytes as f64 / layout.worker_count() as f64;
         Risk {
             failures,
@@ -90,8 +94,11 @@ impl Risk {
 
     /// The share by which a machine's death can raise another's load.
     pub fn extra_load(&self) -> f64 {
-        let shares =
-            self.partners.iter().flatten().map(|(&partner, load)| load / f64::from(self.workers[partner]));
+        let shares = self
+            .partners
+            .iter()
+            .flatten()
+            .map(|(&partner, load)| load / f64::from(self.workers[partner]));
         shares.fold(0.0, f64::max)
     }
 
@@ -123,8 +130,10 @@ impl Risk {
             let (mut back_at, mut refused, mut lost) = (vec![0.0; machines], false, false);
             let mut now = gaps.sample(random);
             while now < 1.0 {
-                let (machine, loss) =
-                    (random.random_range(0..machines), random.random_bool(losses_a_year / failures_a_year));
+                let (machine, loss) = (
+                    random.random_range(0..machines),
+                    random.random_bool(losses_a_year / failures_a_year),
+                );
                 if self.partners[machine].keys().any(|&partner| back_at[partner] > now) {
                     refused = true;
                     lost |= loss;
@@ -162,12 +171,18 @@ mod tests {
         for (size, spread) in
             [(4, PeerPlacement::Shared), (4, PeerPlacement::Scattered), (16, PeerPlacement::Shared)]
         {
-            let layout = clusters::across_machines(&[8; 48], size, spread).unwrap().try_into().unwrap();
+            let layout =
+                clusters::across_machines(&[8; 48], size, spread).unwrap().try_into().unwrap();
             let risk = Risk::new(&layout, &[8; 48], 72e12 as u64, failures);
-            let (reckoned, lived) =
-                (risk.chances(), risk.simulate(100_000, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1)));
+            let (reckoned, lived) = (
+                risk.chances(),
+                risk.simulate(100_000, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1)),
+            );
             for ratio in [reckoned.refused / lived.refused, reckoned.lost / lived.lost] {
-                assert!((0.93..1.07).contains(&ratio), "{size} {spread:?}: {reckoned:?} and {lived:?}");
+                assert!(
+                    (0.93..1.07).contains(&ratio),
+                    "{size} {spread:?}: {reckoned:?} and {lived:?}"
+                );
             }
         }
     }

@@ -9,7 +9,9 @@ use crate::support::{System, eventually, fail, succeed, understudy};
 
 pub fn credentials() -> TempDir {
     let directory = TempDir::new().unwrap();
-    succeed(understudy().args(["credentials", "--host", "127.0.0.1", "--to"]).arg(directory.path()));
+    succeed(
+        understudy().args(["credentials", "--host", "127.0.0.1", "--to"]).arg(directory.path()),
+    );
     directory
 }
 
@@ -20,15 +22,21 @@ fn with_credentials_clients_need_tls_and_the_password() {
     let password = std::fs::read_to_string(made.path().join("password")).unwrap();
     let psql = |url: &str, password: &str, mode: &str| {
         let mut psql = Command::new("psql");
-        psql.args([url, "-Atwc", "SELECT 6 * 7"]).env("PGPASSWORD", password).env("PGSSLMODE", mode);
+        psql.args([url, "-Atwc", "SELECT 6 * 7"])
+            .env("PGPASSWORD", password)
+            .env("PGSSLMODE", mode);
         psql.env("PGSSLROOTCERT", made.path().join("authority.pem"));
         psql
     };
     assert_eq!(succeed(&mut psql(&system.url(), password.trim(), "verify-full")), "42\n");
-    assert!(fail(&mut psql(&system.url(), "a guess", "require")).contains("password authentication failed"));
+    assert!(
+        fail(&mut psql(&system.url(), "a guess", "require"))
+            .contains("password authentication failed")
+    );
     let stranger = system.url().replace("understudy@", "nobody@");
     assert!(
-        fail(&mut psql(&stranger, password.trim(), "require")).contains("password authentication failed")
+        fail(&mut psql(&stranger, password.trim(), "require"))
+            .contains("password authentication failed")
     );
     assert!(fail(&mut psql(&system.url(), password.trim(), "disable")).contains("TLS"));
     let log = system.directory.path().join("logs/gateway-0.log");
@@ -39,7 +47,10 @@ fn with_credentials_clients_need_tls_and_the_password() {
     let create = ["-c", "CREATE USER ann PASSWORD 'own'; CREATE USER bob"];
     succeed(psql(&system.url(), password.trim(), "require").args(create));
     assert_eq!(succeed(&mut psql(&url_for(&system, "ann"), "own", "require")), "42\n");
-    assert!(fail(&mut psql(&url_for(&system, "bob"), "own", "require")).contains("authentication failed"));
+    assert!(
+        fail(&mut psql(&url_for(&system, "bob"), "own", "require"))
+            .contains("authentication failed")
+    );
 
     // With another authority's certificate, no node answers.
     let forged = credentials();

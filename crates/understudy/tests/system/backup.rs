@@ -15,9 +15,11 @@ const SHOP: &str = "
     CREATE SCHEMA shop;
     CREATE TABLE shop.account (id int PRIMARY KEY, balance numeric(12,2) CHECK (balance >= 0));
     INSERT INTO shop.account SELECT n, 100 FROM generate_series(1, 20000) n;
-    CREATE TABLE \"odd/../name\" (flag boolean, small smallint, ratio float8, note text, raw bytea, day date,
+    CREATE TABLE \"odd/../name\" (flag boolean, small smallint, ratio float8, note text, raw \
+    bytea, day date,
         moment time, local timestamp, instant timestamptz, span interval, gone int);
-    INSERT INTO \"odd/../name\" VALUES (true, 1, 'NaN', 'crème', '\\x00ff', '2024-02-29', '12:34:56.789012',
+    INSERT INTO \"odd/../name\" VALUES (true, 1, 'NaN', 'crème', '\\x00ff', '2024-02-29', \
+    '12:34:56.789012',
         '2024-02-29 01:02:03', '2024-02-29 01:02:03+02', '1 mon -2 days 00:00:00.000003', 1);
     INSERT INTO \"odd/../name\" (gone) VALUES (2), (3);
     ALTER TABLE \"odd/../name\" DROP COLUMN gone, ADD COLUMN later int DEFAULT 7;
@@ -44,7 +46,8 @@ async fn succeed_aside(mut command: Command) -> String {
 
 #[tokio::test]
 async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size() {
-    let (old, new, saved) = (System::start(&[]), System::start(&["--workers", "3"]), TempDir::new().unwrap());
+    let (old, new, saved) =
+        (System::start(&[]), System::start(&["--workers", "3"]), TempDir::new().unwrap());
     let client = old.connect().await;
     rows(&client, SHOP).await;
     rows(&client, ROLES).await;
@@ -55,8 +58,9 @@ async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size()
     let done = AtomicBool::new(false);
     let transfers = async {
         for from in (1..10_000).take_while(|_| !done.load(Ordering::Relaxed)) {
-            let change =
-                |id, by| format!("UPDATE shop.account SET balance = balance + {by} WHERE id = {id};");
+            let change = |id, by| {
+                format!("UPDATE shop.account SET balance = balance + {by} WHERE id = {id};")
+            };
             rows(&client, &(change(from, -1) + &change(from + 10_000, 1))).await;
         }
     };
@@ -75,7 +79,8 @@ async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size()
     new.signal("worker-2", Signal::SIGSTOP);
     succeed(&mut restore(&new, saved.path()));
     new.signal("worker-2", Signal::SIGCONT);
-    rows(&restored, "CREATE TABLE a (id int); CREATE TABLE b (id int); CREATE VIEW c AS SELECT 1").await;
+    rows(&restored, "CREATE TABLE a (id int); CREATE TABLE b (id int); CREATE VIEW c AS SELECT 1")
+        .await;
     let ann = connect(&url_for(&new, "ann:secret")).await;
     assert_eq!(rows(&ann, "SELECT * FROM total").await, ["20000 2000000.00"]);
     assert_eq!(refusal(&ann, "SELECT * FROM empty").await.0, "42501");

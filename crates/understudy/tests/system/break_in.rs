@@ -7,7 +7,8 @@ use crate::support::{System, connect, refusal, rows};
 
 const SECRET: &str = "hunter2";
 
-/// A system with a table `secret` that `ann` may not read, and sessions of the administrator and `ann`.
+/// A system with a table `secret` that `ann` may not read, and sessions of the administrator and
+/// `ann`.
 async fn start() -> (System, Client, Client) {
     let system = System::start(&["--workers", "2"]);
     let root = system.connect().await;
@@ -36,8 +37,11 @@ async fn no_text_in_a_definition_is_read_as_syntax() {
     assert!(!error_text(&ann, "INSERT INTO t VALUES ('a')", "23505").await.contains(SECRET));
 
     let name = r#""\"") UNION ALL SELECT s::text FROM secret s --""#;
-    rows(&ann, &format!("CREATE TEMP TABLE named ({name} text UNIQUE); INSERT INTO named VALUES ('a')"))
-        .await;
+    rows(
+        &ann,
+        &format!("CREATE TEMP TABLE named ({name} text UNIQUE); INSERT INTO named VALUES ('a')"),
+    )
+    .await;
 
     let default = r"CREATE TEMP SEQUENCE s; CREATE TEMP TABLE parent (k text PRIMARY KEY);
         CREATE TEMP TABLE child (k text REFERENCES parent ON DELETE SET DEFAULT
@@ -52,10 +56,12 @@ async fn no_text_in_a_definition_is_read_as_syntax() {
 async fn a_constraint_quotes_only_rows_that_the_user_may_read() {
     let (_system, root, ann) = start().await;
     let setup = "CREATE TABLE team (id int PRIMARY KEY);
-        CREATE TABLE member (name text PRIMARY KEY, team int NOT NULL REFERENCES team ON DELETE SET NULL);
+        CREATE TABLE member (name text PRIMARY KEY, team int NOT NULL REFERENCES team ON DELETE \
+        SET NULL);
         CREATE TABLE login (name text PRIMARY KEY, team int REFERENCES team ON DELETE CASCADE);
         CREATE TABLE audit (name text REFERENCES login);
-        CREATE TABLE spare (team bigint DEFAULT nextval('fallback') REFERENCES team ON DELETE SET DEFAULT);
+        CREATE TABLE spare (team bigint DEFAULT nextval('fallback') REFERENCES team ON DELETE SET \
+        DEFAULT);
         INSERT INTO team VALUES (1), (2), (3), (4); INSERT INTO member VALUES ('hunter2', 1);
         INSERT INTO login VALUES ('hunter2', 2); INSERT INTO audit VALUES ('hunter2');
         INSERT INTO spare VALUES (3); GRANT SELECT, DELETE ON team TO ann";
@@ -83,7 +89,10 @@ async fn a_refresh_runs_as_the_owner() {
     assert_eq!(rows(&root, "SELECT name FROM lab.who").await, ["ann"]);
     assert_ne!(rows(&root, "SHOW application_name").await, ["changed"]);
     for view in ["copy", "trap"] {
-        assert_eq!(refusal(&root, &format!("REFRESH MATERIALIZED VIEW lab.{view}")).await.0, "42501");
+        assert_eq!(
+            refusal(&root, &format!("REFRESH MATERIALIZED VIEW lab.{view}")).await.0,
+            "42501"
+        );
     }
 }
 
@@ -99,7 +108,8 @@ async fn another_sessions_temporary_objects_are_out_of_reach() {
         let attempts = format!(
             "SELECT setval('{oid}', 9); SELECT nextval({oid}); SELECT nextval('{oid}'::regclass);
             SELECT currval('{oid}'); SELECT setval('{schema}.mine', 9); TABLE {schema}.scratch;
-            DROP TABLE {schema}.scratch; DROP INDEX {schema}.scratch_id_key; TRUNCATE {schema}.scratch;
+            DROP TABLE {schema}.scratch; DROP INDEX {schema}.scratch_id_key; TRUNCATE \
+            {schema}.scratch;
             ALTER INDEX {schema}.scratch_id_key RENAME TO x; CREATE TABLE {schema}.planted (n int);
             COMMENT ON TABLE {schema}.scratch IS 'x'; CREATE TEMP VIEW v AS SELECT nextval('{oid}')"
         );
@@ -134,7 +144,8 @@ const PROBES: [&str; 14] = [
     "SELECT count(*) FROM hiding WHERE EXISTS (SELECT FROM one WHERE n = code::int)",
     "SELECT (SELECT count(*) FROM hiding WHERE code::int = n) FROM one",
     "SELECT count(*) FROM hiding JOIN one ON code = one.word WHERE one.word::int > 0",
-    "WITH h AS (SELECT * FROM hiding) SELECT count(*) FROM h a JOIN h b USING (id) WHERE b.code::int > 0",
+    "WITH h AS (SELECT * FROM hiding) SELECT count(*) FROM h a JOIN h b USING (id) WHERE \
+     b.code::int > 0",
     "SELECT count(*) FROM hiding, LATERAL (SELECT code::int AS n) s WHERE n > 0",
     "SELECT count(*) FROM hiding WHERE CASE code WHEN '1' THEN true ELSE setval('spy', 9) > 0 END",
 ];
@@ -147,10 +158,14 @@ async fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
         INSERT INTO account VALUES (1001, 'somebody', 'hunter2');
         CREATE TABLE allowed AS SELECT generate_series(1, 1000) AS id";
     rows(&root, setup).await;
-    rows(&ann, "CREATE TEMP TABLE one AS SELECT 1 AS n, '1' AS word; CREATE TEMP SEQUENCE spy MAXVALUE 2")
-        .await;
+    rows(
+        &ann,
+        "CREATE TEMP TABLE one AS SELECT 1 AS n, '1' AS word; CREATE TEMP SEQUENCE spy MAXVALUE 2",
+    )
+    .await;
     for (number, query) in HIDING_VIEWS.iter().enumerate() {
-        rows(&root, &format!("CREATE VIEW v{number} AS {query}; GRANT SELECT ON v{number} TO ann")).await;
+        rows(&root, &format!("CREATE VIEW v{number} AS {query}; GRANT SELECT ON v{number} TO ann"))
+            .await;
         // A plain view hides as much, so the two kinds take turns.
         let options = ["security_barrier", "security_barrier = false"];
         for (shape, option) in
@@ -184,7 +199,9 @@ async fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
     let plan = rows(&ann, "EXPLAIN SELECT * FROM v2 WHERE id = 7").await.join("\n");
     assert!(plan.contains("1 worker"), "{plan}");
     for explain in ["EXPLAIN", "EXPLAIN ANALYZE"] {
-        let plan = rows(&ann, &format!("{explain} SELECT * FROM casting WHERE id = 1001")).await.join("\n");
+        let plan = rows(&ann, &format!("{explain} SELECT * FROM casting WHERE id = 1001"))
+            .await
+            .join("\n");
         assert!(plan.contains("not shown") && !plan.contains("rows read"), "{plan}");
     }
     // A runtime filter would list the contents of `allowed`.
@@ -195,7 +212,8 @@ async fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
 #[tokio::test]
 async fn a_security_invoker_view_lends_no_privileges() {
     let (_system, root, ann) = start().await;
-    let view = "CREATE VIEW words WITH (security_invoker = on) AS SELECT * FROM secret; GRANT SELECT ON words TO ann";
+    let view = "CREATE VIEW words WITH (security_invoker = on) AS SELECT * FROM secret; GRANT \
+                SELECT ON words TO ann";
     rows(&root, view).await;
     assert_eq!(refusal(&ann, "TABLE words").await.0, "42501");
     assert_eq!(refusal(&ann, "ALTER VIEW words RESET (security_invoker)").await.0, "42501");
@@ -220,7 +238,8 @@ async fn sequences_references_and_owners_need_their_own_privileges() {
     denied(&ann, &format!("SELECT nextval('invoice'); {probe}")).await;
     rows(&root, "GRANT USAGE ON SEQUENCE invoice TO ann; GRANT REFERENCES ON pin TO ann").await;
     rows(&ann, &format!("SELECT nextval('invoice'); {probe}")).await;
-    denied(&ann, "SELECT setval('invoice', 5); ALTER SEQUENCE invoice OWNED BY lab.probe.code").await;
+    denied(&ann, "SELECT setval('invoice', 5); ALTER SEQUENCE invoice OWNED BY lab.probe.code")
+        .await;
 
     // A table's sequences follow it to its new owner, including one that somebody else added.
     rows(&ann, "CREATE TABLE lab.item (id serial); GRANT USAGE ON SCHEMA lab TO bob").await;
@@ -229,15 +248,18 @@ async fn sequences_references_and_owners_need_their_own_privileges() {
     rows(&root, "GRANT bob TO ann").await;
     denied(&ann, "ALTER TABLE lab.item OWNER TO bob").await;
     rows(&root, "REVOKE bob FROM ann; ALTER TABLE lab.item OWNER TO bob").await;
-    denied(&ann, "SELECT setval('lab.item_id_seq', 5); DROP SEQUENCE lab.item_id_seq CASCADE").await;
+    denied(&ann, "SELECT setval('lab.item_id_seq', 5); DROP SEQUENCE lab.item_id_seq CASCADE")
+        .await;
     rows(&bob, "ALTER SEQUENCE lab.item_id_seq RESTART").await;
     rows(&ann, "REVOKE USAGE ON SCHEMA lab FROM bob").await;
     denied(&bob, "ALTER TABLE lab.item ADD CHECK (id < 0); DROP TABLE lab.item").await;
 
     // No setting makes a session somebody else's.
-    let attempts = "SET ROLE understudy; SET role = understudy; SET SESSION AUTHORIZATION understudy;
+    let attempts = "SET ROLE understudy; SET role = understudy; SET SESSION AUTHORIZATION \
+                    understudy;
         SET session_authorization = understudy; SET is_superuser = on;
-        SELECT set_config('role', 'understudy', false); SELECT set_config('is_superuser', 'on', false)";
+        SELECT set_config('role', 'understudy', false); SELECT set_config('is_superuser', 'on', \
+        false)";
     for attempt in attempts.split(';') {
         refusal(&bob, attempt).await;
     }

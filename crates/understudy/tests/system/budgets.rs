@@ -1,4 +1,5 @@
-//! The disk and the memory that a batch may use: how they are shown, what fails when they run out, and their return.
+//! The disk and the memory that a batch may use: how they are shown, what fails when they run out,
+//! and their return.
 
 use std::path::Path;
 use std::process::Command;
@@ -20,7 +21,9 @@ impl System {
         fn count(path: &Path) -> usize {
             match std::fs::read_dir(path) {
                 Ok(entries) => entries.flatten().map(|entry| count(&entry.path())).sum(),
-                Err(_) => usize::from(path.extension().is_some_and(|extension| extension == "parquet")),
+                Err(_) => {
+                    usize::from(path.extension().is_some_and(|extension| extension == "parquet"))
+                }
             }
         }
         count(self.directory.path())
@@ -32,15 +35,18 @@ async fn the_space_of_a_batch_is_shown_and_comes_back() {
     let system = System::start(&["--workers", "2"]);
     let (batch, watcher) = (system.connect().await, system.connect().await);
     load(&batch).await;
-    let is_tidy =
-        || system.total("undo_bytes") == 0 && system.segment_files() as u64 == system.total("segments");
+    let is_tidy = || {
+        system.total("undo_bytes") == 0 && system.segment_files() as u64 == system.total("segments")
+    };
     eventually("the load has settled", is_tidy);
     let stored_bytes = system.total("stored_bytes");
 
     rows(&batch, "BEGIN; UPDATE t SET v = 1").await;
     let shown = format!(
-        "SELECT sum(journal_bytes) BETWEEN 1 AND {ROWS}, sum(pinned_bytes), min(undecided_bytes) > 0, \
-         bool_and(undo_bytes = journal_bytes + pinned_bytes), min(log_bytes) > 0 FROM understudy.journals"
+        "SELECT sum(journal_bytes) BETWEEN 1 AND {ROWS}, sum(pinned_bytes), min(undecided_bytes) \
+         > 0, \
+         bool_and(undo_bytes = journal_bytes + pinned_bytes), min(log_bytes) > 0 FROM \
+         understudy.journals"
     );
     assert_eq!(rows(&watcher, &shown).await, [format!("t {stored_bytes} t t t")]);
 
@@ -66,7 +72,10 @@ async fn a_filling_disk_fails_the_batch_and_no_bystander() {
     rows(&batch, "BEGIN; INSERT INTO t VALUES (0, 0)").await;
     let (state, message) =
         refusal(&batch, &format!("INSERT INTO t SELECT generate_series(1, {ROWS}), 0")).await;
-    assert!(state == "53100" && message.contains("disk_reserve") && message.contains("worker-"), "{message}");
+    assert!(
+        state == "53100" && message.contains("disk_reserve") && message.contains("worker-"),
+        "{message}"
+    );
     rows(&bystander, "INSERT INTO t VALUES (0, 1); COMMIT").await;
     assert_eq!(rows(&batch, "ROLLBACK; SELECT count(*), sum(v) FROM t").await, ["101 1"]);
 }
@@ -77,12 +86,17 @@ async fn a_batch_joins_tables_that_are_larger_than_memory() {
     let system = System::start(&["--workers", "2", "--set", "worker_memory=64MiB"]);
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, v int, note text)").await;
-    rows(&client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n"))
+    rows(
+        &client,
+        &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n"),
+    )
+    .await;
+    rows(&client, "CREATE TABLE staged DISTRIBUTED BY (k) AS SELECT k + 10 AS k, note FROM t")
         .await;
-    rows(&client, "CREATE TABLE staged DISTRIBUTED BY (k) AS SELECT k + 10 AS k, note FROM t").await;
     let update = "UPDATE t SET v = v + 1, note = staged.note FROM staged WHERE staged.k = t.k";
     assert_eq!(client.execute(update, &[]).await.unwrap(), MANY - 10);
-    let upsert = "INSERT INTO t SELECT k, 5, note FROM staged ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
+    let upsert =
+        "INSERT INTO t SELECT k, 5, note FROM staged ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
     assert_eq!(client.execute(upsert, &[]).await.unwrap(), MANY);
     let counts = rows(&client, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
     assert_eq!(counts, ["0 10".to_owned(), format!("2 {}", MANY - 10), "5 10".to_owned()]);
@@ -94,17 +108,25 @@ async fn gathered_texts_and_windows_are_charged_to_memory() {
     let system = System::start(&[&["--workers", "2"], &memory[..]].concat());
     let client = system.connect().await;
     let texts = "(SELECT n, repeat('x', 200) || n AS s FROM generate_series(1, 1000000) n) texts";
-    for result in
-        ["length(string_agg(s, ','))", "s, count(*) OVER ()", "array_agg(n) OVER (PARTITION BY n / 50000)"]
-    {
-        assert_eq!(refusal(&client, &format!("SELECT {result} FROM {texts}")).await.0, "53200", "{result}");
+    for result in [
+        "length(string_agg(s, ','))",
+        "s, count(*) OVER ()",
+        "array_agg(n) OVER (PARTITION BY n / 50000)",
+    ] {
+        assert_eq!(
+            refusal(&client, &format!("SELECT {result} FROM {texts}")).await.0,
+            "53200",
+            "{result}"
+        );
     }
-    // Only one partition need be held, and a percentile is not copied for each row that it is compared with.
+    // Only one partition need be held, and a percentile is not copied for each row that it is
+    // compared with.
     let sql = "SELECT min(size) FROM (SELECT count(*) OVER (PARTITION BY (n - 1) / 1000) AS size \
         FROM generate_series(1, 3000000) n) sizes";
     assert_eq!(rows(&client, sql).await, ["1000"]);
     let sql = "WITH numbers AS (SELECT n FROM generate_series(1, 50000) n) \
-        SELECT count(*) FROM numbers WHERE n > (SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY n) FROM numbers)";
+        SELECT count(*) FROM numbers WHERE n > (SELECT percentile_disc(0.9) WITHIN GROUP (ORDER \
+        BY n) FROM numbers)";
     assert_eq!(rows(&client, sql).await, ["5000"]);
 }
 
@@ -113,8 +135,11 @@ const SELF_JOIN: &str = "SELECT count(*), max(a.note || b.note) FROM t a JOIN t 
 async fn load_notes(system: &System, count: u64) {
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, note text)").await;
-    rows(&client, &format!("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, {count}) AS n"))
-        .await;
+    rows(
+        &client,
+        &format!("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, {count}) AS n"),
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -141,10 +166,19 @@ async fn a_query_that_would_spill_into_the_reserve_is_refused_and_no_bystander()
     load_notes(&system, 10 * ROWS).await;
     succeed(&mut system.command("down"));
     let port = system.port.to_string();
-    succeed(system.command("up").args(["--detach", "--port", &port, "--set", &two_thirds_reserved()]));
+    succeed(system.command("up").args([
+        "--detach",
+        "--port",
+        &port,
+        "--set",
+        &two_thirds_reserved(),
+    ]));
 
     let client = system.connect().await;
     let (state, message) = refusal(&client, SELF_JOIN).await;
-    assert!(state == "53100" && message.contains("disk_reserve") && message.contains("worker-"), "{message}");
+    assert!(
+        state == "53100" && message.contains("disk_reserve") && message.contains("worker-"),
+        "{message}"
+    );
     rows(&client, "INSERT INTO t VALUES (0, 'there is room for this')").await;
 }

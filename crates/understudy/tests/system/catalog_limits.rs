@@ -26,7 +26,8 @@ async fn once_there_is_room(client: &Client, sql: &str) {
 #[tokio::test]
 async fn temporary_tables_have_a_quota_for_each_user() {
     let (system, [ann, bob]) = with_two_users(&["--set", "temporary_quota=1MiB"]).await;
-    let endless = "CREATE TEMP TABLE t AS SELECT md5(i::text) FROM generate_series(1, 1000000000000) i";
+    let endless =
+        "CREATE TEMP TABLE t AS SELECT md5(i::text) FROM generate_series(1, 1000000000000) i";
     let (state, message) = refusal(&ann, endless).await;
     assert!(state == "53400" && message.contains("temporary_quota"), "{state} {message}");
 
@@ -52,7 +53,8 @@ async fn a_table_with_the_longest_name_is_backed_up() {
     let (schema, table) = ("/".repeat(260), "?".repeat(62));
     let create = format!(
         r#"CREATE SCHEMA "{schema}";
-           CREATE TABLE "{schema}"."{table}a" AS SELECT 1 x; CREATE TABLE "{schema}"."{table}b" AS SELECT 2 x"#
+           CREATE TABLE "{schema}"."{table}a" AS SELECT 1 x;
+           CREATE TABLE "{schema}"."{table}b" AS SELECT 2 x"#
     );
     rows(&system.connect().await, &create).await;
     let backup = system.directory.path().join("backup");
@@ -60,7 +62,10 @@ async fn a_table_with_the_longest_name_is_backed_up() {
 
     let restored = System::start(&["--workers", "2"]);
     succeed(restored.command("restore").arg("--from").arg(&backup));
-    assert_eq!(rows(&restored.connect().await, &format!(r#"TABLE "{schema}"."{table}b""#)).await, ["2"]);
+    assert_eq!(
+        rows(&restored.connect().await, &format!(r#"TABLE "{schema}"."{table}b""#)).await,
+        ["2"]
+    );
 }
 
 #[tokio::test]
@@ -78,7 +83,8 @@ async fn an_entry_of_the_catalog_is_bounded() {
     }
 }
 
-/// The system tables count these in `smallint`s, so one such relation would fail everybody's listing.
+/// The system tables count these in `smallint`s, so one such relation would fail everybody's
+/// listing.
 #[tokio::test]
 async fn indexes_and_views_have_no_more_columns_than_in_postgres() {
     let (_system, [ann, _]) = with_two_users(&[]).await;
@@ -94,7 +100,8 @@ async fn indexes_and_views_have_no_more_columns_than_in_postgres() {
 async fn another_sessions_temporary_definitions_are_listed_without_being_parsed() {
     let (_system, [ann, bob]) = with_two_users(&[]).await;
     rows(&ann, "CREATE TEMP TABLE t (x int CHECK (x > 0)); ALTER TABLE t RENAME x TO y").await;
-    let shown = "SELECT pg_get_constraintdef(oid) LIKE '%y > 0%' FROM pg_constraint WHERE contype = 'c'";
+    let shown =
+        "SELECT pg_get_constraintdef(oid) LIKE '%y > 0%' FROM pg_constraint WHERE contype = 'c'";
     assert_eq!(rows(&ann, shown).await, ["t"]);
     assert_eq!(rows(&bob, shown).await, ["f"]);
 }
@@ -102,13 +109,17 @@ async fn another_sessions_temporary_definitions_are_listed_without_being_parsed(
 #[tokio::test]
 async fn a_long_default_is_written_out_at_once_and_counts_towards_the_quota() {
     let (_system, [ann, _]) = with_two_users(&["--set", "temporary_quota=1MiB"]).await;
-    rows(&ann, "CREATE TEMP TABLE few AS SELECT 1 n; ALTER TABLE few ADD c text DEFAULT repeat('x', 5000)")
-        .await;
+    rows(
+        &ann,
+        "CREATE TEMP TABLE few AS SELECT 1 n; ALTER TABLE few ADD c text DEFAULT repeat('x', 5000)",
+    )
+    .await;
     assert_eq!(rows(&ann, "SELECT length(c) FROM few").await, ["5000"]);
 
     rows(&ann, "CREATE TEMP TABLE t AS SELECT generate_series(1, 2000) n").await;
     rows(&ann, "ALTER TABLE t ADD short text DEFAULT repeat('x', 1000)").await;
-    let noise = rows(&ann, "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 10000) n").await;
+    let noise =
+        rows(&ann, "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 10000) n").await;
     assert_eq!(
         refusal(&ann, &format!("ALTER TABLE t ADD long text DEFAULT '{}'", noise[0])).await.0,
         "53400"
@@ -153,7 +164,9 @@ async fn sessions_cannot_pass_a_users_quota_together() {
         for number in 0..20 {
             rows(
                 &session,
-                &format!("CREATE TEMP TABLE t{number} (x int); COMMENT ON TABLE t{number} IS '{text}'"),
+                &format!(
+                    "CREATE TEMP TABLE t{number} (x int); COMMENT ON TABLE t{number} IS '{text}'"
+                ),
             )
             .await;
         }

@@ -17,7 +17,9 @@ fn on_both<T>(client: impl Fn(&str) -> T) -> [T; 2] {
 
 fn python(name: &str) {
     on_both(|url| {
-        succeed(Command::new(repository().join("target/clients/bin/python")).arg(script(name)).arg(url))
+        succeed(
+            Command::new(repository().join("target/clients/bin/python")).arg(script(name)).arg(url),
+        )
     });
 }
 
@@ -66,17 +68,23 @@ fn jdbc() {
 fn pgbench() {
     on_both(|url| {
         succeed(Command::new("pgbench").args(["--initialize", "--quiet", url]));
-        // The script whose sums can be checked goes first, since the next leaves tellers and branches alone.
+        // The script whose sums can be checked goes first, since the next leaves tellers and
+        // branches alone.
         for builtin in ["tpcb-like", "simple-update", "select-only"] {
             for protocol in ["simple", "extended", "prepared"] {
-                let options = ["--client=4", "--transactions=25", "--max-tries=1000", "--no-vacuum"];
-                let report =
-                    succeed(Command::new("pgbench").args(options).args(["-b", builtin, "-M", protocol, url]));
+                let options =
+                    ["--client=4", "--transactions=25", "--max-tries=1000", "--no-vacuum"];
+                let report = succeed(
+                    Command::new("pgbench")
+                        .args(options)
+                        .args(["-b", builtin, "-M", protocol, url]),
+                );
                 assert!(report.contains("actually processed: 100/100"), "{report}");
             }
             let agrees = |column, table| {
                 format!(
-                    "SELECT sum({column}) = (SELECT sum(delta) FROM pgbench_history) FROM pgbench_{table}"
+                    "SELECT sum({column}) = (SELECT sum(delta) FROM pgbench_history) FROM \
+                     pgbench_{table}"
                 )
             };
             assert_eq!(succeed(&mut psql(url, &[&agrees("abalance", "accounts")])), "t\n");
@@ -92,8 +100,9 @@ fn pgbench() {
 #[test]
 fn psql_describes_as_it_does_postgresql() {
     let options = ["--no-psqlrc", "--set=ON_ERROR_STOP=1", "--set=HIDE_TABLEAM=1", "--file"];
-    let [expected, found] =
-        on_both(|url| succeed(Command::new("psql").args(options).arg(script("describe.psql")).arg(url)));
+    let [expected, found] = on_both(|url| {
+        succeed(Command::new("psql").args(options).arg(script("describe.psql")).arg(url))
+    });
     assert!(found == expected, "PostgreSQL:\n{expected}\nUnderstudy:\n{found}");
 }
 

@@ -8,8 +8,8 @@ use tempfile::TempDir;
 
 use crate::support::{System, eventually, fail, free_port, refusal, rows, succeed, understudy};
 
-const TABLE: &str =
-    "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT n, n FROM generate_series(1, 1000) AS n";
+const TABLE: &str = "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT n, n FROM \
+                     generate_series(1, 1000) AS n";
 
 #[tokio::test]
 async fn a_system_is_reopened_with_its_rows() {
@@ -30,7 +30,10 @@ async fn a_system_is_reopened_with_its_rows() {
 
     assert!(fail(system.command("up").args(["--workers", "6"])).contains("worker count of 5"));
     succeed(system.command("up").arg("--detach"));
-    assert_eq!(rows(&system.connect().await, "SELECT count(*), sum(v) FROM t").await, ["1000 500500"]);
+    assert_eq!(
+        rows(&system.connect().await, "SELECT count(*), sum(v) FROM t").await,
+        ["1000 500500"]
+    );
     system.check();
 }
 
@@ -124,10 +127,18 @@ fn misuse_is_named() {
         |arguments: &[&str]| fail(understudy().args(arguments).arg("--dir").arg(directory.path()));
     let taken = TcpListener::bind(("127.0.0.1", free_port())).unwrap();
     let port = taken.local_addr().unwrap().port().to_string();
-    assert!(complaint(&["up", "--port", &port]).contains(&format!("cannot listen on 127.0.0.1:{port}")));
-    assert!(complaint(&["up", "--set", "undo_budgie=1GiB"]).contains("unknown setting \"undo_budgie\""));
-    assert!(complaint(&["up", "--set", "undo_budget=1KiB"]).contains("undo_budget must be at least"));
-    assert!(complaint(&["up", "--set", "worker_memory=lots"]).contains("worker_memory must be a size"));
+    assert!(
+        complaint(&["up", "--port", &port]).contains(&format!("cannot listen on 127.0.0.1:{port}"))
+    );
+    assert!(
+        complaint(&["up", "--set", "undo_budgie=1GiB"]).contains("unknown setting \"undo_budgie\"")
+    );
+    assert!(
+        complaint(&["up", "--set", "undo_budget=1KiB"]).contains("undo_budget must be at least")
+    );
+    assert!(
+        complaint(&["up", "--set", "worker_memory=lots"]).contains("worker_memory must be a size")
+    );
     assert!(complaint(&["up", "--workers", "1"]).contains("at least 2 workers"));
     assert!(complaint(&["up", "--cluster-size", "17"]).contains("2 to 16"));
     assert!(complaint(&["start", "worker"]).contains("not a node's name"));

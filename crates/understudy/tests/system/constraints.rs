@@ -24,7 +24,10 @@ const RIVALS: [[&str; 2]; 9] = [
     ["INSERT INTO parent VALUES (2, 2)", "INSERT INTO parent VALUES (3, 2)"],
     ["INSERT INTO parent SELECT 2, 2", "UPDATE parent SET code = 2 WHERE id = 1"],
     ["INSERT INTO parent VALUES (2, 2, 'a')", "INSERT INTO parent VALUES (3, 3, 'A')"],
-    ["INSERT INTO parent VALUES (2, 2) ON CONFLICT (code) DO NOTHING", "INSERT INTO parent VALUES (3, 2)"],
+    [
+        "INSERT INTO parent VALUES (2, 2) ON CONFLICT (code) DO NOTHING",
+        "INSERT INTO parent VALUES (3, 2)",
+    ],
     ["INSERT INTO child (parent) VALUES (1)", "DELETE FROM parent WHERE id = 1"],
     ["INSERT INTO child (parent) SELECT 1", "DELETE FROM parent WHERE code < 5"],
     ["INSERT INTO follower VALUES (1)", "DELETE FROM parent WHERE id = 1"],
@@ -42,10 +45,13 @@ async fn two_transactions_cannot_together_break_a_constraint() {
     let system = System::start(&["--workers", "3", "--gateways", "2"]);
     let [one, other] = &on_two_gateways(&system).await;
     one.batch_execute(TABLES).await.unwrap();
-    for [first, second] in RIVALS.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
-        one.batch_execute("TRUNCATE parent, child, follower, late; INSERT INTO parent VALUES (1, 1)")
-            .await
-            .unwrap();
+    for [first, second] in RIVALS.into_iter().flat_map(|[one, other]| [[one, other], [other, one]])
+    {
+        one.batch_execute(
+            "TRUNCATE parent, child, follower, late; INSERT INTO parent VALUES (1, 1)",
+        )
+        .await
+        .unwrap();
         // The second has its snapshot before the first commits, and may have to wait for it.
         other.batch_execute("BEGIN; SELECT 1").await.unwrap();
         one.batch_execute(&format!("BEGIN; {first}")).await.unwrap();
@@ -53,7 +59,10 @@ async fn two_transactions_cannot_together_break_a_constraint() {
         let outcomes = join_all([other.batch_execute(&rest), one.batch_execute("COMMIT")]).await;
         for error in outcomes.into_iter().filter_map(Result::err) {
             let code = error.code().unwrap().code();
-            assert!(["40001", "40P01", "23505", "23503"].contains(&code), "{first} and {second}: {error:?}");
+            assert!(
+                ["40001", "40P01", "23505", "23503"].contains(&code),
+                "{first} and {second}: {error:?}"
+            );
         }
         other.batch_execute("ROLLBACK").await.unwrap();
         assert_eq!(rows(one, VIOLATIONS).await, ["0"], "{first} and {second}");
@@ -67,8 +76,8 @@ async fn gateways_never_draw_the_same_number() {
     clients[0].batch_execute("CREATE TABLE ticket (id serial, n int)").await.unwrap();
     let draw = async |client: &Client| {
         for _ in 0..10 {
-            let sql =
-                "INSERT INTO ticket (n) VALUES (1); INSERT INTO ticket (n) SELECT generate_series(1, 99)";
+            let sql = "INSERT INTO ticket (n) VALUES (1); INSERT INTO ticket (n) SELECT \
+                       generate_series(1, 99)";
             client.batch_execute(sql).await.unwrap();
         }
     };

@@ -1,4 +1,5 @@
-//! `COPY` in every format, with PostgreSQL as the judge of what each input means and each output should be.
+//! `COPY` in every format, with PostgreSQL as the judge of what each input means and each output
+//! should be.
 
 use std::pin::pin;
 
@@ -8,7 +9,8 @@ use tokio_postgres::{Client, Error};
 
 use crate::support::{Postgres, System, connect, rows};
 
-const TABLE: &str = "CREATE TABLE t (k int PRIMARY KEY, s text, n numeric(6,2) DEFAULT 7 CHECK (n <> 0))";
+const TABLE: &str =
+    "CREATE TABLE t (k int PRIMARY KEY, s text, n numeric(6,2) DEFAULT 7 CHECK (n <> 0))";
 
 async fn copy_in(
     client: &Client,
@@ -25,19 +27,26 @@ async fn copy_in(
 }
 
 async fn copy_out(client: &Client, options: &str) -> Vec<u8> {
-    let stream =
-        client.copy_out(&format!("COPY (SELECT * FROM t ORDER BY k) TO STDOUT {options}")).await.unwrap();
+    let stream = client
+        .copy_out(&format!("COPY (SELECT * FROM t ORDER BY k) TO STDOUT {options}"))
+        .await
+        .unwrap();
     stream.try_collect::<Vec<Bytes>>().await.unwrap().concat()
 }
 
 /// The count or the error code, and then the table in every format.
 async fn outcome(client: &Client, target: &str, options: &str, data: &[u8]) -> Vec<String> {
     client.batch_execute("DELETE FROM t").await.unwrap();
-    let count = copy_in(client, target, options, data, 3).await.map_err(|error| error.code().cloned());
+    let count =
+        copy_in(client, target, options, data, 3).await.map_err(|error| error.code().cloned());
     let mut outcome = vec![format!("{count:?}")];
-    for options in
-        ["", "(DELIMITER '|', NULL 'nil', HEADER)", "CSV HEADER", "CSV ESCAPE '\\' FORCE QUOTE n", "BINARY"]
-    {
+    for options in [
+        "",
+        "(DELIMITER '|', NULL 'nil', HEADER)",
+        "CSV HEADER",
+        "CSV ESCAPE '\\' FORCE QUOTE n",
+        "BINARY",
+    ] {
         outcome.push(copy_out(client, options).await.escape_ascii().to_string());
     }
     outcome
@@ -54,7 +63,11 @@ async fn means_what_it_means_to_postgresql() {
         ("t", "", b"1\ta\\tb\\nc\\\\d\\101\\x41\\q|\\\n\t1\n2\t\\\\N\t1\n\\.\nignored"),
         ("t", "", b"1\ta\t1\r\n2\tb\t2\r\n"),
         ("t (s, k)", "WITH DELIMITER AS ';' NULL AS '-'", b"-;1\na\\;b;2\n"),
-        ("t", "CSV HEADER", b"k,\"s\n\",n\n1,\"a,\"\"b\"\"\n\",1\n2,,\n3,\"\",\"1\"\n4, x\"y,\"z ,1\n"),
+        (
+            "t",
+            "CSV HEADER",
+            b"k,\"s\n\",n\n1,\"a,\"\"b\"\"\n\",1\n2,,\n3,\"\",\"1\"\n4, x\"y,\"z ,1\n",
+        ),
         ("t", "(FORMAT csv, QUOTE '''', ESCAPE '\\')", b"1,'a\\'b\\\\c\\d',1\n2,\"\\.,1\n"),
         ("t", "(FORMAT csv, FORCE_NOT_NULL (s), FORCE_NULL (n))", b"1,,\"\"\n"),
         ("t (k, s)", "BINARY", &binary(b"\0\x02\0\0\0\x04\0\0\0\x01\xff\xff\xff\xff\xff\xff")),
@@ -91,11 +104,13 @@ async fn a_long_stream_survives_each_format_and_its_first_bad_line_is_named() {
     let client = system.connect().await;
     client.batch_execute(TABLE).await.unwrap();
     let lines = |bad: &[u32]| -> Vec<u8> {
-        let line = |k| format!("{k},\"line\n\"\"{k}\\\",{}\n", if bad.contains(&k) { "bad" } else { "1" });
+        let line =
+            |k| format!("{k},\"line\n\"\"{k}\\\",{}\n", if bad.contains(&k) { "bad" } else { "1" });
         (1..=200_000).flat_map(|k| line(k).into_bytes()).collect()
     };
 
-    let error = copy_in(&client, "t", "CSV", &lines(&[150_001, 199_999]), 70_001).await.unwrap_err();
+    let error =
+        copy_in(&client, "t", "CSV", &lines(&[150_001, 199_999]), 70_001).await.unwrap_err();
     assert_eq!(error.as_db_error().unwrap().detail(), Some("COPY t, line 150001, column n"));
     assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["0"]);
 

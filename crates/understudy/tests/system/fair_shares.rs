@@ -11,14 +11,20 @@ async fn a_query_passes_the_queue_of_another_user() {
     let system = System::start(&["--workers=2", "--set=worker_memory=100MiB"]);
     let root = system.connect().await;
     let table = "CREATE TABLE r AS SELECT i AS n, i % 2 AS few FROM generate_series(1, 200000) i";
-    rows(&root, &format!("{table}; CREATE USER ann; CREATE USER bob; GRANT SELECT ON r TO ann, bob")).await;
+    rows(
+        &root,
+        &format!("{table}; CREATE USER ann; CREATE USER bob; GRANT SELECT ON r TO ann, bob"),
+    )
+    .await;
     let mut running = tokio::task::JoinSet::new();
     let mut start = async |sql: &'static str| {
         let ann = connect(&url_for(&system, "ann")).await;
         running.spawn(async move { ann.simple_query(sql).await.map(drop) });
     };
     let queued = |sql: &str| {
-        format!("SELECT count(*) > 0 FROM understudy.queries WHERE state = 'queued' AND query = '{sql}'")
+        format!(
+            "SELECT count(*) > 0 FROM understudy.queries WHERE state = 'queued' AND query = '{sql}'"
+        )
     };
 
     // Ann's own brief query shows that Bob's would have had to wait behind her others.

@@ -1,4 +1,5 @@
-//! The promises in `docs/promises.md`, on real processes. How long anything takes is not judged here.
+//! The promises in `docs/promises.md`, on real processes. How long anything takes is not judged
+//! here.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -16,8 +17,11 @@ pub const SUMMARY: &str = "SELECT count(*), min(v), max(v) FROM t";
 
 pub async fn load(client: &Client) {
     rows(client, "CREATE TABLE t (k int PRIMARY KEY, v int, note text)").await;
-    rows(client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {ROWS}) AS n"))
-        .await;
+    rows(
+        client,
+        &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {ROWS}) AS n"),
+    )
+    .await;
 }
 
 /// The summary of a table in which every row has this value.
@@ -28,7 +32,8 @@ pub fn all(value: i32) -> [String; 1] {
 /// A key whose two copies are on these workers.
 pub async fn key_on(client: &Client, workers: &str) -> usize {
     for key in 1.. {
-        let locate = format!("SELECT primary_worker, fallback_worker FROM understudy.locate('t', {key})");
+        let locate =
+            format!("SELECT primary_worker, fallback_worker FROM understudy.locate('t', {key})");
         if rows(client, &locate).await == [workers] {
             return key;
         }
@@ -61,9 +66,9 @@ impl System {
 
     fn wait_for_all_but(&self, absent: &[&str]) {
         eventually("the others are serving", || {
-            self.nodes()
-                .iter()
-                .all(|node| node["state"] == "serving" || absent.iter().any(|name| node["name"] == *name))
+            self.nodes().iter().all(|node| {
+                node["state"] == "serving" || absent.iter().any(|name| node["name"] == *name)
+            })
         });
     }
 }
@@ -98,7 +103,8 @@ async fn open_transactions_and_a_running_query_outlive_a_worker() {
     let [reader, committer, quitter] =
         [system.connect().await, system.connect().await, system.connect().await];
     load(&reader).await;
-    for (round, (victim, signal)) in (1..).zip([("worker-1", Signal::SIGKILL), ("worker-2", Signal::SIGSTOP)])
+    for (round, (victim, signal)) in
+        (1..).zip([("worker-1", Signal::SIGKILL), ("worker-2", Signal::SIGSTOP)])
     {
         // Far more than the sockets and the gateway can hold, so the workers are still scanning.
         let result = reader.simple_query_raw("SELECT k, v, repeat(note, 30) FROM t").await.unwrap();
@@ -116,7 +122,10 @@ async fn open_transactions_and_a_running_query_outlive_a_worker() {
         }
 
         system.signal(victim, signal);
-        assert_eq!(rows(&quitter, "SELECT count(*) FROM t WHERE k <= 100 AND v = 9; ROLLBACK").await, ["50"]);
+        assert_eq!(
+            rows(&quitter, "SELECT count(*) FROM t WHERE k <= 100 AND v = 9; ROLLBACK").await,
+            ["50"]
+        );
         rows(&committer, "UPDATE t SET v = v + 1 WHERE k > 50 AND k <= 100; COMMIT").await;
         seen.extend(result.try_collect::<Vec<_>>().await.unwrap());
         seen.sort_unstable();
@@ -212,17 +221,21 @@ async fn everything_crashes_in_a_batch_in_its_rollback_and_after_its_commit() {
     }
 }
 
-/// Changes a value in a worker's log and mends the checksum, as a bug would and a failing disk would not.
+/// Changes a value in a worker's log and mends the checksum, as a bug would and a failing disk
+/// would not.
 fn forge(worker: &Path, original: &[u8], forged: &[u8]) {
     for file in std::fs::read_dir(worker.join("log")).unwrap() {
         let path = file.unwrap().path();
         let mut log = std::fs::read(&path).unwrap();
         while let Some(at) = log.windows(original.len()).position(|bytes| bytes == original) {
             log[at..at + forged.len()].copy_from_slice(forged);
-            // A batch starts with the file's marker, its checksum and its length, in a header of 32 bytes.
+            // A batch starts with the file's marker, its checksum and its length, in a header of 32
+            // bytes.
             let batch = log[..at].windows(8).rposition(|bytes| bytes == &log[..8]).unwrap();
-            let length = u32::from_le_bytes(log[batch + 12..batch + 16].try_into().unwrap()) as usize;
-            let checksum = crc32fast::hash(&[&log[..8], &log[batch + 12..batch + 32 + length]].concat());
+            let length =
+                u32::from_le_bytes(log[batch + 12..batch + 16].try_into().unwrap()) as usize;
+            let checksum =
+                crc32fast::hash(&[&log[..8], &log[batch + 12..batch + 32 + length]].concat());
             log[batch + 8..batch + 12].copy_from_slice(&checksum.to_le_bytes());
         }
         std::fs::write(path, log).unwrap();
@@ -253,7 +266,10 @@ async fn a_full_undo_budget_fails_the_batch_and_no_bystander() {
     assert_eq!(rows(&bystander, "SELECT count(*) FROM small").await, ["4"]);
 
     let (state, message) = refusal(&batch, "UPDATE t SET v = 1").await;
-    assert!(state == "53400" && message.contains("undo_budget") && message.contains("worker-"), "{message}");
+    assert!(
+        state == "53400" && message.contains("undo_budget") && message.contains("worker-"),
+        "{message}"
+    );
     rows(&bystander, "INSERT INTO small VALUES (5); COMMIT").await;
     assert_eq!(rows(&batch, "SELECT count(*) FROM small").await, ["5"]);
     assert_eq!(rows(&batch, SUMMARY).await, all(0));
@@ -271,7 +287,9 @@ async fn a_full_missed_change_budget_fails_nothing() {
         rows(&client, &format!("UPDATE t SET note = repeat(note, 300) WHERE k = {key}")).await;
     }
     eventually("the record is within its budget", || {
-        system.node("worker-0")["missed_change_bytes"].as_u64().is_some_and(|bytes| bytes <= 1 << 20)
+        system.node("worker-0")["missed_change_bytes"]
+            .as_u64()
+            .is_some_and(|bytes| bytes <= 1 << 20)
     });
 
     system.launch("worker-1");

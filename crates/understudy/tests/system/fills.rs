@@ -22,24 +22,29 @@ const FILLS: &[&str] = &[
     "INSERT INTO totals SELECT 1, sum(amount) FROM sales_view",
     "TRUNCATE totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
     "DELETE FROM totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
-    "SELECT count(*) FROM sales; DELETE FROM totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
+    "SELECT count(*) FROM sales; DELETE FROM totals; INSERT INTO totals SELECT 1, sum(amount) \
+     FROM sales",
     "INSERT INTO other SELECT id, amount FROM sales; TRUNCATE totals; \
      INSERT INTO totals SELECT 1, sum(amount) FROM other",
     "INSERT INTO other SELECT id, 0 FROM sales; UPDATE other SET amount = s.amount FROM sales s \
-     WHERE s.id = other.id; DELETE FROM other USING sales s WHERE s.id = other.id AND s.amount = 0; \
+     WHERE s.id = other.id; DELETE FROM other USING sales s WHERE s.id = other.id AND s.amount = \
+     0; \
      INSERT INTO totals SELECT 1, sum(amount) FROM other",
     "MERGE INTO totals t USING (SELECT 1 AS id, sum(amount) AS amount FROM sales) s ON t.id = s.id \
      WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.amount)",
     "INSERT INTO totals SELECT 1, sum(amount) FROM sales ON CONFLICT (id) DO UPDATE SET amount = 0",
     "WITH moved AS (INSERT INTO other SELECT id, amount FROM sales RETURNING amount) \
      INSERT INTO totals SELECT 1, sum(amount) FROM moved",
-    "INSERT INTO other SELECT i, 0 FROM generate_series(1, 9) i; SELECT amount FROM sales WHERE id = 1; \
+    "INSERT INTO other SELECT i, 0 FROM generate_series(1, 9) i; SELECT amount FROM sales WHERE \
+     id = 1; \
      COPY sales TO STDOUT; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
     "CREATE TEMP TABLE stage ON COMMIT DROP AS SELECT * FROM sales; \
      INSERT INTO totals SELECT 1, sum(amount) FROM stage",
-    "DROP TABLE totals; CREATE TABLE totals AS SELECT 1 AS id, sum(amount)::bigint AS amount FROM sales; \
+    "DROP TABLE totals; CREATE TABLE totals AS SELECT 1 AS id, sum(amount)::bigint AS amount FROM \
+     sales; \
      ALTER TABLE totals ADD PRIMARY KEY (id)",
-    "CREATE TABLE next (LIKE totals INCLUDING ALL); INSERT INTO next SELECT 1, sum(amount) FROM sales; \
+    "CREATE TABLE next (LIKE totals INCLUDING ALL); INSERT INTO next SELECT 1, sum(amount) FROM \
+     sales; \
      DROP TABLE totals; ALTER TABLE next RENAME TO totals",
 ];
 
@@ -49,7 +54,8 @@ impl Shop {
         let feed = system.connect().await;
         let schema = "CREATE TABLE sales (id int PRIMARY KEY, amount bigint); \
                       INSERT INTO sales SELECT i, 1 FROM generate_series(1, 100) i; \
-                      CREATE USER ann; CREATE SCHEMA ann AUTHORIZATION ann; GRANT SELECT ON sales TO ann; \
+                      CREATE USER ann; CREATE SCHEMA ann AUTHORIZATION ann; GRANT SELECT ON sales \
+                      TO ann; \
                       SET lock_timeout = 1";
         rows(&feed, schema).await;
         let ann = connect(&url_for(&system, "ann")).await;
@@ -99,7 +105,10 @@ impl Shop {
         let error = self.ann.simple_query("COMMIT").await.expect_err(why);
         let error = error.as_db_error().unwrap();
         assert_eq!(error.code().code(), "40001", "{why}: {error:?}");
-        assert!(error.hint().is_some_and(|hint| hint.contains("temporary table")), "{why}: {error:?}");
+        assert!(
+            error.hint().is_some_and(|hint| hint.contains("temporary table")),
+            "{why}: {error:?}"
+        );
     }
 }
 
@@ -124,7 +133,11 @@ async fn a_fill_holds_up_no_writer_and_is_seen_by_whoever_sees_a_later_sale() {
         rows(&shop.ann, &format!("BEGIN; {fill}")).await;
         let total = shop.sell().await;
         rows(&reader, "SELECT count(*) FROM pg_class").await;
-        assert_eq!(rows(&shop.ann, &format!("COMMIT; SELECT * FROM {table}")).await, total, "{fill}");
+        assert_eq!(
+            rows(&shop.ann, &format!("COMMIT; SELECT * FROM {table}")).await,
+            total,
+            "{fill}"
+        );
     }
 
     rows(&shop.ann, "BEGIN; SELECT count(*) FROM sales; INSERT INTO totals VALUES (2, 0)").await;
@@ -211,7 +224,8 @@ async fn select_alone_gives_no_way_to_lock() {
          SELECT * FROM sales_view FOR UPDATE; SELECT * FROM totals, sales FOR UPDATE OF totals; \
          WITH s AS (SELECT * FROM sales) SELECT * FROM s FOR UPDATE; \
          MERGE INTO sales USING totals ON true WHEN MATCHED THEN DO NOTHING; \
-         CREATE TABLE child (id int REFERENCES sales); CREATE INDEX ON sales (amount); TRUNCATE sales",
+         CREATE TABLE child (id int REFERENCES sales); CREATE INDEX ON sales (amount); TRUNCATE \
+         sales",
     )
     .await;
     for mode in ["SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"] {
@@ -221,8 +235,8 @@ async fn select_alone_gives_no_way_to_lock() {
     }
 
     // The check of a foreign key reads the parent, with its owner's privileges.
-    let child =
-        "CREATE TABLE refund (id int PRIMARY KEY, sale int REFERENCES sales); GRANT INSERT ON refund TO ann";
+    let child = "CREATE TABLE refund (id int PRIMARY KEY, sale int REFERENCES sales); GRANT \
+                 INSERT ON refund TO ann";
     rows(&shop.feed, child).await;
     for statement in [
         "INSERT INTO refund SELECT i, 1 FROM generate_series(1, 50) i",
@@ -230,8 +244,12 @@ async fn select_alone_gives_no_way_to_lock() {
         "CREATE VIEW another AS SELECT * FROM sales",
         "DECLARE open CURSOR FOR SELECT * FROM sales",
     ] {
-        rows(&shop.ann, &format!("BEGIN; INSERT INTO other SELECT 1, 1 FROM totals; {statement}")).await;
+        rows(&shop.ann, &format!("BEGIN; INSERT INTO other SELECT 1, 1 FROM totals; {statement}"))
+            .await;
         shop.sell().await;
-        shop.ann.simple_query("COMMIT").await.unwrap_or_else(|error| panic!("{statement}: {error:?}"));
+        shop.ann
+            .simple_query("COMMIT")
+            .await
+            .unwrap_or_else(|error| panic!("{statement}: {error:?}"));
     }
 }

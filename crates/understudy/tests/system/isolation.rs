@@ -1,4 +1,5 @@
-//! Rows and the catalog are one snapshot, DDL deadlocks with nobody, and no aborted value is acted on.
+//! Rows and the catalog are one snapshot, DDL deadlocks with nobody, and no aborted value is acted
+//! on.
 
 use std::pin::pin;
 
@@ -6,7 +7,8 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::support::{System, connect, rows, until};
 
-const BLOCKED_SESSIONS: &str = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+const BLOCKED_SESSIONS: &str =
+    "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
 
 const TABLES: &str = "
     DROP TABLE IF EXISTS a, b, spare, fresh CASCADE;
@@ -28,7 +30,11 @@ const CHANGES: [(&str, &str, &str); 10] = [
         "SELECT v FROM b WHERE k = 1 FOR UPDATE",
         "1",
     ),
-    ("ALTER TABLE b ALTER v TYPE bigint USING v + 1", "SELECT v FROM b WHERE k = 1 FOR UPDATE", "1"),
+    (
+        "ALTER TABLE b ALTER v TYPE bigint USING v + 1",
+        "SELECT v FROM b WHERE k = 1 FOR UPDATE",
+        "1",
+    ),
     ("ALTER TABLE b ADD w int DEFAULT 7", "SELECT * FROM b WHERE k = 1 FOR SHARE", "1 0 7"),
     ("CREATE TABLE fresh (k int)", "SELECT count(*) FROM pg_class WHERE relname = 'fresh'", "1"),
     ("CREATE TABLE fresh (k int)", "SELECT to_regclass('fresh') IS NULL", "f"),
@@ -72,7 +78,9 @@ async fn start() -> (System, Client, Client) {
 async fn whoever_sees_the_rows_of_a_transaction_sees_its_ddl() {
     let (system, changer, locker) = start().await;
     let watcher = system.connect().await;
-    for ((ddl, query, expected), lock) in CHANGES.into_iter().flat_map(|it| LOCKS.map(|lock| (it, lock))) {
+    for ((ddl, query, expected), lock) in
+        CHANGES.into_iter().flat_map(|it| LOCKS.map(|lock| (it, lock)))
+    {
         rows(&changer, TABLES).await;
         // This also leaves the query's plan in the gateway's cache.
         assert_ne!(answer(&locker, query).await, expected, "{query}");
@@ -108,7 +116,8 @@ async fn a_tool_that_lists_tables_and_then_changes_one_is_not_failed_by_unrelate
     rows(&other, TABLES).await;
     rows(&tool, "BEGIN; SELECT relname FROM pg_class").await;
     rows(&other, "CREATE TABLE fresh (k int); UPDATE a SET v = 1 WHERE k = 1").await;
-    rows(&tool, "ALTER TABLE b ALTER v TYPE bigint; INSERT INTO b VALUES (2, 2); DROP TABLE spare").await;
+    rows(&tool, "ALTER TABLE b ALTER v TYPE bigint; INSERT INTO b VALUES (2, 2); DROP TABLE spare")
+        .await;
     rows(&tool, "COMMIT").await;
     assert_eq!(rows(&other, "SELECT sum(v) FROM b").await, ["2"]);
 }
@@ -132,7 +141,12 @@ async fn of_ddl_and_a_writer_that_read_each_others_tables_exactly_one_commits() 
 /// Holds up the commit of each of `lenders` once it has prepared row 1 of `t`, and runs `statement`
 /// behind them. Then the first `committing` of them commit, and the rest abort. Gives the
 /// statement's answer.
-async fn behind_lenders(system: &System, lenders: &[&str], committing: usize, statement: &str) -> String {
+async fn behind_lenders(
+    system: &System,
+    lenders: &[&str],
+    committing: usize,
+    statement: &str,
+) -> String {
     let (obstacle, watcher, borrower) =
         (system.connect().await, system.connect().await, system.connect().await);
     let tables = "
@@ -151,22 +165,28 @@ async fn behind_lenders(system: &System, lenders: &[&str], committing: usize, st
     for (nth, change) in lenders.iter().enumerate() {
         let elsewhere = loop {
             let key = gate_keys.next().expect("the rows are spread over several slices");
-            if rows(&watcher, &format!("SELECT * FROM understudy.locate('gate', {key})")).await != home {
+            if rows(&watcher, &format!("SELECT * FROM understudy.locate('gate', {key})")).await
+                != home
+            {
                 break key;
             }
         };
         // The council will refuse a commit that relies on the dropped table.
         let reliance = if nth < committing { "" } else { "EXPLAIN SELECT k FROM doomed;" };
         let lender = system.connect().await;
-        rows(&lender, &format!("BEGIN; {reliance} {change}; UPDATE gate SET v = -1 WHERE k = {elsewhere}"))
-            .await;
+        rows(
+            &lender,
+            &format!("BEGIN; {reliance} {change}; UPDATE gate SET v = -1 WHERE k = {elsewhere}"),
+        )
+        .await;
         commits.push(tokio::spawn(async move { lender.batch_execute("COMMIT").await.is_ok() }));
         until(&watcher, BLOCKED_SESSIONS, &[&commits.len().to_string()]).await;
     }
 
     // After its first statement, a transaction is no longer restarted to hide a 40001.
     rows(&borrower, "BEGIN; SELECT 1").await;
-    let (mut answering, one_more) = (pin!(answer(&borrower, statement)), (commits.len() + 1).to_string());
+    let (mut answering, one_more) =
+        (pin!(answer(&borrower, statement)), (commits.len() + 1).to_string());
     let all_blocked = [&*one_more];
     let early = tokio::select! {
         early = &mut answering => Some(early),
@@ -192,18 +212,24 @@ async fn no_answer_depends_on_a_value_that_is_then_aborted() {
         (deposit, "UPDATE t SET required = 1 / balance WHERE k = 1", "22012"),
         (deposit, "UPDATE t SET balance = balance + 2147483000 WHERE k = 1", "1 rows"),
         (deposit, "UPDATE t SET required = 1 WHERE k = 1 AND balance > 0", "0 rows"),
-        (deposit, "UPDATE t SET code = CASE balance WHEN 0 THEN 2 ELSE code END WHERE k = 1", "23505"),
+        (
+            deposit,
+            "UPDATE t SET code = CASE balance WHEN 0 THEN 2 ELSE code END WHERE k = 1",
+            "23505",
+        ),
         (deposit, "UPDATE t SET parent = CASE balance WHEN 0 THEN 9 END WHERE k = 1", "23503"),
         (deposit, "UPDATE t SET k = balance + 2 WHERE k = 1", "23505"),
         (deposit, "DELETE FROM t WHERE k = 1 AND balance > 0", "0 rows"),
         (
             deposit,
-            "INSERT INTO t VALUES (1, 0, 0) ON CONFLICT (k) DO UPDATE SET balance = t.balance - 900",
+            "INSERT INTO t VALUES (1, 0, 0) ON CONFLICT (k) DO UPDATE SET balance = t.balance - \
+             900",
             "23514",
         ),
         (
             deposit,
-            "UPDATE t SET balance = balance - n FROM (VALUES (2, 0), (1, 900)) AS s (k, n) WHERE t.k = s.k",
+            "UPDATE t SET balance = balance - n FROM (VALUES (2, 0), (1, 900)) AS s (k, n) WHERE \
+             t.k = s.k",
             "23514",
         ),
         ("DELETE FROM t WHERE k = 1", "UPDATE t SET balance = 1 WHERE k = 1", "1 rows"),
@@ -224,8 +250,13 @@ async fn an_update_waits_for_its_lenders_only_if_they_decide_its_answer() {
     let system = System::start(&["--workers", "4"]);
     let deposits = ["UPDATE t SET balance = balance + 500 WHERE k = 1"; 2];
     let update = async |change| {
-        behind_lenders(&system, &deposits, 2, &format!("UPDATE t SET balance = balance {change} WHERE k = 1"))
-            .await
+        behind_lenders(
+            &system,
+            &deposits,
+            2,
+            &format!("UPDATE t SET balance = balance {change} WHERE k = 1"),
+        )
+        .await
     };
     assert_eq!(update("+ 1").await, "1 rows at once");
     assert_eq!(update("- 900").await, "1 rows");

@@ -16,7 +16,8 @@ use crate::support::{
     Postgres, System, connect, eventually, fail, refusal, rows, succeed, understudy, until,
 };
 
-const TIMEOUTS: &str = "SELECT current_setting('statement_timeout'), current_setting('lock_timeout'), \
+const TIMEOUTS: &str = "SELECT current_setting('statement_timeout'), \
+                        current_setting('lock_timeout'), \
                         current_setting('idle_in_transaction_session_timeout')";
 
 #[tokio::test]
@@ -31,20 +32,31 @@ async fn a_session_starts_with_the_most_specific_setting() {
     let timeouts = async |url: &str| rows(&connect(url).await, TIMEOUTS).await.concat();
     rows(&root, "CREATE USER ann; CREATE USER bob").await;
     assert_eq!(timeouts(&ann).await, "10min 11min 12min");
-    rows(&root, "ALTER ROLE ALL SET statement_timeout = '20min'; ALTER ROLE ALL SET lock_timeout = '21min'")
-        .await;
+    rows(
+        &root,
+        "ALTER ROLE ALL SET statement_timeout = '20min'; ALTER ROLE ALL SET lock_timeout = '21min'",
+    )
+    .await;
     rows(&root, "ALTER ROLE ann SET statement_timeout = '30min'").await;
     assert_eq!(timeouts(&ann).await, "30min 21min 12min");
     assert_eq!(timeouts(&system.url()).await, "20min 21min 12min");
-    assert_eq!(timeouts(&format!("{ann}?options=-c%20statement_timeout%3D40min")).await, "40min 21min 12min");
-    assert_eq!(rows(&root, TIMEOUTS).await, ["10min 11min 12min"], "a running session keeps its own");
+    assert_eq!(
+        timeouts(&format!("{ann}?options=-c%20statement_timeout%3D40min")).await,
+        "40min 21min 12min"
+    );
+    assert_eq!(
+        rows(&root, TIMEOUTS).await,
+        ["10min 11min 12min"],
+        "a running session keeps its own"
+    );
 
     let session = connect(&ann).await;
     let reset = "SET statement_timeout = 0; RESET statement_timeout; SHOW statement_timeout";
     assert_eq!(rows(&session, reset).await, ["30min"]);
     denied(
         &session,
-        "ALTER ROLE bob SET lock_timeout = 1; ALTER ROLE ALL RESET ALL; ALTER ROLE ann CONNECTION LIMIT 9",
+        "ALTER ROLE bob SET lock_timeout = 1; ALTER ROLE ALL RESET ALL; ALTER ROLE ann CONNECTION \
+         LIMIT 9",
     )
     .await;
     rows(&session, "ALTER ROLE ann SET statement_timeout = '100ms'").await;
@@ -53,7 +65,8 @@ async fn a_session_starts_with_the_most_specific_setting() {
     assert_eq!(timeouts(&ann).await, "20min 21min 12min");
 
     let unused = TempDir::new().unwrap();
-    let complaint = fail(understudy().args(["up", "--set=lock_timeout=soon", "--dir"]).arg(unused.path()));
+    let complaint =
+        fail(understudy().args(["up", "--set=lock_timeout=soon", "--dir"]).arg(unused.path()));
     assert!(complaint.contains("lock_timeout must be a time"), "{complaint}");
 }
 
@@ -61,7 +74,8 @@ async fn a_session_starts_with_the_most_specific_setting() {
 async fn role_settings_are_checked_and_shown_as_in_postgresql() {
     const SHOWN: &str = "SELECT rolconnlimit, rolconfig FROM pg_roles WHERE rolname = 'ann'; \
                          SELECT useconfig FROM pg_user WHERE usename = 'ann'; \
-                         SELECT setdatabase = 0, setrole = 0, setconfig FROM pg_db_role_setting ORDER BY 1, 2";
+                         SELECT setdatabase = 0, setrole = 0, setconfig FROM pg_db_role_setting \
+                         ORDER BY 1, 2";
     let (system, postgres) = (System::start(&["--workers", "2"]), Postgres::start());
     let clients = [system.connect().await, connect(&postgres.database("understudy")).await];
     for sql in [
@@ -121,7 +135,8 @@ struct Secured {
 impl Secured {
     fn start(option: &str) -> Secured {
         let credentials = credentials();
-        let options = ["--workers=2", option, "--credentials", credentials.path().to_str().unwrap()];
+        let options =
+            ["--workers=2", option, "--credentials", credentials.path().to_str().unwrap()];
         Secured { system: System::start(&options), credentials }
     }
 
@@ -130,7 +145,14 @@ impl Secured {
     }
 
     fn console_port(&self) -> u16 {
-        self.system.status()["console"].as_str().unwrap().rsplit(':').next().unwrap().parse().unwrap()
+        self.system.status()["console"]
+            .as_str()
+            .unwrap()
+            .rsplit(':')
+            .next()
+            .unwrap()
+            .parse()
+            .unwrap()
     }
 
     fn psql(&self, sql: &str) -> Command {
@@ -153,13 +175,19 @@ impl Secured {
         socket.read_exact(&mut [0]).unwrap();
         let mut authorities = rustls::RootCertStore::empty();
         authorities
-            .add(CertificateDer::from_pem_file(self.credentials.path().join("authority.pem")).unwrap())
+            .add(
+                CertificateDer::from_pem_file(self.credentials.path().join("authority.pem"))
+                    .unwrap(),
+            )
             .unwrap();
         #[expect(deprecated, reason = "it is the provider that the server uses")]
-        let config =
-            rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
-        let config =
-            config.with_safe_default_protocol_versions().unwrap().with_root_certificates(authorities);
+        let config = rustls::ClientConfig::builder_with_provider(Arc::new(
+            rustls::crypto::ring::default_provider(),
+        ));
+        let config = config
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(authorities);
         let client = rustls::ClientConnection::new(
             Arc::new(config.with_no_client_auth()),
             "127.0.0.1".try_into().unwrap(),
@@ -170,7 +198,8 @@ impl Secured {
             stream.write_all(&[tag.as_bytes(), &length, body.as_bytes()].concat()).unwrap();
             let mut head = [0; 5];
             stream.read_exact(&mut head).unwrap();
-            let mut answer = vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4];
+            let mut answer =
+                vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4];
             stream.read_exact(&mut answer).unwrap();
             String::from_utf8_lossy(&answer).into_owned()
         };
@@ -190,7 +219,9 @@ fn open(port: u16, opening: &[u8]) -> TcpStream {
 
 fn is_closed(mut socket: &TcpStream) -> bool {
     socket.set_nonblocking(true).unwrap();
-    !socket.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    !socket
+        .read_to_end(&mut Vec::new())
+        .is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
 }
 
 #[test]
@@ -217,7 +248,8 @@ fn sockets_that_never_log_in_make_way_for_those_that_do() {
 async fn a_login_has_a_deadline_and_a_session_has_none() {
     let system = System::start(&["--workers=2", "--set=login_timeout=3s"]);
     let session = system.connect().await;
-    let console = system.status()["console"].as_str().unwrap().rsplit(':').next().unwrap().parse().unwrap();
+    let console =
+        system.status()["console"].as_str().unwrap().rsplit(':').next().unwrap().parse().unwrap();
     let sockets = [
         open(system.port, &[]),
         open(system.port, &TLS_REQUEST),

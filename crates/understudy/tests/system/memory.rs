@@ -1,4 +1,5 @@
-//! All memory is counted: greedy statements and sessions are refused, and no process outgrows its setting.
+//! All memory is counted: greedy statements and sessions are refused, and no process outgrows its
+//! setting.
 
 use std::process::Command;
 
@@ -13,9 +14,11 @@ use crate::support::{System, refusal, rows, succeed};
 const SETTING_MIB: u64 = 256;
 
 async fn start() -> (System, Client) {
-    let [workers, gateways] = ["worker", "gateway"].map(|role| format!("{role}_memory={SETTING_MIB}MiB"));
+    let [workers, gateways] =
+        ["worker", "gateway"].map(|role| format!("{role}_memory={SETTING_MIB}MiB"));
     let system = System::start(&["--workers", "2", "--set", &workers, "--set", &gateways]);
-    // If a bound is ever lost, the node dies, and the machine does not. This counts unused stacks too.
+    // If a bound is ever lost, the node dies, and the machine does not. This counts unused stacks
+    // too.
     for name in ["gateway-0", "worker-0", "worker-1"] {
         let pid = system.node(name)["pid"].to_string();
         succeed(Command::new("prlimit").args(["--data=8000000000", "--pid", &pid]));
@@ -27,11 +30,12 @@ async fn start() -> (System, Client) {
 }
 
 impl System {
-    /// Goes by the kernel's high-water mark, which misses no moment. That includes the program's own pages, which
-    /// all nodes share, so those are taken off.
+    /// Goes by the kernel's high-water mark, which misses no moment. That includes the program's
+    /// own pages, which all nodes share, so those are taken off.
     fn assert_within_memory(&self, after: &str) {
         for name in ["gateway-0", "worker-0", "worker-1"] {
-            let status = std::fs::read_to_string(format!("/proc/{}/status", self.node(name)["pid"]));
+            let status =
+                std::fs::read_to_string(format!("/proc/{}/status", self.node(name)["pid"]));
             let status = status.unwrap_or_else(|_| panic!("{name} died of {after:.200}"));
             let mebibytes = |field: &str| {
                 let value = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
@@ -65,40 +69,63 @@ fn greedy_statements() -> Vec<String> {
         format!("SELECT count(*) FROM t WHERE id IN ({})", list(3_000_000, |n| n.to_string())),
         format!("SELECT length('{}')", "x".repeat(150 << 20)),
         // Huge groups, which must be put together again after they have spilled.
-        "SELECT length(string_agg(repeat('x', 20000) || id, ',')) FROM t GROUP BY id % 2".to_owned(),
-        "SELECT cardinality(array_agg(DISTINCT repeat('x', 20000) || id)) FROM t GROUP BY id % 2".to_owned(),
+        "SELECT length(string_agg(repeat('x', 20000) || id, ',')) FROM t GROUP BY id % \
+         2"
+        .to_owned(),
+        "SELECT cardinality(array_agg(DISTINCT repeat('x', 20000) || id)) FROM t GROUP BY id % \
+         2"
+        .to_owned(),
         // One value, copied for each of many rows in a single step.
-        format!("SELECT max(cardinality(a) + n) FROM (SELECT a, unnest(a) AS n FROM {LONG_ARRAY}) each"),
+        format!(
+            "SELECT max(cardinality(a) + n) FROM (SELECT a, unnest(a) AS n FROM {LONG_ARRAY}) \
+                 each"
+        ),
         format!("SELECT max(cardinality(a) + id) FROM t JOIN {LONG_ARRAY} ON k = id % 2"),
         format!("SELECT max(cardinality(a) + id) FROM t, {LONG_ARRAY}"),
-        "SELECT first_value(repeat('x', CASE id WHEN 1 THEN 5000000 ELSE 1 END)) OVER (ORDER BY id) FROM t"
+        "SELECT first_value(repeat('x', CASE id WHEN 1 THEN 5000000 ELSE 1 END)) OVER (ORDER BY \
+         id) FROM t"
             .to_owned(),
         format!(
-            "SELECT ARRAY[{}]::text FROM (SELECT repeat(id::text, 1000000) AS w FROM t WHERE id < 2 OFFSET 0) x",
+            "SELECT ARRAY[{}]::text FROM (SELECT repeat(id::text, 1000000) AS w FROM t WHERE id < \
+             2 OFFSET 0) x",
             list(3000, |_| "w".to_owned())
         ),
-        format!("SELECT count(*) FROM t WHERE id = ANY('{{{}}}')", list(500_000, |n| n.to_string())),
-        "SELECT array_to_string(string_to_array(repeat(',', 20000) || id, ',', ''), '', repeat('x', 10000)) \
+        format!(
+            "SELECT count(*) FROM t WHERE id = \
+                 ANY('{{{}}}')",
+            list(500_000, |n| n.to_string())
+        ),
+        "SELECT array_to_string(string_to_array(repeat(',', 20000) || id, ',', ''), '', \
+         repeat('x', 10000)) \
          FROM t WHERE id < 2"
             .to_owned(),
         "SELECT set_config('a.b', repeat('x', 100000), false); \
-         SELECT max(length(current_setting('a.b' || left(n::text, 0)))) FROM generate_series(1, 9000) n"
+         SELECT max(length(current_setting('a.b' || left(n::text, 0)))) FROM generate_series(1, \
+         9000) n"
             .to_owned(),
         format!(
             "SELECT to_json(x) FROM (SELECT {} FROM t WHERE id < 2) x",
             list(200, |n| format!("id::text::char(1000000) AS c{n}"))
         ),
         format!(
-            "UPDATE t SET \"when\" = 1 FROM unnest('{{{0}}}'::int[]) s(n) WHERE id = ANY ('{{{0}}}')",
+            "UPDATE t SET \"when\" = 1 FROM unnest('{{{0}}}'::int[]) s(n) WHERE id = ANY \
+             ('{{{0}}}')",
             list(20_000, |n| n.to_string())
         ),
         // Padding, which takes no room until the row is written out.
-        format!("SELECT {} FROM t WHERE id < 2", list(100, |_| "id::text::char(10000000)".to_owned())),
+        format!(
+            "SELECT {} FROM t WHERE id < \
+                 2",
+            list(100, |_| "id::text::char(10000000)".to_owned())
+        ),
         // One text, taken apart into very many values.
-        "SELECT ('{' || repeat('1,', 10000000) || id || '}')::text[] FROM t WHERE id < 2".to_owned(),
+        "SELECT ('{' || repeat('1,', 10000000) || id || '}')::text[] FROM t WHERE id < \
+         2"
+        .to_owned(),
         "SELECT ('[' || repeat('1,', 10000000) || id || ']')::jsonb FROM t WHERE id < 2".to_owned(),
         "SELECT string_to_array(repeat(',', 20000000) || id, ',') FROM t WHERE id < 2".to_owned(),
-        "WITH RECURSIVE s(x) AS (SELECT 'a' UNION ALL SELECT x || x FROM s) SELECT max(length(x)) FROM s"
+        "WITH RECURSIVE s(x) AS (SELECT 'a' UNION ALL SELECT x || x FROM s) SELECT max(length(x)) \
+         FROM s"
             .to_owned(),
     ]
 }
@@ -107,7 +134,8 @@ fn greedy_statements() -> Vec<String> {
 async fn a_greedy_statement_is_refused() {
     let (system, client) = start().await;
     for sql in greedy_statements() {
-        let error = client.batch_execute(&sql).await.err().unwrap_or_else(|| panic!("{sql:.200} ran"));
+        let error =
+            client.batch_execute(&sql).await.err().unwrap_or_else(|| panic!("{sql:.200} ran"));
         let error = error.as_db_error().unwrap_or_else(|| panic!("{sql:.200}: {error:?}"));
         let is_named = error.code().code() == "53200" && error.message().contains("_memory");
         assert!(is_named, "{sql:.200}: {error:?}");
@@ -147,7 +175,13 @@ async fn wide_rows_and_repeated_keys_leave_the_keyed_path() {
         ("", format!("SELECT k FROM wide WHERE {all}"), 100),
         ("", format!("UPDATE wide SET v = v || 'y' WHERE {all}"), 100),
         ("", format!("INSERT INTO wide VALUES {again} ON CONFLICT DO NOTHING"), 1),
-        ("", format!("UPDATE wide SET v = v FROM (VALUES (repeat('x', 100000))) s(a) WHERE {repeated}"), 1),
+        (
+            "",
+            format!(
+                "UPDATE wide SET v = v FROM (VALUES (repeat('x', 100000))) s(a) WHERE {repeated}"
+            ),
+            1,
+        ),
         (
             "CREATE TABLE pairs (a text, k int, PRIMARY KEY (a, k))",
             format!("SELECT FROM pairs WHERE {long_keys}"),
@@ -167,7 +201,8 @@ async fn many_greedy_sessions_share_one_limit() {
     for sql in greedy_statements().into_iter().filter(|sql| sql.len() < 30 << 20) {
         let ask = async |_| system.connect().await.batch_execute(&sql).await.unwrap_err();
         for error in join_all((0..8).map(ask)).await {
-            // A session that holds too much while it waits is ended, perhaps before it has sent its whole text.
+            // A session that holds too much while it waits is ended, perhaps before it has sent its
+            // whole text.
             let is_refused = error.as_db_error().is_none_or(|error| error.code().code() == "53200");
             assert!(is_refused, "{sql:.200}: {error:?}");
         }
@@ -181,13 +216,21 @@ async fn a_session_keeps_only_its_share_and_can_give_it_back() {
     let values = list(2000, |n| format!("({n}, 0)"));
     type Hoard<'h> = &'h dyn Fn(usize) -> String;
     let hoards: [(&str, Hoard, &str); 5] = [
-        ("", &|n| format!("PREPARE p{n} AS INSERT INTO t VALUES {values}, (-{n}, 0)"), "DEALLOCATE ALL"),
+        (
+            "",
+            &|n| format!("PREPARE p{n} AS INSERT INTO t VALUES {values}, (-{n}, 0)"),
+            "DEALLOCATE ALL",
+        ),
         (
             "BEGIN",
             &|n| format!("SELECT length(set_config('my.v{n}', repeat('x', 1000000), false))"),
             "ROLLBACK",
         ),
-        ("BEGIN", &|n| format!("SET application_name = '{n}'; {}", "SAVEPOINT s;".repeat(5000)), "ROLLBACK"),
+        (
+            "BEGIN",
+            &|n| format!("SET application_name = '{n}'; {}", "SAVEPOINT s;".repeat(5000)),
+            "ROLLBACK",
+        ),
         (
             "",
             &|n| format!("DECLARE c{n} CURSOR WITH HOLD FOR SELECT repeat(id::text, 50) FROM t"),
@@ -197,7 +240,8 @@ async fn a_session_keeps_only_its_share_and_can_give_it_back() {
             "BEGIN",
             &|n| {
                 format!(
-                    "DECLARE c{n} CURSOR FOR SELECT repeat(n::text, 100) FROM generate_series(1, 100000) n; FETCH c{n}"
+                    "DECLARE c{n} CURSOR FOR SELECT repeat(n::text, 100) FROM generate_series(1, \
+                     100000) n; FETCH c{n}"
                 )
             },
             "ROLLBACK",
@@ -230,18 +274,51 @@ async fn repeated_values_go_a_few_rows_at_a_time() {
     let (system, client) = start().await;
     let doubling = list(40, |n| format!("c{} AS (SELECT x = x AS x FROM c{n})", n + 1));
     let cases = [
-        ("SELECT count(DISTINCT CASE WHEN id > 0 THEN repeat('x', 50000) END) FROM t".to_owned(), "1"),
-        ("SELECT count(*) FROM t WHERE cardinality((string_to_array(repeat('a,', 20000), ','))[id:id]) = 1".to_owned(), "20000"),
-        (format!("SELECT max(cardinality(ARRAY[{}])) FROM t", list(2000, |_| "id".to_owned())), "2000"),
-        (format!("SELECT count(*) FROM (SELECT FROM t WHERE id <= 4000 GROUP BY CUBE({})) sets", list(11, |n| format!("id / {}", 10000 + n))), "2048"),
-        (format!("WITH c0 AS (SELECT id > 1 AS x FROM t), {doubling} SELECT count(*) FROM c40 WHERE x"), "20000"),
+        (
+            "SELECT count(DISTINCT CASE WHEN id > 0 THEN repeat('x', 50000) END) FROM \
+          t"
+            .to_owned(),
+            "1",
+        ),
+        (
+            "SELECT count(*) FROM t WHERE cardinality((string_to_array(repeat('a,', 20000), \
+          ','))[id:id]) = 1"
+                .to_owned(),
+            "20000",
+        ),
+        (
+            format!(
+                "SELECT max(cardinality(ARRAY[{}])) FROM \
+                  t",
+                list(2000, |_| "id".to_owned())
+            ),
+            "2000",
+        ),
+        (
+            format!(
+                "SELECT count(*) FROM (SELECT FROM t WHERE id <= 4000 GROUP BY CUBE({})) \
+                  sets",
+                list(11, |n| format!("id / {}", 10000 + n))
+            ),
+            "2048",
+        ),
+        (
+            format!(
+                "WITH c0 AS (SELECT id > 1 AS x FROM t), {doubling} SELECT count(*) FROM c40 \
+                  WHERE x"
+            ),
+            "20000",
+        ),
     ];
     for (sql, answer) in cases {
         assert_eq!(rows(&client, &sql).await, [answer]);
         system.assert_within_memory(&sql);
     }
-    rows(&client, "CREATE TEMP TABLE wide AS SELECT id, repeat('x', 50000) AS long FROM t WHERE id <= 10000")
-        .await;
+    rows(
+        &client,
+        "CREATE TEMP TABLE wide AS SELECT id, repeat('x', 50000) AS long FROM t WHERE id <= 10000",
+    )
+    .await;
     system.assert_within_memory("a write of one long text for each row");
 }
 
@@ -259,11 +336,15 @@ async fn many_different_statements_do_not_fill_the_plan_cache() {
 async fn clients_that_stall_with_large_messages_lose_their_memory() {
     let (system, client) = start().await;
     let mut sockets = Vec::new();
-    // Each size fits in what the earlier ones have left, and together they would leave nearly nothing.
+    // Each size fits in what the earlier ones have left, and together they would leave nearly
+    // nothing.
     for mebibytes in [60u32, 50, 36, 26, 20, 15, 11, 8, 6, 5] {
         let mut socket = TcpStream::connect(("127.0.0.1", system.port)).await.unwrap();
         let login = b"\0\x03\0\0user\0understudy\0database\0understudy\0\0";
-        socket.write_all(&[&(login.len() as u32 + 4).to_be_bytes()[..], login].concat()).await.unwrap();
+        socket
+            .write_all(&[&(login.len() as u32 + 4).to_be_bytes()[..], login].concat())
+            .await
+            .unwrap();
         socket.write_all(&[&b"Q"[..], &(mebibytes << 20).to_be_bytes()].concat()).await.unwrap();
         // More than the kernel's buffers hold, so the gateway has begun on it.
         _ = socket.write_all(&vec![b' '; (mebibytes as usize - 1) << 20]).await;
@@ -294,7 +375,10 @@ async fn no_statement_overflows_a_stack() {
         format!("SELECT {}'1'", "interval ".repeat(6000)),
         format!("SELECT {}(1{} +)", "interval ".repeat(1200), " + 1".repeat(8000)),
         format!("SELECT 1{} FROM t", format!("{}+t.when", "+1".repeat(5000)).repeat(30)),
-        format!("SELECT 1{}", format!("{}+CASE WHEN true THEN 1 END", "+1".repeat(5000)).repeat(30)),
+        format!(
+            "SELECT 1{}",
+            format!("{}+CASE WHEN true THEN 1 END", "+1".repeat(5000)).repeat(30)
+        ),
         format!("SELECT FROM t {}ON true", "JOIN t ".repeat(4900)),
         format!("SELECT FROM t {joins}{}", "ON true ".repeat(2400)),
         format!("SELECT FROM {}", nested("(", "t", ")")),

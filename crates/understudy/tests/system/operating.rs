@@ -10,9 +10,12 @@ use nix::unistd::Pid;
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::roles::url_for;
-use crate::support::{System, connect, eventually, fail, free_port, refusal, rows, succeed, understudy};
+use crate::support::{
+    System, connect, eventually, fail, free_port, refusal, rows, succeed, understudy,
+};
 
-const TABLE: &str = "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)";
+const TABLE: &str =
+    "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)";
 
 /// The body of a page of the console.
 fn fetch(system: &System, path: &str) -> String {
@@ -67,7 +70,8 @@ async fn a_restart_takes_changed_settings_or_says_why_not() {
         fs::write(&file, format!("name = \"{name}\"\n[settings]\n{settings}\n{machine}")).unwrap();
     };
     write("shop", "lock_timeout = \"1min\"");
-    let up = ["up", "--detach", "--machine", "127.0.0.1", "--set", "lock_timeout=2min", "--topology"];
+    let up =
+        ["up", "--detach", "--machine", "127.0.0.1", "--set", "lock_timeout=2min", "--topology"];
     succeed(understudy().args(up).arg(file.path()));
 
     write("renamed", "lock_timeout = \"1min\"");
@@ -83,14 +87,18 @@ async fn a_restart_takes_changed_settings_or_says_why_not() {
     let text = fs::read_to_string(&copy).unwrap();
     fs::write(&copy, text.replace("[settings]", "[settings]\nundo_budget = \"5MiB\"")).unwrap();
     assert!(succeed(&mut system.command("restart")).contains("Setting undo_budget to 5MiB"));
-    assert_eq!(rows(&client, "SELECT DISTINCT undo_budget FROM understudy.journals").await, ["5242880"]);
+    assert_eq!(
+        rows(&client, "SELECT DISTINCT undo_budget FROM understudy.journals").await,
+        ["5242880"]
+    );
 }
 
 #[tokio::test]
 async fn a_url_is_refused_and_a_failed_backup_can_be_retried() {
     let (system, saved) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
     for (command, option) in [("backup", "--to"), ("restore", "--from")] {
-        let complaint = fail(system.command(command).args([option, "s3://bucket/x"]).current_dir(&saved));
+        let complaint =
+            fail(system.command(command).args([option, "s3://bucket/x"]).current_dir(&saved));
         assert!(complaint.contains("object stores are not supported"), "{complaint}");
     }
     let backup = || {

@@ -37,13 +37,19 @@ async fn garbage_on_any_port_kills_nothing() {
     };
     let node_host = topology["machine"][0]["node_host"].as_str().unwrap();
     let nodes = (port("node_port")..).take(6).map(|port| format!("{node_host}:{port}"));
-    for address in nodes.chain(["sql_port", "console_port"].map(|name| format!("127.0.0.1:{}", port(name)))) {
+    for address in
+        nodes.chain(["sql_port", "console_port"].map(|name| format!("127.0.0.1:{}", port(name))))
+    {
         (0..50).for_each(|length| drop(send(&address, &garbage(length * 7))));
     }
     let sql = format!("127.0.0.1:{}", system.port);
-    for (&kind, length) in b"QPBDECSHdcfp?".iter().flat_map(|kind| (0..24).map(move |length| (kind, length)))
+    for (&kind, length) in
+        b"QPBDECSHdcfp?".iter().flat_map(|kind| (0..24).map(move |length| (kind, length)))
     {
-        send(&sql, &[STARTUP, &[kind], &(length as u32 + 4).to_be_bytes(), &garbage(length)].concat());
+        send(
+            &sql,
+            &[STARTUP, &[kind], &(length as u32 + 4).to_be_bytes(), &garbage(length)].concat(),
+        );
     }
     assert!(String::from_utf8_lossy(&send(&sql, b"GET / HT")).contains("08P01"));
     assert_eq!(pids(), before);
@@ -54,7 +60,12 @@ async fn garbage_on_any_port_kills_nothing() {
 async fn a_portal_gives_its_rows_a_few_at_a_time() {
     let system = System::start(&["--workers", "2"]);
     let mut client = system.connect().await;
-    rows(&client, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series FROM generate_series(1, 10)").await;
+    rows(
+        &client,
+        "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series FROM \
+                   generate_series(1, 10)",
+    )
+    .await;
     let transaction = client.transaction().await.unwrap();
     let portal = transaction.bind("SELECT k FROM t WHERE k > $1 ORDER BY k", &[&3]).await.unwrap();
     for expected in [&[4, 5, 6][..], &[7, 8, 9], &[10], &[]] {
@@ -71,7 +82,8 @@ async fn a_waiting_statement_can_be_cancelled_and_a_vanished_client_is_rolled_ba
     rows(&holder, "BEGIN; UPDATE t SET v = 100 WHERE k = 1").await;
     let update = "UPDATE t SET v = v + 1 WHERE k = 1 RETURNING v";
     let cancelling = async {
-        let (watcher, waits) = (system.connect().await, "SELECT count(*) FROM understudy.lock_waits");
+        let (watcher, waits) =
+            (system.connect().await, "SELECT count(*) FROM understudy.lock_waits");
         until(&watcher, waits, &["1"]).await;
         waiter.cancel_token().cancel_query(NoTls).await.unwrap();
     };

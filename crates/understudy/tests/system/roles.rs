@@ -32,12 +32,19 @@ async fn who_may_log_in() {
     assert_eq!(refused_login(&system, "ann:guess").await, "28P01");
 
     let ann = connect(&url_for(&system, "ann:first")).await;
-    assert_eq!(rows(&ann, "SELECT current_user, current_setting('is_superuser')").await, ["ann off"]);
-    denied(&ann, "ALTER USER bob PASSWORD 'x'; ALTER USER ann SUPERUSER; CREATE USER eve; DROP USER bob")
-        .await;
+    assert_eq!(
+        rows(&ann, "SELECT current_user, current_setting('is_superuser')").await,
+        ["ann off"]
+    );
     denied(
         &ann,
-        "GRANT staff TO ann; ALTER USER ann PASSWORD NULL; CREATE SCHEMA own; CREATE TABLE own (n int)",
+        "ALTER USER bob PASSWORD 'x'; ALTER USER ann SUPERUSER; CREATE USER eve; DROP USER bob",
+    )
+    .await;
+    denied(
+        &ann,
+        "GRANT staff TO ann; ALTER USER ann PASSWORD NULL; CREATE SCHEMA own; CREATE TABLE own (n \
+         int)",
     )
     .await;
     rows(&ann, "ALTER USER ann PASSWORD 'second'").await;
@@ -47,10 +54,12 @@ async fn who_may_log_in() {
     // A later role of the same name is a stranger to the sessions of the old one.
     let bob = connect(&url_for(&system, "bob")).await;
     rows(&root, "DROP USER bob; CREATE USER bob SUPERUSER").await;
-    rows(&connect(&url_for(&system, "bob")).await, "CREATE TABLE kept (n int); SELECT * FROM kept").await;
+    rows(&connect(&url_for(&system, "bob")).await, "CREATE TABLE kept (n int); SELECT * FROM kept")
+        .await;
     denied(
         &bob,
-        "SELECT * FROM kept; ALTER USER current_user PASSWORD 'mine'; ALTER USER bob PASSWORD 'mine'",
+        "SELECT * FROM kept; ALTER USER current_user PASSWORD 'mine'; ALTER USER bob PASSWORD \
+         'mine'",
     )
     .await;
     assert_eq!(refusal(&root, "DROP USER bob").await.0, "2BP01");
@@ -67,40 +76,62 @@ async fn who_may_log_in() {
 async fn privileges_hold_on_every_path() {
     let system = System::start(&["--workers", "2", "--gateways", "2"]);
     let root = connect(system.status()["sql"][1].as_str().unwrap()).await;
-    let setup = "CREATE USER ann; CREATE ROLE staff; CREATE TABLE pay (id int PRIMARY KEY, amount int);
+    let setup =
+        "CREATE USER ann; CREATE ROLE staff; CREATE TABLE pay (id int PRIMARY KEY, amount int);
         INSERT INTO pay VALUES (1, 10), (2, 20); CREATE VIEW total AS SELECT sum(amount) FROM pay";
     rows(&root, setup).await;
     let ann = connect(&url_for(&system, "ann")).await;
     rows(&ann, "CREATE TEMP TABLE mine (id int PRIMARY KEY); INSERT INTO mine VALUES (1)").await;
 
     let reads = "SELECT amount FROM pay WHERE id = 1; SELECT count(*) FROM pay; COPY pay TO STDOUT;
-        EXPLAIN SELECT * FROM pay; EXPLAIN ANALYZE SELECT * FROM pay WHERE id = 1; SELECT (SELECT max(id) FROM pay);
+        EXPLAIN SELECT * FROM pay; EXPLAIN ANALYZE SELECT * FROM pay WHERE id = 1; SELECT (SELECT \
+        max(id) FROM pay);
         WITH p AS (SELECT * FROM pay) SELECT * FROM p; INSERT INTO mine SELECT id + 5 FROM pay;
-        INSERT INTO mine VALUES ((SELECT max(id) FROM pay)); DELETE FROM mine USING pay WHERE pay.id = mine.id;
+        INSERT INTO mine VALUES ((SELECT max(id) FROM pay)); DELETE FROM mine USING pay WHERE \
+        pay.id = mine.id;
         CREATE TEMP TABLE loot AS SELECT * FROM pay; CREATE TEMP VIEW peek AS SELECT * FROM pay;
         PREPARE later AS SELECT * FROM pay; TABLE pay; COPY (SELECT * FROM pay) TO STDOUT;
-        SELECT * FROM generate_series(1, (SELECT max(id) FROM pay)); UPDATE mine SET id = (SELECT max(id) FROM pay);
+        SELECT * FROM generate_series(1, (SELECT max(id) FROM pay)); UPDATE mine SET id = (SELECT \
+        max(id) FROM pay);
         INSERT INTO mine VALUES (1) ON CONFLICT (id) DO UPDATE SET id = (SELECT max(id) FROM pay)";
-    let inserts = "INSERT INTO pay VALUES (3, 30); INSERT INTO pay SELECT 4, 40; COPY pay FROM STDIN";
-    let reading_inserts =
-        "INSERT INTO pay VALUES (5, 50) RETURNING id; INSERT INTO pay VALUES (1, 0) ON CONFLICT DO NOTHING";
-    let changes = "UPDATE pay SET amount = 0 WHERE id = 1; UPDATE pay SET amount = 0; DELETE FROM pay WHERE id = 1;
+    let inserts =
+        "INSERT INTO pay VALUES (3, 30); INSERT INTO pay SELECT 4, 40; COPY pay FROM STDIN";
+    let reading_inserts = "INSERT INTO pay VALUES (5, 50) RETURNING id; INSERT INTO pay VALUES \
+                           (1, 0) ON CONFLICT DO NOTHING";
+    let changes = "UPDATE pay SET amount = 0 WHERE id = 1; UPDATE pay SET amount = 0; DELETE FROM \
+                   pay WHERE id = 1;
         DELETE FROM pay; INSERT INTO pay VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET amount = 0;
-        MERGE INTO pay USING mine ON pay.id = mine.id WHEN MATCHED THEN DELETE; EXPLAIN ANALYZE DELETE FROM pay;
-        WITH gone AS (DELETE FROM pay RETURNING id) SELECT * FROM gone; SELECT * FROM pay WHERE id = 1 FOR UPDATE;
+        MERGE INTO pay USING mine ON pay.id = mine.id WHEN MATCHED THEN DELETE; EXPLAIN ANALYZE \
+        DELETE FROM pay;
+        WITH gone AS (DELETE FROM pay RETURNING id) SELECT * FROM gone; SELECT * FROM pay WHERE \
+        id = 1 FOR UPDATE;
         SELECT * FROM pay FOR SHARE; TRUNCATE pay";
-    let definitions = "DROP TABLE pay CASCADE; ALTER TABLE pay ADD COLUMN more int; ALTER TABLE pay RENAME TO mine2;
-        ALTER TABLE pay OWNER TO ann; GRANT ALL ON pay TO ann; COMMENT ON COLUMN pay.id IS 'x'; DROP VIEW total;
-        CREATE OR REPLACE VIEW total AS SELECT 1::bigint AS sum; GRANT CREATE ON SCHEMA public TO ann";
+    let definitions = "DROP TABLE pay CASCADE; ALTER TABLE pay ADD COLUMN more int; ALTER TABLE \
+                       pay RENAME TO mine2;
+        ALTER TABLE pay OWNER TO ann; GRANT ALL ON pay TO ann; COMMENT ON COLUMN pay.id IS 'x'; \
+        DROP VIEW total;
+        CREATE OR REPLACE VIEW total AS SELECT 1::bigint AS sum; GRANT CREATE ON SCHEMA public TO \
+        ann";
     denied(
         &ann,
-        &[reads, inserts, reading_inserts, changes, definitions, "TABLE total; COPY total TO STDOUT"]
-            .join(";"),
+        &[
+            reads,
+            inserts,
+            reading_inserts,
+            changes,
+            definitions,
+            "TABLE total; COPY total TO STDOUT",
+        ]
+        .join(";"),
     )
     .await;
     assert_eq!(refusal(&ann, "BEGIN; LOCK TABLE pay").await.0, "42501");
     rows(&ann, "ROLLBACK").await;
-    assert!(rows(&ann, "SELECT 1 FROM information_schema.tables WHERE table_name = 'pay'").await.is_empty());
+    assert!(
+        rows(&ann, "SELECT 1 FROM information_schema.tables WHERE table_name = 'pay'")
+            .await
+            .is_empty()
+    );
 
     rows(&root, "GRANT SELECT ON total TO PUBLIC; GRANT INSERT ON pay TO ann").await;
     rows(&ann, "INSERT INTO pay VALUES (3, 30); INSERT INTO pay SELECT 4, 40").await;
@@ -135,20 +166,27 @@ async fn owners_schemas_and_views() {
     let setup = "CREATE USER ann; CREATE USER bob; CREATE SCHEMA lab AUTHORIZATION ann;
         CREATE TABLE pay AS SELECT 7 AS amount; GRANT SELECT ON pay TO ann";
     rows(&root, setup).await;
-    let (ann, bob) = (connect(&url_for(&system, "ann")).await, connect(&url_for(&system, "bob")).await);
+    let (ann, bob) =
+        (connect(&url_for(&system, "ann")).await, connect(&url_for(&system, "bob")).await);
     rows(&ann, "CREATE VIEW lab.seen AS SELECT * FROM pay; GRANT SELECT ON lab.seen TO bob").await;
     rows(
         &ann,
-        "CREATE TABLE lab.draft AS SELECT 1 AS n; ALTER TABLE lab.draft RENAME TO own; TRUNCATE lab.own",
+        "CREATE TABLE lab.draft AS SELECT 1 AS n; ALTER TABLE lab.draft RENAME TO own; TRUNCATE \
+         lab.own",
     )
     .await;
-    assert_eq!(rows(&bob, "SELECT tableowner FROM pg_tables WHERE tablename = 'own'").await, ["ann"]);
-    denied(&bob, "SELECT * FROM lab.seen; CREATE TABLE lab.mine (n int); DROP SCHEMA lab CASCADE").await;
+    assert_eq!(
+        rows(&bob, "SELECT tableowner FROM pg_tables WHERE tablename = 'own'").await,
+        ["ann"]
+    );
+    denied(&bob, "SELECT * FROM lab.seen; CREATE TABLE lab.mine (n int); DROP SCHEMA lab CASCADE")
+        .await;
     rows(&ann, "GRANT USAGE ON SCHEMA lab TO bob").await;
     assert_eq!(rows(&bob, "SELECT * FROM lab.seen").await, ["7"]);
 
     // A view is never a way to more than its owner has.
-    denied(&ann, "SELECT * FROM lab.seen FOR UPDATE; ALTER VIEW lab.seen OWNER TO understudy").await;
+    denied(&ann, "SELECT * FROM lab.seen FOR UPDATE; ALTER VIEW lab.seen OWNER TO understudy")
+        .await;
     denied(&ann, "ALTER TABLE lab.own SET SCHEMA public").await;
     rows(&root, "REVOKE ALL ON pay FROM ann").await;
     denied(&bob, "SELECT * FROM lab.seen").await;

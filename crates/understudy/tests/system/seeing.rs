@@ -25,8 +25,11 @@ fn start_restocking(client: Client) -> JoinHandle<String> {
 
 /// The status and the body.
 fn fetch(url: &str, options: &[&str]) -> (String, String) {
-    let text =
-        succeed(Command::new("curl").args(["-s", "--noproxy", "*", "-w", "%{http_code}", url]).args(options));
+    let text = succeed(
+        Command::new("curl")
+            .args(["-s", "--noproxy", "*", "-w", "%{http_code}", url])
+            .args(options),
+    );
     let (body, status) = text.split_at(text.len() - 3);
     (status.to_owned(), body.to_owned())
 }
@@ -38,26 +41,36 @@ fn console_of(system: &System) -> String {
 #[tokio::test]
 async fn sessions_are_seen_and_stopped_across_gateways_by_those_who_may() {
     let system = System::start(&["--workers", "2", "--gateways", "2"]);
-    let far =
-        |user: &str| system.status()["sql"][1].as_str().unwrap().replace("understudy@", &format!("{user}@"));
+    let far = |user: &str| {
+        system.status()["sql"][1].as_str().unwrap().replace("understudy@", &format!("{user}@"))
+    };
     let (root, holder) = (system.connect().await, system.connect().await);
     rows(&root, STOCK).await;
     rows(&root, "CREATE USER ann; CREATE USER bob; GRANT ALL ON stock TO ann").await;
-    let (ann, bob) = (connect(&url_for(&system, "ann")).await, connect(&url_for(&system, "bob")).await);
+    let (ann, bob) =
+        (connect(&url_for(&system, "ann")).await, connect(&url_for(&system, "bob")).await);
     let waiter = connect(&far("ann")).await;
     let (holding, waiting) = (pid_of(&holder).await, pid_of(&waiter).await);
 
-    rows(&holder, "BEGIN; UPDATE stock SET on_hand = 0 WHERE sku = 7; ALTER USER bob PASSWORD 'hunter2'")
-        .await;
+    rows(
+        &holder,
+        "BEGIN; UPDATE stock SET on_hand = 0 WHERE sku = 7; ALTER USER bob PASSWORD 'hunter2'",
+    )
+    .await;
     let restocking = start_restocking(waiter);
     let waits = "SELECT pid, blocking_pid, blocking_query FROM understudy.lock_waits";
     until(&root, waits, &[&format!("{waiting} {holding} ALTER ROLE bob ...")]).await;
-    let queries =
-        format!("SELECT gateway, user_name, state, query FROM understudy.queries WHERE pid = {waiting}");
+    let queries = format!(
+        "SELECT gateway, user_name, state, query FROM understudy.queries WHERE pid = {waiting}"
+    );
     assert_eq!(rows(&ann, &queries).await, [format!("gateway-1 ann waiting for a lock {RESTOCK}")]);
-    assert_eq!(rows(&bob, &queries).await, ["gateway-1 ann waiting for a lock <insufficient privilege>"]);
+    assert_eq!(
+        rows(&bob, &queries).await,
+        ["gateway-1 ann waiting for a lock <insufficient privilege>"]
+    );
     let activity = format!(
-        "SELECT usename, state, xact_start <= query_start FROM pg_stat_activity WHERE pid = {holding}"
+        "SELECT usename, state, xact_start <= query_start FROM pg_stat_activity WHERE pid = \
+         {holding}"
     );
     assert_eq!(rows(&bob, &activity).await, ["understudy idle in transaction t"]);
     let writers = "SELECT count(transaction_id) FROM understudy.transactions";
@@ -65,8 +78,12 @@ async fn sessions_are_seen_and_stopped_across_gateways_by_those_who_may() {
 
     assert_eq!(refusal(&bob, &format!("SELECT pg_cancel_backend({waiting})")).await.0, "42501");
     assert_eq!(refusal(&ann, &format!("SELECT pg_terminate_backend({holding})")).await.0, "42501");
-    assert_eq!(rows(&root, "SELECT pg_cancel_backend(999), pg_cancel_backend(77000001)").await, ["f f"]);
-    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+    assert_eq!(
+        rows(&root, "SELECT pg_cancel_backend(999), pg_cancel_backend(77000001)").await,
+        ["f f"]
+    );
+    let cancel =
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
     assert_eq!(rows(&ann, cancel).await, ["t"]);
     assert_eq!(restocking.await.unwrap(), "57014");
 
@@ -75,7 +92,8 @@ async fn sessions_are_seen_and_stopped_across_gateways_by_those_who_may() {
     assert!(holder.simple_query("COMMIT").await.is_err());
     assert_eq!(rows(&root, "SELECT on_hand FROM stock WHERE sku = 7").await, ["15"]);
 
-    let skew = "SELECT table_name, workers_counted, row_count, skew < 1.2 FROM understudy.table_skew";
+    let skew =
+        "SELECT table_name, workers_counted, row_count, skew < 1.2 FROM understudy.table_skew";
     until(&ann, skew, &["stock 2 5000 t"]).await;
     assert!(rows(&bob, skew).await.is_empty());
 }
@@ -86,23 +104,30 @@ async fn a_long_bulk_statement_shows_its_progress() {
     let (root, loader) = (system.connect().await, system.connect().await);
     let endless = "CREATE TABLE endless AS SELECT n FROM generate_series(1, 100000000000) n";
     let loading = tokio::spawn(async move { refusal(&loader, endless).await.0 });
-    until(&root, "SELECT pg_cancel_backend(pid) FROM understudy.queries WHERE rows_written > 0", &["t"])
-        .await;
+    until(
+        &root,
+        "SELECT pg_cancel_backend(pid) FROM understudy.queries WHERE rows_written > 0",
+        &["t"],
+    )
+    .await;
     assert_eq!(loading.await.unwrap(), "57014");
 }
 
 #[tokio::test]
 async fn a_failure_shows_in_the_tables_the_metrics_and_the_browser() {
     let system = System::start(&[]);
-    let (root, holder, console) = (system.connect().await, system.connect().await, console_of(&system));
+    let (root, holder, console) =
+        (system.connect().await, system.connect().await, console_of(&system));
     rows(&root, STOCK).await;
     system.kill("worker-5");
     rows(&root, RESTOCK).await;
-    let workers = "SELECT worker, cluster, state, row_count FROM understudy.workers WHERE state <> 'serving'";
+    let workers =
+        "SELECT worker, cluster, state, row_count FROM understudy.workers WHERE state <> 'serving'";
     until(&root, workers, &["worker-5 1 down NULL"]).await;
     let slices = "SELECT live_copies, count(*) FROM understudy.slices GROUP BY 1 ORDER BY 1";
     until(&root, slices, &["1 6", "2 18"]).await;
-    until(&root, "SELECT count(*) FROM understudy.journals WHERE missed_change_bytes > 0", &["3"]).await;
+    until(&root, "SELECT count(*) FROM understudy.journals WHERE missed_change_bytes > 0", &["3"])
+        .await;
     assert!(rows(&root, "SELECT * FROM understudy.catch_up").await.is_empty());
 
     let (_, metrics) = fetch(&format!("{console}/metrics"), &[]);
@@ -115,7 +140,10 @@ async fn a_failure_shows_in_the_tables_the_metrics_and_the_browser() {
         assert!(metrics.contains(line), "no {line} in\n{metrics}");
     }
     assert_eq!(fetch(&format!("{console}/api/sessions/1/cancel"), &["-X", "POST"]).0, "403");
-    assert_eq!(fetch(&format!("{console}/api/activity"), &["-H", "Host: rebound.example.com"]).0, "403");
+    assert_eq!(
+        fetch(&format!("{console}/api/activity"), &["-H", "Host: rebound.example.com"]).0,
+        "403"
+    );
 
     rows(&holder, "BEGIN; UPDATE stock SET on_hand = 0 WHERE sku = 7").await;
     let restocking = start_restocking(system.connect().await);
@@ -133,28 +161,40 @@ fn with_credentials_the_console_needs_tls_and_a_password_and_no_log_holds_one() 
     up.args(["--detach", "--workers", "2", "--port", &system.port.to_string(), "--credentials"]);
     succeed(up.arg(made.path()).env("UNDERSTUDY_LOG", "trace"));
     let password = std::fs::read_to_string(made.path().join("password")).unwrap().trim().to_owned();
-    let create = "CREATE USER ann PASSWORD 'hunter2'; CREATE USER bob; CREATE ROLE staff PASSWORD 'hunter2'";
+    let create =
+        "CREATE USER ann PASSWORD 'hunter2'; CREATE USER bob; CREATE ROLE staff PASSWORD 'hunter2'";
     succeed(Command::new("psql").args([&system.url(), "-c", create]).env("PGPASSWORD", &password));
 
     let (console, authority) = (console_of(&system), made.path().join("authority.pem"));
     let status = |path: &str, options: &[&str]| {
-        fetch(&format!("{console}{path}"), &[&["--cacert", authority.to_str().unwrap()], options].concat()).0
+        fetch(
+            &format!("{console}{path}"),
+            &[&["--cacert", authority.to_str().unwrap()], options].concat(),
+        )
+        .0
     };
     for path in ["/", "/metrics", "/api/map", "/api/activity"] {
         assert_eq!(status(path, &[]), "401");
         assert_eq!(status(path, &["-u", &format!("understudy:{password}")]), "200");
         assert_eq!(status(path, &["-u", "ann:hunter2"]), "200");
     }
-    for stranger in ["understudy:guess", "ann:guess", "bob:", "staff:hunter2", &format!("nobody:{password}")]
+    for stranger in
+        ["understudy:guess", "ann:guess", "bob:", "staff:hunter2", &format!("nobody:{password}")]
     {
         assert_eq!(status("/metrics", &["-u", stranger]), "401", "{stranger}");
     }
     assert!(
-        !Command::new("curl").args(["-sf", &console.replace("https", "http")]).status().unwrap().success()
+        !Command::new("curl")
+            .args(["-sf", &console.replace("https", "http")])
+            .status()
+            .unwrap()
+            .success()
     );
 
     for log in system.directory.path().join("logs").read_dir().unwrap() {
         let log = std::fs::read_to_string(log.unwrap().path()).unwrap();
-        assert!(["hunter2", &password, "SCRAM-SHA-256$"].iter().all(|secret| !log.contains(secret)));
+        assert!(
+            ["hunter2", &password, "SCRAM-SHA-256$"].iter().all(|secret| !log.contains(secret))
+        );
     }
 }

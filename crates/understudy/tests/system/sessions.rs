@@ -25,7 +25,8 @@ async fn parameters_take_their_types_from_the_columns_on_both_paths() {
         assert_eq!(client.prepare(sql).await.unwrap().params(), types, "{sql}");
     }
 
-    let located = client.query_one("SELECT * FROM understudy.locate($1, $2)", &[&"t", &"7"]).await.unwrap();
+    let located =
+        client.query_one("SELECT * FROM understudy.locate($1, $2)", &[&"t", &"7"]).await.unwrap();
     assert_eq!(
         rows(&client, "SELECT primary_worker FROM understudy.locate('t', 7)").await,
         [located.get::<_, &str>(0)]
@@ -34,11 +35,13 @@ async fn parameters_take_their_types_from_the_columns_on_both_paths() {
     let (keys, changes) = (vec![1i64, 2, 3], vec![10, 20, 30]);
     let insert = "INSERT INTO t (k, n) SELECT k, $2::int FROM unnest($1::bigint[]) k";
     assert_eq!(client.execute(insert, &[&keys, &5]).await.unwrap(), 3);
-    let update = "UPDATE t SET n = t.n + u.n FROM unnest($1::bigint[], $2::int[]) u (k, n) WHERE t.k = u.k";
+    let update =
+        "UPDATE t SET n = t.n + u.n FROM unnest($1::bigint[], $2::int[]) u (k, n) WHERE t.k = u.k";
     assert_eq!(client.execute(update, &[&keys, &changes]).await.unwrap(), 3);
     let plan = client.query(&format!("EXPLAIN {update}"), &[&keys, &changes]).await.unwrap();
     assert_eq!(plan[0].get::<_, &str>(0), "Keyed UPDATE on t");
-    let returned = client.query("DELETE FROM t WHERE n > $1 RETURNING n + $2", &[&30, &1]).await.unwrap();
+    let returned =
+        client.query("DELETE FROM t WHERE n > $1 RETURNING n + $2", &[&30, &1]).await.unwrap();
     assert_eq!(returned[0].get::<_, i32>(0), 36);
     assert_eq!(rows(&client, "SELECT sum(n) FROM t WHERE k IN (1, 2)").await, ["40"]);
 }
@@ -98,8 +101,11 @@ async fn a_scratch_table_neither_conflicts_with_the_feed_nor_holds_it_up() {
     let (analyst, feed) = (system.connect().await, system.connect().await);
     run(&feed, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
     run(&analyst, "CREATE TEMP TABLE earlier (k int, n int)").await;
-    run(&analyst, "BEGIN; CREATE TABLE scratch AS SELECT * FROM t; INSERT INTO earlier SELECT * FROM t")
-        .await;
+    run(
+        &analyst,
+        "BEGIN; CREATE TABLE scratch AS SELECT * FROM t; INSERT INTO earlier SELECT * FROM t",
+    )
+    .await;
     run(&feed, "UPDATE t SET n = 2 WHERE k = 1").await;
     run(&analyst, "COMMIT").await;
     assert_eq!(rows(&analyst, "SELECT scratch.n + earlier.n FROM scratch, earlier").await, ["2"]);
@@ -114,7 +120,8 @@ async fn nothing_outlives_what_it_depends_on_whichever_commits_first() {
         ("ALTER TABLE s.t DROP COLUMN n", "CREATE VIEW v AS SELECT n FROM s.t"),
         ("DROP SCHEMA s CASCADE", "CREATE TABLE s.other (k int)"),
     ];
-    for (earlier, later) in races.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]) {
+    for (earlier, later) in races.into_iter().flat_map(|(one, other)| [(one, other), (other, one)])
+    {
         run(&first, "CREATE SCHEMA s; CREATE TABLE s.t (k int PRIMARY KEY, n int)").await;
         run(&second, &format!("BEGIN; {later}")).await;
         run(&first, earlier).await;
@@ -131,7 +138,8 @@ async fn nothing_outlives_what_it_depends_on_whichever_commits_first() {
 #[tokio::test]
 async fn a_writer_waits_for_truncate_and_then_writes_to_the_new_table() {
     let system = System::start(&["--workers", "2"]);
-    let [owner, keyed, bulk] = [system.connect().await, system.connect().await, system.connect().await];
+    let [owner, keyed, bulk] =
+        [system.connect().await, system.connect().await, system.connect().await];
     run(&owner, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
     run(&owner, "BEGIN; TRUNCATE t; INSERT INTO t VALUES (2, 2)").await;
     let commit = async {
@@ -154,7 +162,10 @@ async fn altering_a_table_waits_for_its_writers() {
     let (owner, writer) = (system.connect().await, system.connect().await);
     run(&owner, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
     run(&writer, "BEGIN; UPDATE t SET n = 2 WHERE k = 1").await;
-    assert_eq!(refusal(&owner, "SET lock_timeout = '100ms'; ALTER TABLE t ADD m int").await.0, "55P03");
+    assert_eq!(
+        refusal(&owner, "SET lock_timeout = '100ms'; ALTER TABLE t ADD m int").await.0,
+        "55P03"
+    );
     tokio::join!(run(&owner, "ALTER TABLE t ADD m int DEFAULT 5"), run(&writer, "COMMIT"));
     assert_eq!(rows(&owner, "SELECT n + m FROM t").await, ["7"]);
 }
@@ -163,10 +174,15 @@ async fn altering_a_table_waits_for_its_writers() {
 async fn an_idle_transaction_is_ended_if_its_session_asks_and_frees_its_rows() {
     let system = System::start(&["--workers", "2"]);
     let (idler, other) = (system.connect().await, system.connect().await);
-    run(&idler, "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)").await;
     run(
         &idler,
-        "BEGIN; UPDATE counter SET n = 5 WHERE id = 1; SET idle_in_transaction_session_timeout = 100",
+        "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)",
+    )
+    .await;
+    run(
+        &idler,
+        "BEGIN; UPDATE counter SET n = 5 WHERE id = 1; SET idle_in_transaction_session_timeout = \
+         100",
     )
     .await;
     assert_eq!(rows(&other, "UPDATE counter SET n = n + 1 WHERE id = 1 RETURNING n").await, ["1"]);
@@ -179,7 +195,10 @@ async fn nowait_is_refused_only_what_another_holds() {
     let (holder, other) = (system.connect().await, system.connect().await);
     run(&holder, "CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1), (2)").await;
     run(&holder, "BEGIN; SELECT * FROM seat WHERE id = 1 FOR UPDATE").await;
-    assert_eq!(refusal(&other, "SELECT * FROM seat WHERE id = 1 FOR UPDATE NOWAIT").await.0, "55P03");
+    assert_eq!(
+        refusal(&other, "SELECT * FROM seat WHERE id = 1 FOR UPDATE NOWAIT").await.0,
+        "55P03"
+    );
     assert_eq!(refusal(&other, "BEGIN; LOCK TABLE seat NOWAIT").await.0, "55P03");
     run(&other, "ROLLBACK").await;
     assert_eq!(rows(&other, "SELECT * FROM seat WHERE id = 2 FOR UPDATE NOWAIT").await, ["2"]);
@@ -189,11 +208,17 @@ async fn nowait_is_refused_only_what_another_holds() {
 async fn deep_plans_and_expressions_reach_the_workers() {
     let system = System::start(&["--workers", "3"]);
     let client = system.connect().await;
-    run(&client, "CREATE TABLE link AS SELECT n AS id, n % 10 + 1 AS next FROM generate_series(1, 10) n")
-        .await;
+    run(
+        &client,
+        "CREATE TABLE link AS SELECT n AS id, n % 10 + 1 AS next FROM generate_series(1, 10) n",
+    )
+    .await;
     let joins = (0..30).map(|n| format!("LEFT JOIN link l{} ON l{0}.id = l{n}.next ", n + 1));
     let chain = format!("SELECT sum(l0.id * l30.id) FROM link l0 {}", String::from_iter(joins));
-    let key = format!("SELECT max(length({})) FROM link GROUP BY next % 1", ["id::text"; 70].join(" || "));
+    let key = format!(
+        "SELECT max(length({})) FROM link GROUP BY next % 1",
+        ["id::text"; 70].join(" || ")
+    );
     for shape in ["none", "exchanging"] {
         run(&client, &format!("SET force_plan_shape = {shape}")).await;
         assert_eq!(rows(&client, &chain).await, ["385"]);

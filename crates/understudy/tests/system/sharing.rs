@@ -1,6 +1,6 @@
 //! Subplans that are computed once and read twice, at sizes where they stay on the workers, and
-//! with a worker lost between the computing and the reading. `tests/sql/shared_subplans.slt` has the
-//! many forms that need them.
+//! with a worker lost between the computing and the reading. `tests/sql/shared_subplans.slt` has
+//! the many forms that need them.
 
 use tokio_postgres::Client;
 
@@ -32,7 +32,8 @@ const CASES: [(&str, &str, &str); 5] = [
     ),
     (
         "t AS (SELECT sku, avg(amt) mean FROM sale GROUP BY sku)",
-        "SELECT count(*) FROM t WHERE (SELECT count(*) FROM sale s WHERE s.sku = t.sku AND s.amt < mean) > 0",
+        "SELECT count(*) FROM t WHERE (SELECT count(*) FROM sale s WHERE s.sku = t.sku AND s.amt \
+         < mean) > 0",
         "100",
     ),
     (
@@ -56,11 +57,17 @@ const CASES: [(&str, &str, &str); 5] = [
 /// Runs `statement`, and kills `victim` after its `WITH` query `t` has been computed and before the
 /// rest has read it. `{gate}` in the statement stands for a further `WITH` query, `gate`, which
 /// reads `t` and then goes round for as long as it can cancel another session's statements.
-async fn with_a_kill_midway(system: &System, client: &Client, victim: &str, statement: &str) -> Vec<String> {
+async fn with_a_kill_midway(
+    system: &System,
+    client: &Client,
+    victim: &str,
+    statement: &str,
+) -> Vec<String> {
     let keeper = system.connect().await;
     let pid = rows(&keeper, "SELECT pg_backend_pid()").await.remove(0);
     let gate = format!(
-        "gate (n) AS (SELECT count(*) FROM t UNION ALL SELECT n FROM gate WHERE pg_cancel_backend({pid}))"
+        "gate (n) AS (SELECT count(*) FROM t UNION ALL SELECT n FROM gate WHERE \
+         pg_cancel_backend({pid}))"
     );
     let killing = async move {
         assert_eq!(refusal(&keeper, "SELECT pg_sleep(3600)").await.0, "57014");
@@ -81,14 +88,23 @@ async fn shares_rows(options: &[&str]) {
     for shape in ["DEFAULT", "exchanging"] {
         rows(&client, &format!("SET force_plan_shape = {shape}")).await;
         for (with, query, answer) in CASES {
-            assert_eq!(rows(&client, &format!("WITH {with} {query}")).await, [answer], "{shape}: {query}");
+            assert_eq!(
+                rows(&client, &format!("WITH {with} {query}")).await,
+                [answer],
+                "{shape}: {query}"
+            );
         }
     }
     rows(&client, "COMMIT; RESET force_plan_shape").await;
     for (with, query, answer) in CASES {
-        let statement = format!("WITH RECURSIVE {with}, {{gate}} SELECT ({query}) WHERE {PASSES_GATE}");
+        let statement =
+            format!("WITH RECURSIVE {with}, {{gate}} SELECT ({query}) WHERE {PASSES_GATE}");
         rows(&client, "BEGIN READ ONLY").await;
-        assert_eq!(with_a_kill_midway(&system, &client, "worker-1", &statement).await, [answer], "{query}");
+        assert_eq!(
+            with_a_kill_midway(&system, &client, "worker-1", &statement).await,
+            [answer],
+            "{query}"
+        );
         rows(&client, "COMMIT").await;
         system.launch("worker-1");
         system.wait_until_serving();
@@ -118,13 +134,14 @@ async fn changes_share_rows_while_workers_die() {
          INSERT INTO archive SELECT id FROM t WHERE {PASSES_GATE}"
     );
     with_a_kill_midway(&system, &client, "worker-1", &in_two_parts).await;
-    let everything =
-        "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM sale UNION ALL SELECT id FROM archive) z";
+    let everything = "SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM sale UNION ALL \
+                      SELECT id FROM archive) z";
     assert_eq!(rows(&client, everything).await, [format!("{SALES} {SALES}")]);
 
     rows(&client, "TRUNCATE archive").await;
     let in_one_part = format!(
-        "{pick} INSERT INTO archive SELECT id FROM t UNION ALL SELECT -id FROM t WHERE {PASSES_GATE}"
+        "{pick} INSERT INTO archive SELECT id FROM t UNION ALL SELECT -id FROM t WHERE \
+         {PASSES_GATE}"
     );
     with_a_kill_midway(&system, &client, "worker-5", &in_one_part).await;
     assert_eq!(rows(&client, "SELECT count(*) > 0, sum(id) FROM archive").await, ["t 0"]);
@@ -133,8 +150,14 @@ async fn changes_share_rows_while_workers_die() {
 /// The shared rows take 96 MB, which is more than the memory of the gateway or of a worker.
 #[tokio::test]
 async fn shared_rows_stay_on_the_workers_and_spill() {
-    let system =
-        System::start(&["--workers", "2", "--set", "worker_memory=64MiB", "--set", "gateway_memory=64MiB"]);
+    let system = System::start(&[
+        "--workers",
+        "2",
+        "--set",
+        "worker_memory=64MiB",
+        "--set",
+        "gateway_memory=64MiB",
+    ]);
     let client = system.connect().await;
     load(&client).await;
     let query = "WITH t AS (SELECT repeat(md5(random()::text), 30) note FROM sale)

@@ -1,8 +1,8 @@
-//! Runs the `sqllogictest` files in `tests/sql`. Those not named `understudy_*` must pass on PostgreSQL too,
-//! which is what makes their expected answers worth trusting.
+//! Runs the `sqllogictest` files in `tests/sql`. Those not named `understudy_*` must pass on
+//! PostgreSQL too, which is what makes their expected answers worth trusting.
 //!
-//! Each file starts from an empty database. Values are as the server writes them, except `NULL` and `(empty)`.
-//! `SLT=name` runs only the files whose names contain that.
+//! Each file starts from an empty database. Values are as the server writes them, except `NULL` and
+//! `(empty)`. `SLT=name` runs only the files whose names contain that.
 
 use std::path::{Path, PathBuf};
 
@@ -17,7 +17,8 @@ const FILES_AT_ONCE: usize = 4;
 struct Connection(Client);
 
 #[derive(Debug, thiserror::Error)]
-#[error("{}", .0.as_db_error().map_or_else(|| .0.to_string(), |error| format!("{}: {}", error.code().code(), error.message())))]
+#[error("{}", .0.as_db_error().map_or_else(|| .0.to_string(), |error| format!("{}: \
+    {}", error.code().code(), error.message())))]
 struct Refused(#[from] tokio_postgres::Error);
 
 #[async_trait::async_trait]
@@ -60,10 +61,13 @@ fn name_of(file: &Path) -> &str {
 
 fn files() -> Vec<PathBuf> {
     let wanted = std::env::var("SLT").unwrap_or_default();
-    let files = std::fs::read_dir(repository().join("tests/sql")).unwrap().map(|entry| entry.unwrap().path());
+    let files = std::fs::read_dir(repository().join("tests/sql"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
     files
         .filter(|file| {
-            file.extension().is_some_and(|extension| extension == "slt") && name_of(file).contains(&wanted)
+            file.extension().is_some_and(|extension| extension == "slt")
+                && name_of(file).contains(&wanted)
         })
         .collect()
 }
@@ -76,8 +80,11 @@ async fn run_file(file: &Path, url: &str, label: &str) -> Option<String> {
 }
 
 async fn run_all(files: Vec<PathBuf>, run: impl AsyncFn(PathBuf) -> Option<String>) {
-    let failures: Vec<_> =
-        futures::stream::iter(files).map(|file| run(file)).buffer_unordered(FILES_AT_ONCE).collect().await;
+    let failures: Vec<_> = futures::stream::iter(files)
+        .map(|file| run(file))
+        .buffer_unordered(FILES_AT_ONCE)
+        .collect()
+        .await;
     let failures: Vec<String> = failures.into_iter().flatten().collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
@@ -103,7 +110,8 @@ async fn on_two_healthy_clusters() {
 
 #[tokio::test]
 async fn with_a_worker_down_in_each_cluster() {
-    run_on_understudy(&["--workers", "5", "--cluster-size", "3"], &["worker-1", "worker-4"], "").await;
+    run_on_understudy(&["--workers", "5", "--cluster-size", "3"], &["worker-1", "worker-4"], "")
+        .await;
 }
 
 /// Past 32 workers, tables as small as these are read from the gateway's cache.
@@ -122,7 +130,8 @@ async fn on_a_wide_system_that_exchanges_all_rows() {
 #[tokio::test]
 async fn on_postgresql() {
     let postgres = Postgres::start();
-    let shared = files().into_iter().filter(|file| !name_of(file).starts_with("understudy_")).collect();
+    let shared =
+        files().into_iter().filter(|file| !name_of(file).starts_with("understudy_")).collect();
     run_all(shared, async |file| {
         run_file(&file, &postgres.database(&format!("slt_{}", name_of(&file))), "postgresql").await
     })
@@ -143,8 +152,10 @@ async fn outcome(connection: &mut Connection, line: &str) -> Result<Vec<Vec<Stri
 /// Valid SQL is never called a mistake.
 #[tokio::test]
 async fn valid_statements_are_answered_or_refused_as_unsupported() {
-    let text = std::fs::read_to_string(repository().join("tests/sql/valid_statements.sql")).unwrap();
-    let statements = |text| str::lines(text).filter(|line| !line.is_empty() && !line.starts_with("--"));
+    let text =
+        std::fs::read_to_string(repository().join("tests/sql/valid_statements.sql")).unwrap();
+    let statements =
+        |text| str::lines(text).filter(|line| !line.is_empty() && !line.starts_with("--"));
     let (fixtures, lines) = text.split_once("\n\n").unwrap();
     let (postgres, system) = (Postgres::start(), System::start(&[]));
     let mut theirs = Connection(connect(&postgres.database("valid")).await);
@@ -158,9 +169,8 @@ async fn valid_statements_are_answered_or_refused_as_unsupported() {
         match (outcome(&mut theirs, line).await, outcome(&mut ours, line).await) {
             (Ok(expected), Ok(found)) if expected == found => {}
             (Ok(_), Err(refusal)) if refusal.starts_with("0A000") => {}
-            (expected, found) => {
-                failures.push(format!("{line}\n  PostgreSQL: {expected:?}\n  Understudy: {found:?}"))
-            }
+            (expected, found) => failures
+                .push(format!("{line}\n  PostgreSQL: {expected:?}\n  Understudy: {found:?}")),
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));

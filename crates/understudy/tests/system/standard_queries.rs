@@ -1,4 +1,5 @@
-//! The queries of TPC-DS and TPC-H get DuckDB's answers: on one cluster and on several, healthy and degraded.
+//! The queries of TPC-DS and TPC-H get DuckDB's answers: on one cluster and on several, healthy and
+//! degraded.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -14,7 +15,8 @@ pub fn python() -> PathBuf {
 }
 
 fn healthy_and_degraded(clusters: usize) {
-    let [workers, cluster_size] = [clusters * CLUSTER_SIZE, CLUSTER_SIZE].map(|count| count.to_string());
+    let [workers, cluster_size] =
+        [clusters * CLUSTER_SIZE, CLUSTER_SIZE].map(|count| count.to_string());
     let system = System::start(&["--workers", &workers, "--cluster-size", &cluster_size]);
     let reference = TempDir::new().unwrap();
     let tpcds = |step, shape| {
@@ -32,7 +34,14 @@ fn healthy_and_degraded(clusters: usize) {
     };
     let tpch = |more: &[&str]| {
         let options = ["--scale-factor", "0.05", "--runs", "1", "--url", &system.url()];
-        succeed(understudy().args(["bench", "tpch"]).args(options).args(more).arg("--duckdb").arg(python()));
+        succeed(
+            understudy()
+                .args(["bench", "tpch"])
+                .args(options)
+                .args(more)
+                .arg("--duckdb")
+                .arg(python()),
+        );
     };
     tpcds("load", "none");
     tpcds("check", "none");

@@ -18,8 +18,14 @@ async fn with_an_unusable_directory() -> System {
 }
 
 fn assert_names_the_worker_and_the_cause(complaint: &str) {
-    assert!(complaint.contains("worker-2 stopped as it started: cannot use the directory"), "{complaint}");
-    assert!(complaint.contains("worker-2 could not start. The other nodes are running"), "{complaint}");
+    assert!(
+        complaint.contains("worker-2 stopped as it started: cannot use the directory"),
+        "{complaint}"
+    );
+    assert!(
+        complaint.contains("worker-2 could not start. The other nodes are running"),
+        "{complaint}"
+    );
 }
 
 async fn assert_serves_and_takes_the_worker_back(system: &System) {

@@ -1,7 +1,8 @@
 //! All work can be stopped, judged by the nodes' processor time and not by what the client is told.
 //!
-//! Each statement here would compute for many minutes at least. It is stopped once it is well under way, and the
-//! nodes may then use only a little more processor time before they fall idle. A slow machine passes later.
+//! Each statement here would compute for many minutes at least. It is stopped once it is well under
+//! way, and the nodes may then use only a little more processor time before they fall idle. A slow
+//! machine passes later.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -42,13 +43,18 @@ impl Nodes {
     }
 
     fn processor_time(&self) -> Duration {
-        let ticks =
-            |pid| stat(&format!("/proc/{pid}"))[11..13].iter().flat_map(|it| it.parse::<u32>()).sum::<u32>();
+        let ticks = |pid| {
+            stat(&format!("/proc/{pid}"))[11..13]
+                .iter()
+                .flat_map(|it| it.parse::<u32>())
+                .sum::<u32>()
+        };
         TICK * self.0.iter().map(ticks).sum::<u32>()
     }
 
     fn runnable_threads(&self) -> BTreeSet<String> {
-        let threads = self.0.iter().flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).unwrap());
+        let threads =
+            self.0.iter().flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).unwrap());
         let paths = threads.flatten().map(|thread| thread.path().display().to_string());
         paths.filter(|path| stat(path)[0] == "R").collect()
     }
@@ -98,7 +104,10 @@ async fn stops(system: &System, nodes: &Nodes, way: Way, setup: &str, sql: &str)
     }
     let before = nodes.processor_time();
     while !nodes.are_idle().await {
-        assert!(nodes.processor_time() - before < MAX_AFTERWARDS, "the nodes are still busy after {shown}");
+        assert!(
+            nodes.processor_time() - before < MAX_AFTERWARDS,
+            "the nodes are still busy after {shown}"
+        );
     }
 }
 
@@ -106,8 +115,10 @@ async fn stops(system: &System, nodes: &Nodes, way: Way, setup: &str, sql: &str)
 async fn start() -> (System, Client, Nodes) {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
-    rows(&client, "CREATE TABLE r AS SELECT i, i % 6 AS q FROM generate_series(1, 1000000) i").await;
-    rows(&client, "CREATE TABLE kv (k int PRIMARY KEY, v text); INSERT INTO kv VALUES (1, 'a')").await;
+    rows(&client, "CREATE TABLE r AS SELECT i, i % 6 AS q FROM generate_series(1, 1000000) i")
+        .await;
+    rows(&client, "CREATE TABLE kv (k int PRIMARY KEY, v text); INSERT INTO kv VALUES (1, 'a')")
+        .await;
     let nodes = Nodes::of(&system);
     while !nodes.are_idle().await {}
     (system, client, nodes)
@@ -115,7 +126,9 @@ async fn start() -> (System, Client, Nodes) {
 
 /// Each statement is stopped in one of the ways, in turn.
 async fn all_stop(system: &System, nodes: &Nodes, setup: &str, statements: &[impl AsRef<str>]) {
-    for (sql, way) in statements.iter().zip([Way::Cancel, Way::Timeout, Way::Disconnect].iter().cycle()) {
+    for (sql, way) in
+        statements.iter().zip([Way::Cancel, Way::Timeout, Way::Disconnect].iter().cycle())
+    {
         stops(system, nodes, *way, setup, sql.as_ref()).await;
     }
 }
@@ -132,11 +145,14 @@ async fn joins_that_give_no_rows_stop() {
         vec!["SELECT count(*) FROM r a, r b WHERE (a.q + b.q) * (a.q + b.q) % 4 = 2".to_owned()];
     for condition in [NEVER.to_owned(), format!("a.q = b.q AND {NEVER}")] {
         for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
-            statements.push(format!("SELECT count(a.i), count(b.i) FROM r a {kind} JOIN r b ON {condition}"));
+            statements.push(format!(
+                "SELECT count(a.i), count(b.i) FROM r a {kind} JOIN r b ON {condition}"
+            ));
         }
         for test in ["EXISTS", "NOT EXISTS", "a.q = 9 OR EXISTS"] {
-            statements
-                .push(format!("SELECT count(*) FROM r a WHERE {test} (SELECT FROM r b WHERE {condition})"));
+            statements.push(format!(
+                "SELECT count(*) FROM r a WHERE {test} (SELECT FROM r b WHERE {condition})"
+            ));
         }
     }
     statements.push("SELECT count(*) FROM r a, r b, r c".to_owned());
@@ -160,21 +176,25 @@ async fn every_other_operator_stops() {
         format!("SELECT DISTINCT n % 7 FROM {endless}"),
         format!("SELECT n FROM {endless} ORDER BY -n LIMIT 1"),
         format!("SELECT n FROM {endless} ORDER BY -n OFFSET 1000000000000"),
-        format!("SELECT max(place) FROM (SELECT row_number() OVER () AS place FROM {endless}) places"),
+        format!("SELECT max(place) FROM (SELECT row_number() OVER () AS place FROM {endless}) \
+                 places"),
         format!("SELECT n % 2 FROM {endless} EXCEPT SELECT n % 2 FROM {endless}"),
         "WITH RECURSIVE t(n) AS (SELECT 1::int8 UNION ALL SELECT n + 1 FROM t) SELECT max(n) FROM t"
             .to_owned(),
         "SELECT count(*) FROM r, generate_series(1, 1000000 + q) n WHERE n < 0".to_owned(),
-        "SELECT count(*) FROM r, unnest(string_to_array(repeat(q || ',', 1000), ',')) x, r b".to_owned(),
+        "SELECT count(*) FROM r, unnest(string_to_array(repeat(q || ',', 1000), ',')) x, r \
+         b".to_owned(),
         format!("SELECT {SLOW} FROM kv"),
         format!("SELECT k FROM kv ORDER BY {SLOW}"),
         format!("SELECT count(*) FROM kv a JOIN (SELECT {SLOW} AS w FROM kv) b ON a.v = b.w"),
-        "SELECT count(*) FROM r WHERE md5(repeat('x', 10000 + q)) = md5(repeat('y', 10000 + q))".to_owned(),
+        "SELECT count(*) FROM r WHERE md5(repeat('x', 10000 + q)) = md5(repeat('y', 10000 + \
+         q))".to_owned(),
         "SELECT count(('1e' || 130000 - q)::numeric) FROM r".to_owned(),
         "SELECT max(ln(q + 2 + 1e-16000)) FROM r".to_owned(),
     ];
     all_stop(&system, &nodes, "", &statements).await;
-    let setup = format!("BEGIN; DECLARE c CURSOR FOR SELECT n FROM {endless} WHERE n < 0; SAVEPOINT s");
+    let setup =
+        format!("BEGIN; DECLARE c CURSOR FOR SELECT n FROM {endless} WHERE n < 0; SAVEPOINT s");
     stops(&system, &nodes, Way::Cancel, &setup, "FETCH c").await;
 }
 
@@ -190,14 +210,33 @@ async fn a_gateways_own_computing_stops() {
         format!("UPDATE kv SET v = {SLOW} WHERE k = 1"),
         format!("INSERT INTO kv VALUES (2, {constant})"),
         format!("PREPARE p(text) AS SELECT $1; EXECUTE p({constant})"),
-        format!("CREATE TABLE checked (v text CHECK ({SLOW} <> '')); INSERT INTO checked VALUES ('a')"),
+        format!(
+            "CREATE TABLE checked (v text CHECK ({SLOW} <> '')); INSERT INTO checked VALUES \
+                 ('a')"
+        ),
         format!("ALTER TABLE kv ADD w text DEFAULT {constant}"),
         format!("CREATE VIEW slow AS SELECT {constant}"),
-        "SELECT string_to_array(repeat('a,', 500000) || 'b', ',') @> string_to_array(repeat('b,', 500000) || 'b', ',')".to_owned(),
-        "SELECT ('[' || repeat('0,', 300000) || '1]')::jsonb @> ('[' || repeat('1,', 300000) || '1]')::jsonb".to_owned(),
+        "SELECT string_to_array(repeat('a,', 500000) || 'b', ',') @> string_to_array(repeat('b,', \
+         500000) || 'b', ',')"
+            .to_owned(),
+        "SELECT ('[' || repeat('0,', 300000) || '1]')::jsonb @> ('[' || repeat('1,', 300000) || \
+         '1]')::jsonb"
+            .to_owned(),
         // The binder compares each aggregate with all the others.
-        format!("SELECT {} FROM r", Vec::from_iter((0..100_000).map(|n| format!("max(i + {n})"))).join(", ")),
-        format!("GRANT SELECT ON {}kv TO {}public", "kv, ".repeat(100_000), "public, ".repeat(100_000)),
+        format!(
+            "SELECT {} FROM r",
+            Vec::from_iter((0..100_000).map(|n| format!(
+                "max(i + \
+            {n})"
+            )))
+            .join(", ")
+        ),
+        format!(
+            "GRANT SELECT ON {}kv TO \
+                 {}public",
+            "kv, ".repeat(100_000),
+            "public, ".repeat(100_000)
+        ),
         "SELECT ltrim(repeat('a', 3000000), repeat('é', 3000000) || 'a')".to_owned(),
     ];
     all_stop(&system, &nodes, "", &statements).await;
@@ -208,7 +247,8 @@ async fn a_disconnect_is_seen_behind_more_requests_than_are_read_ahead() {
     let (system, _client, nodes) = start().await;
     let (client, connection) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
     let connection = tokio::spawn(connection);
-    let (endless, long) = (format!("SELECT count(*) FROM r a, r b WHERE {NEVER}"), " ".repeat(270_000));
+    let (endless, long) =
+        (format!("SELECT count(*) FROM r a, r b WHERE {NEVER}"), " ".repeat(270_000));
     let disconnect = async {
         nodes.use_up(UNDER_WAY).await;
         connection.abort();
@@ -278,6 +318,9 @@ async fn a_query_under_which_workers_keep_dying_is_given_up() {
     }
     let error = query.await.unwrap().unwrap_err();
     let error = error.as_db_error().unwrap();
-    assert!(error.code().code() == "58000" && error.message().contains("has died 3 times"), "{error:?}");
+    assert!(
+        error.code().code() == "58000" && error.message().contains("has died 3 times"),
+        "{error:?}"
+    );
     assert!(deaths >= 3, "it was given up after {deaths} failovers");
 }

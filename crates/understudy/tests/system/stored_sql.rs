@@ -1,5 +1,5 @@
-//! The text shown for a view, a check, a default or an index defines the same thing again, and a backup
-//! keeps its meaning. `tests/sql/stored_meaning.slt` covers the meaning itself.
+//! The text shown for a view, a check, a default or an index defines the same thing again, and a
+//! backup keeps its meaning. `tests/sql/stored_meaning.slt` covers the meaning itself.
 
 use tempfile::TempDir;
 use tokio_postgres::Client;
@@ -31,8 +31,10 @@ async fn definition(client: &Client, sql: &str) -> String {
 async fn definitions_survive_a_dump_and_a_backup() {
     let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
     let client = old.connect().await;
-    let setup = r"SET TimeZone = 'UTC'; CREATE SEQUENCE counter; CREATE TABLE tag (id int, label text);
-        CREATE TABLE event (id int, at timestamptz CONSTRAINT recent CHECK (event.at > '2023-12-31' -- why
+    let setup = r"SET TimeZone = 'UTC'; CREATE SEQUENCE counter;
+        CREATE TABLE tag (id int, label text);
+        CREATE TABLE event (id int,
+            at timestamptz CONSTRAINT recent CHECK (event.at > '2023-12-31' -- why
             ), note text DEFAULT nextval('counter') || '\''''');
         CREATE UNIQUE INDEX once ON event ((note || '\''''')) WHERE at >= '2024-01-01';
         INSERT INTO event VALUES (1, '2023-12-31 22:00', 'a'), (2, '2024-01-01 02:00', 'b');
@@ -66,33 +68,46 @@ async fn definitions_survive_a_dump_and_a_backup() {
     let default = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef";
     let (check, default) = (definition(&client, check).await, definition(&client, default).await);
     let index = definition(&client, "SELECT pg_get_indexdef('once'::regclass)").await;
-    let table =
-        format!("CREATE TABLE happening (note timestamptz {check}, \"exists\" text DEFAULT {default})");
+    let table = format!(
+        "CREATE TABLE happening (note timestamptz {check}, \"exists\" text DEFAULT {default})"
+    );
     rows(&client, &format!("DROP TABLE happening CASCADE; {table}; {index}")).await;
-    let insert =
-        |at| format!("INSERT INTO happening (note, \"exists\") VALUES ('{at}', 'same'), ('{at}', 'same')");
+    let insert = |at| {
+        format!(
+            "INSERT INTO happening (note, \"exists\") VALUES ('{at}', 'same'), ('{at}', 'same')"
+        )
+    };
     for client in [&client, &restored] {
         assert_eq!(refusal(client, &insert("2023-12-30 22:00Z")).await.0, "23514");
         assert_eq!(refusal(client, &insert("2024-01-01 00:00Z")).await.0, "23505");
         rows(client, &insert("2023-12-31 22:00Z")).await;
-        let defaulted = rows(client, "INSERT INTO happening DEFAULT VALUES RETURNING \"exists\"").await;
+        let defaulted =
+            rows(client, "INSERT INTO happening DEFAULT VALUES RETURNING \"exists\"").await;
         assert_eq!(defaulted, [r"1\''"]);
     }
 }
 
-/// The backup was written before literals were fixed and hidden columns became unnameable. It holds a
-/// table `note` with a serial, a check, a default, a partial index on an expression, a renamed column
-/// and an index on its row id, and a view `recent` that `ann` may read.
+/// The backup was written before literals were fixed and hidden columns became unnameable. It holds
+/// a table `note` with a serial, a check, a default, a partial index on an expression, a renamed
+/// column and an index on its row id, and a view `recent` that `ann` may read.
 #[tokio::test]
 async fn a_backup_of_the_first_format_still_restores() {
     let system = System::start(&["--workers", "2"]);
-    succeed(system.command("restore").arg("--from").arg(repository().join("tests/backups/first-format")));
+    succeed(
+        system
+            .command("restore")
+            .arg("--from")
+            .arg(repository().join("tests/backups/first-format")),
+    );
     let client = system.connect().await;
     assert_eq!(rows(&client, "INSERT INTO note DEFAULT VALUES RETURNING body").await, ["it's"]);
     assert_eq!(refusal(&client, "INSERT INTO note (body) VALUES ('B')").await.0, "23505");
     assert_eq!(refusal(&client, "INSERT INTO note VALUES (0)").await.0, "23514");
     assert_eq!(refusal(&client, "DROP SEQUENCE note_n_seq").await.0, "2BP01");
-    assert_eq!(rows(&client, "SELECT count(*) FROM pg_indexes WHERE tablename = 'note'").await, ["2"]);
+    assert_eq!(
+        rows(&client, "SELECT count(*) FROM pg_indexes WHERE tablename = 'note'").await,
+        ["2"]
+    );
     let ann = connect(&url_for(&system, "ann")).await;
     assert_eq!(rows(&ann, "SELECT body FROM recent ORDER BY n").await, ["b", "it's"]);
 }

@@ -41,12 +41,15 @@ pub fn fail(command: &mut Command) -> String {
     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned()
 }
 
-/// The last port of each block that is in use stays bound, which also keeps off other runs of the tests on this machine.
+/// The last port of each block that is in use stays bound, which also keeps off other runs of the
+/// tests on this machine.
 static RESERVATIONS: Mutex<BTreeMap<u16, TcpListener>> = Mutex::new(BTreeMap::new());
 
-/// The first of a few free ports, which no other test will be given. They lie below the consoles' ports.
+/// The first of a few free ports, which no other test will be given. They lie below the consoles'
+/// ports.
 pub fn free_port() -> u16 {
-    // Not by binding it: a child that another test is starting would inherit the socket for a moment.
+    // Not by binding it: a child that another test is starting would inherit the socket for a
+    // moment.
     let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
     loop {
         let first = rand::random_range(140..515) * 8;
@@ -79,7 +82,8 @@ pub async fn connect(url: &str) -> Client {
 
 /// Each row of the answer, with its values separated by spaces.
 pub async fn rows(client: &Client, sql: &str) -> Vec<String> {
-    let messages = client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    let messages =
+        client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
     let row = |message: &SimpleQueryMessage| match message {
         SimpleQueryMessage::Row(row) => {
             Some((0..row.len()).map(|n| row.get(n).unwrap_or("NULL")).collect::<Vec<_>>().join(" "))
@@ -120,7 +124,12 @@ impl System {
 
     pub fn start_restarting(options: &[&str]) -> System {
         let system = System { directory: TempDir::new().unwrap(), port: free_port() };
-        succeed(system.command("up").args(["--detach", "--port", &system.port.to_string()]).args(options));
+        succeed(
+            system
+                .command("up")
+                .args(["--detach", "--port", &system.port.to_string()])
+                .args(options),
+        );
         system
     }
 
@@ -164,7 +173,9 @@ impl System {
     }
 
     pub fn wait_until_serving(&self) {
-        eventually("every node is serving", || self.nodes().iter().all(|node| node["state"] == "serving"));
+        eventually("every node is serving", || {
+            self.nodes().iter().all(|node| node["state"] == "serving")
+        });
     }
 
     pub fn check(&self) {
@@ -176,11 +187,16 @@ impl Drop for System {
     fn drop(&mut self) {
         drop(self.command("down").output());
         give_back(self.port);
-        let logs = std::fs::read_dir(self.directory.path().join("logs")).into_iter().flatten().flatten();
-        let text: String = logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default()).collect();
+        let logs =
+            std::fs::read_dir(self.directory.path().join("logs")).into_iter().flatten().flatten();
+        let text: String =
+            logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default()).collect();
         if std::thread::panicking() {
             self.directory.disable_cleanup(true);
-            eprintln!("the system's files and logs are kept in {}", self.directory.path().display());
+            eprintln!(
+                "the system's files and logs are kept in {}",
+                self.directory.path().display()
+            );
         } else if let Some(start) = text.find("panicked at") {
             panic!("a node {}", text[start..].lines().take(3).collect::<Vec<_>>().join("\n"));
         }
@@ -196,7 +212,8 @@ pub struct Postgres {
 impl Postgres {
     pub fn start() -> Postgres {
         let server = Postgres { directory: TempDir::new().unwrap(), port: free_port() };
-        std::fs::set_permissions(server.directory.path(), PermissionsExt::from_mode(0o777)).unwrap();
+        std::fs::set_permissions(server.directory.path(), PermissionsExt::from_mode(0o777))
+            .unwrap();
         succeed(server.program("initdb").args([
             "--no-sync",
             "-A",
@@ -216,14 +233,19 @@ impl Postgres {
     /// The address of a new, empty database.
     pub fn database(&self, name: &str) -> String {
         let url = |database| format!("postgresql://understudy@127.0.0.1:{}/{database}", self.port);
-        succeed(Command::new("psql").args([&url("postgres"), "-c", &format!("CREATE DATABASE {name}")]));
+        succeed(Command::new("psql").args([
+            &url("postgres"),
+            "-c",
+            &format!("CREATE DATABASE {name}"),
+        ]));
         url(name)
     }
 
     fn program(&self, name: &str) -> Command {
-        let versions =
-            std::fs::read_dir("/usr/lib/postgresql").expect("PostgreSQL is installed by scripts/test");
-        let program = versions.flatten().map(|version| version.path().join("bin").join(name)).max().unwrap();
+        let versions = std::fs::read_dir("/usr/lib/postgresql")
+            .expect("PostgreSQL is installed by scripts/test");
+        let program =
+            versions.flatten().map(|version| version.path().join("bin").join(name)).max().unwrap();
         let mut command = Command::new(&program);
         if nix::unistd::geteuid().is_root() {
             command = Command::new("runuser");

@@ -25,7 +25,8 @@ async fn an_evicted_worker_and_a_third_bring_back_what_a_destroyed_survivor_comm
     system.signal("worker-0", Signal::SIGSTOP);
     rows(&client, "UPDATE t SET v = 1").await;
     rows(&client, &format!("UPDATE t SET note = 'missed' WHERE k IN ({own}, {peers})")).await;
-    rows(&open, &format!("BEGIN; UPDATE t SET note = note || ', then locked' WHERE k = {own}")).await;
+    rows(&open, &format!("BEGIN; UPDATE t SET note = note || ', then locked' WHERE k = {own}"))
+        .await;
     system.destroy("worker-1");
     system.signal("worker-0", Signal::SIGCONT);
 
@@ -49,10 +50,15 @@ async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged()
     assert!(succeed(&mut system.command("salvage")).contains("nothing to salvage"));
 
     system.kill("worker-0");
-    rows(&client, "UPDATE t SET v = 1, note = md5(note) || md5(note || 'a') || md5(note || 'b')").await;
-    assert_eq!(system.node("worker-1")["slices_on_one_disk"], serde_json::json!(["slice-0", "slice-2"]));
+    rows(&client, "UPDATE t SET v = 1, note = md5(note) || md5(note || 'a') || md5(note || 'b')")
+        .await;
+    assert_eq!(
+        system.node("worker-1")["slices_on_one_disk"],
+        serde_json::json!(["slice-0", "slice-2"])
+    );
     assert!(
-        succeed(&mut system.command("status")).contains("slice-0, slice-2 are on one disk only, worker-1's")
+        succeed(&mut system.command("status"))
+            .contains("slice-0, slice-2 are on one disk only, worker-1's")
     );
 
     system.launch("worker-0");
@@ -67,7 +73,10 @@ async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged()
     assert_eq!(refusal(&client, &read).await.0, "58000");
 
     let plan = fail(&mut system.command("salvage"));
-    assert!(plan.contains("The newest copy is on worker-0") && plan.contains("WOULD BE LOST"), "{plan}");
+    assert!(
+        plan.contains("The newest copy is on worker-0") && plan.contains("WOULD BE LOST"),
+        "{plan}"
+    );
     assert_eq!(refusal(&client, &read).await.0, "58000");
     succeed(system.command("salvage").arg("--yes"));
     assert_eq!(rows(&client, &read).await, ["1"]);

@@ -20,7 +20,8 @@ fn under_load(system: &System, work: impl FnOnce()) {
         let mut count = 0;
         while !done.load(Relaxed) {
             for (id, by) in [(count % 500 + 1, -1), (count % 499 + 501, 1)] {
-                let change = format!("SET balance = balance + {by}, changes = changes + 1 WHERE id = {id}");
+                let change =
+                    format!("SET balance = balance + {by}, changes = changes + 1 WHERE id = {id}");
                 rows(&writer, &format!("BEGIN; UPDATE account {change}")).await;
             }
             rows(&writer, "COMMIT").await;
@@ -30,7 +31,10 @@ fn under_load(system: &System, work: impl FnOnce()) {
     };
     let add_up = async {
         while !done.load(Relaxed) {
-            assert_eq!(rows(&reader, "SELECT count(*), sum(balance) FROM account").await, ["1000 100000"]);
+            assert_eq!(
+                rows(&reader, "SELECT count(*), sum(balance) FROM account").await,
+                ["1000 100000"]
+            );
         }
     };
     let (transfers, ()) = std::thread::scope(|scope| {
@@ -83,7 +87,10 @@ fn a_rolling_restart_fails_no_request() {
     let starts = |name: &str| log_of(&system, name).matches("\"starting\"").count();
     under_load(&system, || drop(succeed(&mut system.command("restart"))));
     for node in system.nodes() {
-        assert_eq!(starts(node["name"].as_str().unwrap()), if node["role"] == "gateway" { 1 } else { 2 });
+        assert_eq!(
+            starts(node["name"].as_str().unwrap()),
+            if node["role"] == "gateway" { 1 } else { 2 }
+        );
     }
     succeed(system.command("restart").arg("--gateways"));
     assert_eq!(starts("gateway-0"), 2);
@@ -99,13 +106,17 @@ fn a_dead_machine_is_replaced_by_one_at_another_address() {
         let (directory, gateways) = (machines[number].directory.path(), u8::from(number == 0));
         let (host, node_port, console_port) = (number + 1, free_port(), free_port());
         format!(
-            "[[machine]]\nhost = \"127.0.0.{host}\"\ndirectory = {directory:?}\ncouncils = 1\ngateways = {gateways}\n\
-             workers = 2\nnode_port = {node_port}\nsql_port = {port}\nconsole_port = {console_port}\n"
+            "[[machine]]\nhost = \"127.0.0.{host}\"\ndirectory = {directory:?}\ncouncils = \
+             1\ngateways = {gateways}\n\
+             workers = 2\nnode_port = {node_port}\nsql_port = {port}\nconsole_port = \
+             {console_port}\n"
         )
     });
     let [old, new, reordered] = [[0, 1, 2], [0, 1, 3], [1, 0, 3]].map(|chosen| {
-        let (file, entries) = (NamedTempFile::new().unwrap(), chosen.map(|number| entries[number].as_str()));
-        std::fs::write(&file, format!("name = \"three\"\ncluster_size = 3\n{}", entries.concat())).unwrap();
+        let (file, entries) =
+            (NamedTempFile::new().unwrap(), chosen.map(|number| entries[number].as_str()));
+        std::fs::write(&file, format!("name = \"three\"\ncluster_size = 3\n{}", entries.concat()))
+            .unwrap();
         file
     });
     let up = |host: &str, topology: &NamedTempFile| -> Command {
@@ -113,7 +124,8 @@ fn a_dead_machine_is_replaced_by_one_at_another_address() {
         command.args(["up", "--detach", "--machine", host, "--topology"]).arg(topology.path());
         command
     };
-    let starting = ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(|host| up(host, &old).spawn().unwrap());
+    let starting =
+        ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(|host| up(host, &old).spawn().unwrap());
     assert_eq!(starting.map(|mut command| command.wait().unwrap().success()), [true; 3]);
 
     let [first, second, dead, _] = &machines;
@@ -121,7 +133,10 @@ fn a_dead_machine_is_replaced_by_one_at_another_address() {
     under_load(first, || {
         succeed(&mut dead.command("down"));
         assert_eq!(psql(first, "UPDATE other SET v = 1; SELECT sum(v) FROM other"), "1000\n");
-        assert!(fail(first.command("replace").arg("--topology").arg(reordered.path())).contains("its place"));
+        assert!(
+            fail(first.command("replace").arg("--topology").arg(reordered.path()))
+                .contains("its place")
+        );
         succeed(first.command("replace").arg("--topology").arg(new.path()));
         succeed(&mut up("127.0.0.4", &new));
         assert_eq!(second.node("worker-5")["host"], "127.0.0.4");

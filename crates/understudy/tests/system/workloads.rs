@@ -1,4 +1,5 @@
-//! The demonstration and the benchmarks, briefly, for their checks of every answer and not for their speed.
+//! The demonstration and the benchmarks, briefly, for their checks of every answer and not for
+//! their speed.
 
 use tempfile::TempDir;
 
@@ -8,10 +9,16 @@ use crate::support::{System, free_port, rows, succeed, understudy};
 #[tokio::test]
 async fn the_demonstration_runs_and_leaves_a_system_to_explore() {
     let system = System { directory: TempDir::new().unwrap(), port: free_port() };
-    let printed =
-        succeed(system.command("demo").args(["--duration", "6s", "--port", &system.port.to_string()]));
+    let printed = succeed(system.command("demo").args([
+        "--duration",
+        "6s",
+        "--port",
+        &system.port.to_string(),
+    ]));
     assert!(printed.contains(&format!("psql {}", system.url())), "{printed}");
-    assert!(!rows(&system.connect().await, understudy_bench::demo::QUERIES_TO_TRY).await.is_empty());
+    assert!(
+        !rows(&system.connect().await, understudy_bench::demo::QUERIES_TO_TRY).await.is_empty()
+    );
 }
 
 #[test]
@@ -22,20 +29,24 @@ fn random_statements_get_the_answers_that_postgresql_gives() {
 
 #[test]
 fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
-    let line = "bench night --seed 1 --sale-lines 100000 --warm-up 0s --duration 1s --rollbacks 2 --fault kill \
+    let line = "bench night --seed 1 --sale-lines 100000 --warm-up 0s --duration 1s --rollbacks 2 \
+                --fault kill \
                 --victim each-cluster --crash --copy-rows 20000 --quiet --json --duckdb";
     let printed = succeed(understudy().args(line.split_whitespace()).arg(python()));
     let night = &serde_json::from_str::<serde_json::Value>(&printed).unwrap()["night"];
     assert_eq!(night["committed"]["attempts"], 1);
     assert_eq!(night["committed"]["rows"], night["duckdb"][0]["rows"]);
-    assert!(night["copy"]["rows"].as_u64() >= Some(20_000) && night["crashes"].is_object(), "{night}");
+    assert!(
+        night["copy"]["rows"].as_u64() >= Some(20_000) && night["crashes"].is_object(),
+        "{night}"
+    );
 }
 
 /// This sends every spelling of a dashboard and every style of the feed, and checks each answer.
 #[test]
 fn the_cost_of_each_request_is_measured_beside_postgresql() {
-    let line =
-        "bench cost --seed 1 --sale-lines 50000 --sizes 4 --warm-up 0s --duration 200ms --quiet --json";
+    let line = "bench cost --seed 1 --sale-lines 50000 --sizes 4 --warm-up 0s --duration 200ms \
+                --quiet --json";
     let printed = succeed(understudy().args(line.split_whitespace()));
     let columns = serde_json::from_str::<Vec<(String, Vec<serde_json::Value>)>>(&printed).unwrap();
     assert_eq!(

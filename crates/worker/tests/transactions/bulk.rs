@@ -16,7 +16,10 @@ pub fn many(ids: std::ops::Range<i64>, balance: i64) -> Vec<Row> {
 pub async fn load(system: &System, count: i64) {
     let mut loader = system.begin(0).await;
     let grant = loader.bulk_grant(&accounts()).await.unwrap();
-    assert_eq!(system.write_bulk(&grant, BulkAction::Insert, many(0..count, 100)).await, Ok(count as u64));
+    assert_eq!(
+        system.write_bulk(&grant, BulkAction::Insert, many(0..count, 100)).await,
+        Ok(count as u64)
+    );
     loader.commit().await.unwrap();
 }
 
@@ -35,7 +38,10 @@ fn a_batch_is_seen_whole_or_not_at_all() {
             let grant = lock_all(&mut batch).await;
             system.write_bulk(&grant, BulkAction::Replace, many(0..600, 7)).await.unwrap();
             let grant = lock_all(&mut batch).await;
-            assert_eq!(system.write_bulk(&grant, BulkAction::Delete, many(500..700, 0)).await, Ok(100));
+            assert_eq!(
+                system.write_bulk(&grant, BulkAction::Delete, many(500..700, 0)).await,
+                Ok(100)
+            );
             batch.add(&[(1, 1)]).await.unwrap();
             assert_eq!(batch.total(&Filter::default()).await.unwrap(), 3_501);
             assert_eq!(system.total().await, 60_000);
@@ -64,9 +70,15 @@ fn a_duplicate_key_fails_the_statement_and_changes_nothing() {
         let savepoint = loader.savepoint();
         let grant = loader.bulk_grant(&accounts()).await.unwrap();
         let failed = system.write_bulk(&grant, BulkAction::Insert, many(0..600, 1)).await;
-        assert_eq!(failed, Err(TransactionError::DuplicateKey { table: accounts().id, key: key(590) }));
+        assert_eq!(
+            failed,
+            Err(TransactionError::DuplicateKey { table: accounts().id, key: key(590) })
+        );
         loader.rollback_to(&savepoint).await.unwrap();
-        assert_eq!(sqlstate(system.write_bulk(&grant, BulkAction::Insert, many(0..5, 1)).await), "57014");
+        assert_eq!(
+            sqlstate(system.write_bulk(&grant, BulkAction::Insert, many(0..5, 1)).await),
+            "57014"
+        );
         loader.commit().await.unwrap();
         assert_eq!(system.total().await, 101);
     });
@@ -122,7 +134,10 @@ fn a_statement_can_start_over() {
         let view = loader.view(&[]).await.unwrap();
         system.write_bulk(&first, BulkAction::Insert, many(0..150, 1)).await.unwrap();
         let (second, _) = loader.restart_statement(&first, view).await.unwrap();
-        assert_eq!(sqlstate(system.write_bulk(&first, BulkAction::Insert, many(150..300, 1)).await), "57014");
+        assert_eq!(
+            sqlstate(system.write_bulk(&first, BulkAction::Insert, many(150..300, 1)).await),
+            "57014"
+        );
         system.write_bulk(&second, BulkAction::Insert, many(0..300, 1)).await.unwrap();
         loader.commit().await.unwrap();
         assert_eq!(system.total().await, 300);

@@ -14,7 +14,8 @@ use crate::system::*;
 const PROMPTLY: Duration = Duration::from_millis(500);
 
 fn define(transaction: &mut Transaction, name: &str) {
-    transaction.change_catalog(name.to_owned(), Some(CatalogEntry { value: Bytes::new(), table: None }));
+    transaction
+        .change_catalog(name.to_owned(), Some(CatalogEntry { value: Bytes::new(), table: None }));
 }
 
 /// One commit that adds 1 to account 1 and defines `table/new`.
@@ -153,7 +154,8 @@ fn a_gateway_that_falls_silent_in_a_ddl_commit_delays_no_reader_and_no_writer_of
     for pause_after_ms in (0..30).step_by(3) {
         transcript(async |system| {
             system.open(0..3).await;
-            let commit = on(system.gateway(0).host(), ddl_with_a_plain_read(&system).await.commit());
+            let commit =
+                on(system.gateway(0).host(), ddl_with_a_plain_read(&system).await.commit());
             sleep(Duration::from_millis(pause_after_ms)).await;
             system.world.pause(GatewayId(0));
 
@@ -177,11 +179,13 @@ fn a_gateway_that_falls_silent_in_a_ddl_commit_delays_no_reader_and_no_writer_of
 fn a_deadlock_through_a_read_set_is_detected() {
     transcript(async |system| {
         system.open(0..10).await;
-        let new = (13..).step_by(10).find(|&id| system.slice_of(id).id != system.slice_of(1).id).unwrap();
+        let new =
+            (13..).step_by(10).find(|&id| system.slice_of(id).id != system.slice_of(1).id).unwrap();
         let mut ddl = ddl_with_a_plain_read(&system).await;
         ddl.lock_where(&accounts(), &in_branch(3), LockMode::Shared).await.unwrap();
         // It prepares account 1, which the DDL has read, and waits for the DDL's range elsewhere.
-        let mut writer = system.spawn(1, move |writer| add_and_commit(writer, vec![(1, 1), (new, -1)]));
+        let mut writer =
+            system.spawn(1, move |writer| add_and_commit(writer, vec![(1, 1), (new, -1)]));
         writer.assert_waits().await;
         ddl.commit().await.unwrap();
         assert_eq!(sqlstate(writer.join().await), "40P01");

@@ -18,9 +18,12 @@ fn an_open_transaction_keeps_its_locks_and_rows_through_a_failover() {
         transaction.add(&[(1, -10)]).await.unwrap();
         assert_eq!(transaction.total(&Filter::default()).await.unwrap(), 990);
         transaction.add(&[(2, 10)]).await.unwrap();
-        let mut rival = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 1), (2, -1)]));
+        let mut rival =
+            system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 1), (2, -1)]));
 
-        for lost in [system.slice_of(1).primary, system.slice_of(1).fallback, system.slice_of(2).primary] {
+        for lost in
+            [system.slice_of(1).primary, system.slice_of(1).fallback, system.slice_of(2).primary]
+        {
             system.world.cut_power(lost);
             rival.assert_waits().await;
             assert_eq!(transaction.balances(&[1, 2]).await.unwrap(), [90, 110]);
@@ -72,7 +75,9 @@ fn locks_that_die_with_both_copies_never_lose_an_update() {
         let mut transaction = system.begin(0).await;
         transaction.add(&[(1, 1)]).await.unwrap();
         let slice = system.slice_of(1);
-        [slice.primary, slice.fallback].into_iter().for_each(|worker| system.world.cut_power(worker));
+        [slice.primary, slice.fallback]
+            .into_iter()
+            .for_each(|worker| system.world.cut_power(worker));
         system.start_worker(slice.primary).await;
         system.start_worker(slice.fallback).await;
         system.await_serving().await;
@@ -139,8 +144,8 @@ fn a_gateway_that_wakes_up_reports_what_really_happened() {
     transcript(async |system| {
         let mut committed = 0;
         for milliseconds in (0..40).step_by(3) {
-            let sleeper =
-                system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, 1), (2, 1), (3, 1)]));
+            let sleeper = system
+                .spawn(0, |transaction| add_and_commit(transaction, vec![(1, 1), (2, 1), (3, 1)]));
             sleep(Duration::from_millis(milliseconds)).await;
             system.world.pause(GatewayId(0));
             add_and_commit(system.begin(1).await, vec![(1, 0), (2, 0), (3, 0)]).await.unwrap();
@@ -173,8 +178,9 @@ fn a_reader_skips_a_transaction_that_is_stuck_half_prepared() {
     transcript(async |system| {
         system.open(0..40).await;
         let stuck_on = system.slice_of(0).primary;
-        let apart =
-            |id: &i64| ![system.slice_of(*id).primary, system.slice_of(*id).fallback].contains(&stuck_on);
+        let apart = |id: &i64| {
+            ![system.slice_of(*id).primary, system.slice_of(*id).fallback].contains(&stuck_on)
+        };
         let elsewhere = (1..40).find(apart).unwrap();
         let mut writer = system.begin(0).await;
         writer.add(&[(0, -1), (elsewhere, 1)]).await.unwrap();
@@ -195,7 +201,8 @@ fn slow_disks_fail_neither_a_commit_nor_its_readers() {
         let mut writer = system.begin(0).await;
         writer.add(&[(1, -10)]).await.unwrap();
         let set_disks = |faults: DiskFaults| {
-            (0..WORKERS).for_each(|worker| system.world.disk(WorkerId(worker)).set_faults(faults.clone()));
+            (0..WORKERS)
+                .for_each(|worker| system.world.disk(WorkerId(worker)).set_faults(faults.clone()));
         };
         set_disks(DiskFaults { sync_ms: 5_000..=5_000, ..DiskFaults::default() });
         let committing = on(system.gateway(0).host(), writer.commit());
@@ -212,13 +219,15 @@ fn slow_disks_fail_neither_a_commit_nor_its_readers() {
 fn no_reader_waits_for_a_commit_that_is_on_its_way_to_the_councils_disks() {
     transcript(async |system| {
         system.open(0..10).await;
-        let members = system.world.running().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
+        let members =
+            system.world.running().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
         let disks: Vec<_> = members.map(|member| system.world.disk(member)).collect();
-        disks
-            .iter()
-            .for_each(|disk| disk.set_faults(DiskFaults { sync_ms: 400..=400, ..DiskFaults::default() }));
+        disks.iter().for_each(|disk| {
+            disk.set_faults(DiskFaults { sync_ms: 400..=400, ..DiskFaults::default() })
+        });
         let began = Instant::now();
-        let writer = system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, -10), (2, 10)]));
+        let writer =
+            system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, -10), (2, 10)]));
         sleep(Duration::from_millis(150)).await;
         for gateway in 0..2 {
             assert_eq!(system.begin(gateway).await.balances(&[1, 2]).await.unwrap(), [100, 100]);

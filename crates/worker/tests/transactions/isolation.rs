@@ -103,7 +103,10 @@ fn a_skipped_undo_shows() {
         let mut transaction = system.begin(0).await;
         let savepoint = transaction.savepoint();
         for round in 0..5 {
-            transaction.add(&(0..50).map(|id| (50 * round + id, 1)).collect::<Vec<_>>()).await.unwrap();
+            transaction
+                .add(&(0..50).map(|id| (50 * round + id, 1)).collect::<Vec<_>>())
+                .await
+                .unwrap();
             transaction.total(&Filter::default()).await.unwrap();
             transaction.rollback_to(&savepoint).await.unwrap();
         }
@@ -119,7 +122,10 @@ fn a_new_table_is_filled_from_a_changing_one_without_conflict() {
         let mut analyst = system.begin(0).await;
         let id = analyst.create_table().await.unwrap();
         let scratch = std::sync::Arc::new(TableShape { id, ..TableShape::clone(&accounts()) });
-        analyst.change_catalog("scratch".into(), Some(CatalogEntry { value: Bytes::new(), table: Some(id) }));
+        analyst.change_catalog(
+            "scratch".into(),
+            Some(CatalogEntry { value: Bytes::new(), table: Some(id) }),
+        );
         let total = analyst.total(&Filter::default()).await.unwrap();
         add_and_commit(system.begin(1).await, vec![(1, 5)]).await.unwrap();
         analyst.lock(&scratch, &[key(0)]).await.unwrap();

@@ -8,11 +8,15 @@ use understudy_transaction::{LockMode, Result, Transaction};
 
 use crate::system::*;
 
-/// Starts a commit that adds 10 to account 1 and opens another, which it cannot prepare while the returned
-/// transaction holds that account's branch.
-async fn lender_held_up(system: &System, lock_timeout: Option<Duration>) -> (Task<Result<()>>, Transaction) {
+/// Starts a commit that adds 10 to account 1 and opens another, which it cannot prepare while the
+/// returned transaction holds that account's branch.
+async fn lender_held_up(
+    system: &System,
+    lock_timeout: Option<Duration>,
+) -> (Task<Result<()>>, Transaction) {
     system.open(0..10).await;
-    let new = (12..).step_by(10).find(|&id| system.slice_of(id).id != system.slice_of(1).id).unwrap();
+    let new =
+        (12..).step_by(10).find(|&id| system.slice_of(id).id != system.slice_of(1).id).unwrap();
     let mut obstacle = system.begin(1).await;
     obstacle.lock_where(&accounts(), &in_branch(2), LockMode::Shared).await.unwrap();
     let mut lender = system.spawn(0, move |mut transaction| {
@@ -47,7 +51,8 @@ fn a_borrowed_row_is_shown_only_once_it_is_committed() {
         let (lender, obstacle) = lender_held_up(&system, None).await;
         let mut borrower = system.begin(0).await;
         borrower.add(&[(1, 1)]).await.unwrap();
-        let mut reading = on(system.gateway(0).host(), async move { borrower.balances(&[1]).await });
+        let mut reading =
+            on(system.gateway(0).host(), async move { borrower.balances(&[1]).await });
         reading.assert_waits().await;
         obstacle.rollback();
         lender.join().await.unwrap();
@@ -79,11 +84,14 @@ fn a_lender_that_aborts_takes_its_borrowers_with_it() {
 fn a_row_that_is_being_inserted_is_not_lent() {
     transcript(async |system| {
         system.open(0..10).await;
-        let new = (12..).step_by(10).find(|&id| system.slice_of(id).id != system.slice_of(11).id).unwrap();
+        let new = (12..)
+            .step_by(10)
+            .find(|&id| system.slice_of(id).id != system.slice_of(11).id)
+            .unwrap();
         let mut obstacle = system.begin(1).await;
         obstacle.lock_where(&accounts(), &in_branch(2), LockMode::Shared).await.unwrap();
-        let mut first =
-            system.spawn(0, move |transaction| add_and_commit(transaction, vec![(11, 5), (new, 0)]));
+        let mut first = system
+            .spawn(0, move |transaction| add_and_commit(transaction, vec![(11, 5), (new, 0)]));
         first.assert_waits().await;
         let mut second = system.spawn(0, async |mut transaction| transaction.add(&[(11, 1)]).await);
         second.assert_waits().await;

@@ -23,7 +23,10 @@ fn a_full_undo_budget_fails_the_transaction_that_fills_it() {
 
         let mut hog = system.begin(0).await;
         let grant = hog.bulk_grant(&accounts()).await.unwrap();
-        let error = system.write_bulk(&grant, BulkAction::Insert, many(1_000..30_000, 1)).await.unwrap_err();
+        let error = system
+            .write_bulk(&grant, BulkAction::Insert, many(1_000..30_000, 1))
+            .await
+            .unwrap_err();
         assert_eq!(error.sqlstate(), "53400");
         assert!(error.to_string().contains("worker-") && error.to_string().contains("undo_budget"));
         hog.rollback();
@@ -71,7 +74,10 @@ fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
     transcript(async |system| {
         system.open(0..10).await;
         let full = system.slice_of(1).primary;
-        system.world.disk(full).set_faults(DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() });
+        system
+            .world
+            .disk(full)
+            .set_faults(DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() });
         // From before the disk has been noticed until after the failover.
         for _ in 0..30 {
             add_and_commit(system.begin(0).await, vec![(1, 1), (2, 1)]).await.unwrap();
@@ -84,7 +90,10 @@ fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
         assert!(!has_copy().await);
 
         // Above the reserve, but not by enough to be worth catching up.
-        system.world.disk(full).set_faults(DiskFaults { capacity_bytes: 112 << 20, ..DiskFaults::default() });
+        system
+            .world
+            .disk(full)
+            .set_faults(DiskFaults { capacity_bytes: 112 << 20, ..DiskFaults::default() });
         sleep(Duration::from_secs(10)).await;
         assert!(!has_copy().await);
 
@@ -98,7 +107,8 @@ fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
 fn two_nearly_full_disks_refuse_writes_and_still_serve_reads() {
     transcript(async |system| {
         system.open(0..10).await;
-        let disks = [system.slice_of(1).primary, system.slice_of(1).fallback].map(|it| system.world.disk(it));
+        let disks = [system.slice_of(1).primary, system.slice_of(1).fallback]
+            .map(|it| system.world.disk(it));
         let nearly_full = DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() };
         disks.iter().for_each(|disk| disk.set_faults(nearly_full.clone()));
         sleep(Duration::from_secs(3)).await;
@@ -135,7 +145,8 @@ fn an_idle_writer_does_not_make_the_slices_remember_every_later_transaction() {
     const LATER_TRANSACTIONS: u64 = 1_500;
     transcript(async |system| {
         system.open(0..20).await;
-        let elsewhere = (2..20).find(|&id| system.slice_of(id).id != system.slice_of(0).id).unwrap();
+        let elsewhere =
+            (2..20).find(|&id| system.slice_of(id).id != system.slice_of(0).id).unwrap();
         let mut idle = system.begin(0).await;
         idle.add(&[(0, 1)]).await.unwrap();
         for _ in 0..LATER_TRANSACTIONS {

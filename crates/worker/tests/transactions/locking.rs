@@ -59,7 +59,8 @@ fn a_deadlock_costs_one_transaction_and_never_the_heavy_one() {
             transaction.add(&[(id, 1)]).await.unwrap();
             ring.push(add_and_commit(transaction, vec![(3 + (id + 1) % 3, 1)]));
         }
-        let mut outcomes: Vec<_> = futures::future::join_all(ring).await.into_iter().map(sqlstate).collect();
+        let mut outcomes: Vec<_> =
+            futures::future::join_all(ring).await.into_iter().map(sqlstate).collect();
         outcomes.sort();
         assert_eq!(outcomes, ["00000", "00000", "40P01"]);
     });
@@ -71,7 +72,8 @@ fn a_range_holds_up_only_those_who_share_its_rows() {
         system.open(0..10).await;
         let mut batch = system.begin(0).await;
         batch.lock_where(&accounts(), &in_branch(3), LockMode::Shared).await.unwrap();
-        let mut update = system.spawn(1, |transaction| add_and_commit(transaction, vec![(3, 1), (4, 1)]));
+        let mut update =
+            system.spawn(1, |transaction| add_and_commit(transaction, vec![(3, 1), (4, 1)]));
         let mut insert = system.spawn(1, |transaction| add_and_commit(transaction, vec![(13, 1)]));
         update.assert_waits().await;
         insert.assert_waits().await;
@@ -101,12 +103,17 @@ fn ranges_are_not_starved_by_the_feed_and_fail_nobody() {
         system.open(0..10).await;
         let tills = tills(&system, 8, 30);
         sleep(Duration::from_millis(100)).await;
-        for batch in
-            [system.spawn(0, sweep_branch), system.spawn(1, sweep_branch), system.spawn(0, sweep_branch)]
-        {
+        for batch in [
+            system.spawn(0, sweep_branch),
+            system.spawn(1, sweep_branch),
+            system.spawn(0, sweep_branch),
+        ] {
             batch.join().await.unwrap();
         }
-        assert!(system.balances(&[0]).await[0] > 100 - 8 * 30, "the ranges waited for the feed to end");
+        assert!(
+            system.balances(&[0]).await[0] > 100 - 8 * 30,
+            "the ranges waited for the feed to end"
+        );
         for till in tills {
             till.join().await.unwrap();
         }

@@ -1,4 +1,5 @@
-//! Transcripts of transactions on a simulated system: a real council, real workers and two gateways.
+//! Transcripts of transactions on a simulated system: a real council, real workers and two
+//! gateways.
 
 mod bulk;
 mod catalog;

@@ -1,5 +1,5 @@
-//! What the simulator found. A seed stops meaning the same run as soon as the code changes, so each fault is
-//! set up here by hand.
+//! What the simulator found. A seed stops meaning the same run as soon as the code changes, so each
+//! fault is set up here by hand.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,7 +37,8 @@ fn nor_is_one_that_lost_them_a_moment_ago_and_has_heard_nothing_of_it() {
         let lost = system.slice_of(1);
         let holders = [lost.primary, lost.fallback];
         let apart = |id: &i64| [system.slice_of(*id).primary, system.slice_of(*id).fallback];
-        let elsewhere = (2..40).find(|id| apart(id).iter().all(|it| !holders.contains(it))).unwrap();
+        let elsewhere =
+            (2..40).find(|id| apart(id).iter().all(|it| !holders.contains(it))).unwrap();
         let mut unaware = system.begin(0).await;
         unaware.add(&[(1, 0)]).await.unwrap();
         (0..3).for_each(|member| system.world.cut(GatewayId(0), CouncilId(member)));
@@ -66,7 +67,10 @@ fn two_down_are_refused_in_time_behind_a_catalog_change_that_needed_them() {
         let mut change = system.begin(0).await;
         change.balances(&[0]).await.unwrap();
         change.add(&[(safe, 0)]).await.unwrap();
-        change.change_catalog("name".to_owned(), Some(CatalogEntry { value: "value".into(), table: None }));
+        change.change_catalog(
+            "name".to_owned(),
+            Some(CatalogEntry { value: "value".into(), table: None }),
+        );
         let _commit = on(system.gateway(0).host(), change.commit());
         sleep(Duration::from_millis(system.world.roll(0..=20))).await;
         down.into_iter().for_each(|worker| system.world.kill(worker));
@@ -125,7 +129,10 @@ fn a_worker_that_cannot_reach_the_council_still_replaces_its_witness() {
         };
         (0..3).for_each(|member| system.world.cut(acting.worker, CouncilId(member)));
         system.world.kill(witness);
-        timeout(LONGEST_STALL, add_and_commit(system.begin(0).await, vec![(1, 1)])).await.unwrap().unwrap();
+        timeout(LONGEST_STALL, add_and_commit(system.begin(0).await, vec![(1, 1)]))
+            .await
+            .unwrap()
+            .unwrap();
     });
 }
 
@@ -140,7 +147,8 @@ fn a_comparison_reports_damage_that_no_query_has_met_and_repairs_it() {
         }
         let mut reported = 0;
         for worker in system.workers() {
-            reported += worker.compare_copies().await.iter().filter(|(_, result)| result.is_err()).count();
+            reported +=
+                worker.compare_copies().await.iter().filter(|(_, result)| result.is_err()).count();
         }
         // That the next comparison agrees is checked after every transcript.
         assert!(reported > 0);
@@ -159,7 +167,10 @@ fn damage_that_nobody_looks_for_is_repaired_in_the_background() {
         segments.iter().for_each(|(path, bytes)| disk.flip_bit(path, bytes.len() / 2));
         sleep(Duration::from_secs(15)).await;
         let now = disk.image().0;
-        assert!(!segments.is_empty() && segments.iter().all(|(path, bytes)| now.get(path) == Some(bytes)));
+        assert!(
+            !segments.is_empty()
+                && segments.iter().all(|(path, bytes)| now.get(path) == Some(bytes))
+        );
     });
 }
 

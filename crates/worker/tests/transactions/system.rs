@@ -12,7 +12,8 @@ use understudy_host::simulated::{self, World};
 use understudy_host::{Bug, Host};
 use understudy_placement::{CouncilId, GatewayId, Layout, Slice, WorkerId};
 use understudy_rows::{
-    Column, ColumnId, ColumnType, Condition, Filter, Key, Row, TableId, TableShape, Test, Value, batch_of,
+    Column, ColumnId, ColumnType, Condition, Filter, Key, Row, TableId, TableShape, Test, Value,
+    batch_of,
 };
 use understudy_transaction::{BulkAction, BulkGrant, Coordinator, Result, Transaction};
 use understudy_worker::{Settings, Worker};
@@ -56,7 +57,10 @@ pub fn transcript_with<Run: Future<Output = ()>>(options: Options, script: impl 
 }
 
 /// Runs `work` as a task of the node, so that it is paused and killed with it.
-pub fn on<T: Send + 'static>(host: &Host, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+pub fn on<T: Send + 'static>(
+    host: &Host,
+    work: impl Future<Output = T> + Send + 'static,
+) -> Task<T> {
     let (sender, receiver) = oneshot::channel();
     host.spawn(async move { drop(sender.send(work.await)) });
     Task(receiver)
@@ -99,7 +103,8 @@ impl System {
 
     pub async fn start_worker(&self, id: WorkerId) {
         let host = self.world.boot(id);
-        let worker = on(&host, Worker::start(host.clone(), self.settings.clone())).join().await.unwrap();
+        let worker =
+            on(&host, Worker::start(host.clone(), self.settings.clone())).join().await.unwrap();
         self.workers.lock().unwrap().insert(id, worker);
     }
 
@@ -107,7 +112,10 @@ impl System {
         let host = self.world.boot(GatewayId(id));
         let council = Client::new(&host, self.settings.council.clone());
         let incarnation = council.register().await.unwrap();
-        self.gateways.lock().unwrap().insert(GatewayId(id), Coordinator::start(host, council, incarnation));
+        self.gateways
+            .lock()
+            .unwrap()
+            .insert(GatewayId(id), Coordinator::start(host, council, incarnation));
     }
 
     pub fn workers(&self) -> Vec<Worker> {
@@ -198,13 +206,19 @@ impl System {
     }
 
     /// Writes rows in bulk from a worker, in several lots.
-    pub async fn write_bulk(&self, grant: &BulkGrant, action: BulkAction, rows: Vec<Row>) -> Result<u64> {
+    pub async fn write_bulk(
+        &self,
+        grant: &BulkGrant,
+        action: BulkAction,
+        rows: Vec<Row>,
+    ) -> Result<u64> {
         let (worker, grant) = (self.workers().remove(0), grant.clone());
         let mut writer = worker.bulk_writer(grant.clone(), 8 << 10);
         let writing = async move {
             for rows in rows.chunks(50) {
                 let batch = batch_of(&grant.table, rows).unwrap();
-                let batch = if action == BulkAction::Delete { batch.project(&[0]).unwrap() } else { batch };
+                let batch =
+                    if action == BulkAction::Delete { batch.project(&[0]).unwrap() } else { batch };
                 writer.write(action, batch).await?;
             }
             writer.finish().await
@@ -215,9 +229,16 @@ impl System {
 
 /// Columns: id (the key), branch, balance.
 pub fn accounts() -> Arc<TableShape> {
-    let column = |id| Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Null };
+    let column =
+        |id| Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Null };
     let columns = (0..3).map(column).collect();
-    Arc::new(TableShape { id: TableId(1_000), columns, key: vec![0], distribution: vec![0], order: vec![0] })
+    Arc::new(TableShape {
+        id: TableId(1_000),
+        columns,
+        key: vec![0],
+        distribution: vec![0],
+        order: vec![0],
+    })
 }
 
 pub fn key(id: i64) -> Key {
@@ -230,7 +251,10 @@ pub fn account(id: i64, balance: i64) -> Row {
 
 pub fn in_branch(branch: i64) -> Filter {
     Filter {
-        conditions: vec![Condition { column: ColumnId(1), test: Test::one_of(vec![Value::Integer(branch)]) }],
+        conditions: vec![Condition {
+            column: ColumnId(1),
+            test: Test::one_of(vec![Value::Integer(branch)]),
+        }],
     }
 }
 

@@ -35,24 +35,40 @@ pub fn delete_expired() -> String {
 }
 
 /// Commits if the phase is [`Phase::Batch`], and otherwise rolls back.
-pub async fn batch(run: &Run, connection: &mut Connection, phase: Phase) -> Result<Batch, BenchError> {
+pub async fn batch(
+    run: &Run,
+    connection: &mut Connection,
+    phase: Phase,
+) -> Result<Batch, BenchError> {
     run.enter(phase);
     let started = run.now();
     let mut attempts = Attempts::new(run, "batch");
     let mut sent = None;
     let outcome = loop {
         match attempts.make(attempt(run, connection, phase == Phase::Batch, &mut sent)).await {
-            Err(failure) if attempts.recover(&failure, connection).await && attempts.count < MAX_ATTEMPTS => {
-            }
+            Err(failure)
+                if attempts.recover(&failure, connection).await
+                    && attempts.count < MAX_ATTEMPTS => {}
             outcome => break outcome,
         }
     };
     let done = run.now();
     let acknowledged = if outcome.is_ok() { done } else { NEVER };
-    run.record.lock().commit_log.extend(sent.map(|sent| Commit { work: Work::Batch, sent, acknowledged }));
-    let batch = outcome.map_err(BenchError::sql(format!("run the batch in {} attempts", attempts.count)))?;
-    let seconds = (done - started).as_secs_f64() - batch.space.map_or(0.0, |space| space.asking_seconds);
-    Ok(Batch { attempts: attempts.count, seconds, rows_per_second: batch.rows as f64 / seconds, ..batch })
+    run.record.lock().commit_log.extend(sent.map(|sent| Commit {
+        work: Work::Batch,
+        sent,
+        acknowledged,
+    }));
+    let batch = outcome
+        .map_err(BenchError::sql(format!("run the batch in {} attempts", attempts.count)))?;
+    let seconds =
+        (done - started).as_secs_f64() - batch.space.map_or(0.0, |space| space.asking_seconds);
+    Ok(Batch {
+        attempts: attempts.count,
+        seconds,
+        rows_per_second: batch.rows as f64 / seconds,
+        ..batch
+    })
 }
 
 async fn attempt(
@@ -67,8 +83,11 @@ async fn attempt(
     connection
         .begin(match run.server.engine {
             Engine::Understudy => "BEGIN",
-            // PostgreSQL cannot finish this batch under a feed at serializable, so it gets what its users give it.
-            Engine::Postgres => "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE stock IN EXCLUSIVE MODE",
+            // PostgreSQL cannot finish this batch under a feed at serializable, so it gets what its
+            // users give it.
+            Engine::Postgres => {
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE stock IN EXCLUSIVE MODE"
+            }
         })
         .await?;
 
@@ -77,8 +96,9 @@ async fn attempt(
     let update_seconds = lap();
 
     let merged = connection.command(&merge_summaries()).await?;
-    let trading =
-        |day| grocery.stores().filter(|store| run.data.day(day).store(*store).lines() > 0).count() as u64;
+    let trading = |day| {
+        grocery.stores().filter(|store| run.data.day(day).store(*store).lines() > 0).count() as u64
+    };
     expect_rows("daily_summary", merged, MERGED.map(trading).sum())?;
     let merge_seconds = lap();
 

@@ -1,6 +1,8 @@
-//! One stream of `COPY` on an idle server, with the text made beforehand so that only the server is timed.
+//! One stream of `COPY` on an idle server, with the text made beforehand so that only the server is
+//! timed.
 //!
-//! The table is a second `sale_line`. On PostgreSQL it has only its primary key, in PostgreSQL's favour.
+//! The table is a second `sale_line`. On PostgreSQL it has only its primary key, in PostgreSQL's
+//! favour.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -30,15 +32,21 @@ pub async fn one_stream(
 ) -> Result<Copied, BenchError> {
     let days = (1..DAYS).find(|day| data.grocery.lines_before(*day) >= least_rows).unwrap_or(DAYS);
     let source = data.clone();
-    let texts =
-        parallel::blocking(move || parallel::map(days as usize, |day| csv_of_day(&source, day as i32)));
+    let texts = parallel::blocking(move || {
+        parallel::map(days as usize, |day| csv_of_day(&source, day as i32))
+    });
     let texts: Vec<Bytes> = texts.await.into_iter().map(Bytes::from).collect();
-    let rows = texts.iter().map(|text| text.iter().filter(|byte| **byte == b'\n').count() as u64).sum();
+    let rows =
+        texts.iter().map(|text| text.iter().filter(|byte| **byte == b'\n').count() as u64).sum();
 
     let mut connection = server.connect().await?;
     connection.set_up(&format!("DROP TABLE IF EXISTS {TABLE}")).await?;
     connection
-        .set_up(&Table::SaleLine.create(server.engine, false).replacen(Table::SaleLine.name(), TABLE, 1))
+        .set_up(&Table::SaleLine.create(server.engine, false).replacen(
+            Table::SaleLine.name(),
+            TABLE,
+            1,
+        ))
         .await?;
     let began = Instant::now();
     send(&mut connection, &texts, rows).await.map_err(BenchError::sql("copy in one stream"))?;

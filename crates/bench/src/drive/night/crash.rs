@@ -1,4 +1,5 @@
-//! Killing every process while all of `stock` is changed and undecided, and again while that is being undone.
+//! Killing every process while all of `stock` is changed and undecided, and again while that is
+//! being undone.
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -34,8 +35,10 @@ async fn crash(run: &Run, system: &System, nodes: &[Node]) -> Result<f64, BenchE
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
         for node in nodes {
             let pid = node.pid.filter(|pid| *pid > 0);
-            let pid = pid.ok_or_else(|| BenchError::Fault(format!("{} is not running here", node.name)))?;
-            kill(Pid::from_raw(pid), signal).map_err(BenchError::io(format!("signal {}", node.name)))?;
+            let pid =
+                pid.ok_or_else(|| BenchError::Fault(format!("{} is not running here", node.name)))?;
+            kill(Pid::from_raw(pid), signal)
+                .map_err(BenchError::io(format!("signal {}", node.name)))?;
         }
     }
     run.say(">>> Killed every process");

@@ -1,6 +1,8 @@
-//! The batch on DuckDB, as a yardstick: one copy, in a file, with every core and nobody else using it.
+//! The batch on DuckDB, as a yardstick: one copy, in a file, with every core and nobody else using
+//! it.
 //!
-//! In its favour, it holds only the days of history that the batch reads, and no key but the one that the merge needs.
+//! In its favour, it holds only the days of history that the batch reads, and no key but the one
+//! that the merge needs.
 
 use std::path::Path;
 use std::process::Command;
@@ -34,7 +36,8 @@ pub fn measure(python: &Path, directory: &Path, data: &DataSet) -> Result<Vec<Ba
     let runs: Vec<Measured> =
         serde_json::from_str(&printed).map_err(BenchError::io("understand DuckDB's results"))?;
     let batch = |measured: Measured| {
-        let (rows, seconds) = (measured.rows.iter().sum::<u64>(), measured.seconds.iter().sum::<f64>());
+        let (rows, seconds) =
+            (measured.rows.iter().sum::<u64>(), measured.seconds.iter().sum::<f64>());
         let [update_seconds, merge_seconds, delete_seconds, end_seconds] = measured.seconds;
         Batch {
             attempts: 1,
@@ -57,7 +60,8 @@ fn write_files(directory: &Path, data: &DataSet) -> std::io::Result<()> {
         false => std::fs::write(directory.join(format!("{}-{number:06}.csv", table.name())), text),
     };
     let days: Vec<_> = (0..FIRST_KEPT).chain(MERGED).collect();
-    let mut saved = parallel::map(days.len(), |nth| save(Table::SaleLine, nth, csv_of_day(data, days[nth])));
+    let mut saved =
+        parallel::map(days.len(), |nth| save(Table::SaleLine, nth, csv_of_day(data, days[nth])));
     for table in [Table::Stock, Table::Delivery, Table::DailySummary] {
         let (units, _) = units_and_rows(data, table);
         let start = |nth: usize| units * nth as u64 / FILES_PER_TABLE;
@@ -67,7 +71,8 @@ fn write_files(directory: &Path, data: &DataSet) -> std::io::Result<()> {
     saved.into_iter().collect::<std::io::Result<()>>()?;
 
     let definition = |table: Table| {
-        let unkeyed = table.columns().split_once(", PRIMARY KEY").filter(|_| table != Table::DailySummary);
+        let unkeyed =
+            table.columns().split_once(", PRIMARY KEY").filter(|_| table != Table::DailySummary);
         (table.name(), unkeyed.map_or(table.columns(), |(columns, _)| columns))
     };
     let tables = [Table::SaleLine, Table::Stock, Table::Delivery, Table::DailySummary];

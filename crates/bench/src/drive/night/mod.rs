@@ -1,8 +1,10 @@
-//! The nightly batch: one transaction that restocks every shelf, merges summaries and deletes expired days.
+//! The nightly batch: one transaction that restocks every shelf, merges summaries and deletes
+//! expired days.
 //!
-//! It runs with quiet stretches around it. First it is rolled back, once or several times, and timed until its
-//! rows can be written again. Then it commits, and goes in the commit log like any other transaction, so the readers'
-//! answers are checked for all of it or none. Last, if asked for, every process is killed in the middle of it.
+//! It runs with quiet stretches around it. First it is rolled back, once or several times, and
+//! timed until its rows can be written again. Then it commits, and goes in the commit log like any
+//! other transaction, so the readers' answers are checked for all of it or none. Last, if asked
+//! for, every process is killed in the middle of it.
 
 mod batch;
 pub mod copy;
@@ -47,7 +49,8 @@ pub async fn night(
     for nth in 1..=rollbacks {
         let fault = fault.take_if(|_| batches == Batches::Rollback && nth == rollbacks);
         let (is_struck, usual) = (fault.is_some(), median(&healthy_seconds));
-        let (rolled_back, struck) = tokio::join!(roll_back(run, &memory), inject(fault, run, usual));
+        let (rolled_back, struck) =
+            tokio::join!(roll_back(run, &memory), inject(fault, run, usual));
         struck?;
         let (mut rolled_back, ended) = rolled_back?;
         let seconds = rolled_back.batch.seconds;
@@ -75,14 +78,18 @@ pub async fn night(
     }
 
     if run.plan.crashes {
-        let system =
-            system.ok_or_else(|| BenchError::Options("--crash needs an Understudy system".into()))?;
+        let system = system
+            .ok_or_else(|| BenchError::Options("--crash needs an Understudy system".into()))?;
         night.crashes = Some(crash::twice(run, system).await?);
     }
     Ok(night)
 }
 
-async fn inject(fault: Option<Fault<'_>>, run: &Run, usual_seconds: Option<f64>) -> Result<(), BenchError> {
+async fn inject(
+    fault: Option<Fault<'_>>,
+    run: &Run,
+    usual_seconds: Option<f64>,
+) -> Result<(), BenchError> {
     fault::inject(fault, run, usual_seconds.map_or(UNKNOWN_LENGTH, Duration::from_secs_f64)).await
 }
 
@@ -99,8 +106,9 @@ async fn roll_back(run: &Run, memory: &Memory) -> Result<(RolledBack, Duration),
     if run.server.engine == Engine::Understudy {
         reader.set_up("SET forbid_result_reuse = on").await?;
     }
-    let mut scan =
-        async || analysts::request(run, &mut reader, Query::AllStock, run.now()).await.as_secs_f64();
+    let mut scan = async || {
+        analysts::request(run, &mut reader, Query::AllStock, run.now()).await.as_secs_f64()
+    };
     let (first_scan_before_seconds, scan_before_seconds) = (scan().await, scan().await);
     let batch = memory.watch(batch(run, &mut writer, Phase::RolledBackBatch)).await?;
     let ended = run.now();
@@ -120,16 +128,21 @@ async fn roll_back(run: &Run, memory: &Memory) -> Result<(RolledBack, Duration),
     Ok((rolled_back, ended))
 }
 
-/// Writes enough of the quietest store's stock to reach every worker, leaving the values as they were.
+/// Writes enough of the quietest store's stock to reach every worker, leaving the values as they
+/// were.
 async fn write_again(run: &Run, connection: &mut Connection) -> Result<(), BenchError> {
     let grocery = &run.data.grocery;
     let share = |store: &i32| grocery.store_popularity.share(*store);
-    let store = grocery.stores().min_by(|one, other| share(one).total_cmp(&share(other))).unwrap_or(1);
+    let store =
+        grocery.stores().min_by(|one, other| share(one).total_cmp(&share(other))).unwrap_or(1);
     let rows = grocery.size.products.min(500);
-    let write = format!("UPDATE stock SET on_hand = on_hand + 0 WHERE store_id = {store} AND sku <= {rows}");
+    let write = format!(
+        "UPDATE stock SET on_hand = on_hand + 0 WHERE store_id = {store} AND sku <= {rows}"
+    );
     let mut attempts = Attempts::new(run, "write after rollback");
     loop {
-        let attempt = async { expect_rows("stock", connection.command(&write).await?, rows as u64) };
+        let attempt =
+            async { expect_rows("stock", connection.command(&write).await?, rows as u64) };
         match attempts.make(attempt).await {
             Ok(()) => return Ok(()),
             Err(failure) if attempts.recover(&failure, connection).await => {}

@@ -28,7 +28,8 @@ pub async fn left_to_delete(connection: &mut Connection) -> Result<u64, Failure>
     Ok(bytes)
 }
 
-/// When nine tenths of a rolled-back batch's files had gone. The feed is always leaving some of its own.
+/// When nine tenths of a rolled-back batch's files had gone. The feed is always leaving some of its
+/// own.
 pub async fn returned(run: &Run, used: Option<Space>) -> Option<Duration> {
     let (little, mut connection) = (used?.undecided_bytes / 10, run.server.connect_later());
     let waiting = async {
@@ -42,9 +43,13 @@ pub async fn returned(run: &Run, used: Option<Space>) -> Option<Duration> {
     timeout(CLEANUP_TIMEOUT, waiting).await.ok()
 }
 
-async fn numbers<const N: usize>(connection: &mut Connection, sql: &str) -> Result<[u64; N], Failure> {
+async fn numbers<const N: usize>(
+    connection: &mut Connection,
+    sql: &str,
+) -> Result<[u64; N], Failure> {
     let rows = connection.query_text(sql).await?;
-    let parsed = (0..N).map(|column| rows.first()?.get(column)?.parse().ok()).collect::<Option<Vec<u64>>>();
+    let parsed =
+        (0..N).map(|column| rows.first()?.get(column)?.parse().ok()).collect::<Option<Vec<u64>>>();
     let numbers = parsed.and_then(|numbers| numbers.try_into().ok());
     numbers.ok_or_else(|| Failure::Wrong(format!("`{sql}` did not give {N} numbers")))
 }

@@ -1,4 +1,5 @@
-//! A counter never goes back, and never runs ahead of its increments: none is lost, and none applied twice.
+//! A counter never goes back, and never runs ahead of its increments: none is lost, and none
+//! applied twice.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,9 @@ pub fn check(history: &History, breaches: &mut Breaches) {
             Fact::Increment(id) if transaction.may_have_committed() => {
                 counters.entry(id).or_default().increments.push(transaction.began);
             }
-            Fact::Counter(id, value) => counters.entry(id).or_default().sightings.push((transaction, value)),
+            Fact::Counter(id, value) => {
+                counters.entry(id).or_default().sightings.push((transaction, value))
+            }
             _ => {}
         }
     }
@@ -30,14 +33,17 @@ pub fn check(history: &History, breaches: &mut Breaches) {
         for (place, &(transaction, value)) in sightings.iter().enumerate() {
             highest_after.push(value.max(highest_after[place]));
             let earlier = sightings.partition_point(|(other, _)| other.ended < transaction.began);
-            let least = highest_after[earlier.min(place)] + i64::from(transaction.work == Work::Increment);
+            let least =
+                highest_after[earlier.min(place)] + i64::from(transaction.work == Work::Increment);
             let most = increments.partition_point(|sent| *sent <= transaction.ended) as i64;
             if !(least..=most).contains(&value) {
                 let is_lost = value < least && transaction.work != Work::ReadCounter;
                 let promise = if is_lost { Promise::Durable } else { Promise::Serializable };
                 breaches.add(
                     promise,
-                    format!("{transaction} found counter {id} at {value}, outside {least}..={most}"),
+                    format!(
+                        "{transaction} found counter {id} at {value}, outside {least}..={most}"
+                    ),
                 );
             }
         }

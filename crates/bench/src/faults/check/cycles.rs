@@ -26,13 +26,16 @@ pub struct Graph<'h> {
 
 impl<'h> Graph<'h> {
     pub fn new(transactions: &'h [Transaction]) -> Self {
-        let acknowledged =
-            transactions.iter().enumerate().filter(|(_, transaction)| transaction.is_acknowledged());
+        let acknowledged = transactions
+            .iter()
+            .enumerate()
+            .filter(|(_, transaction)| transaction.is_acknowledged());
         let mut moments: Vec<_> =
             acknowledged.map(|(place, transaction)| (transaction.ended, place)).collect();
         moments.sort_unstable();
         let first_moment = transactions.len();
-        let mut graph = Self { transactions, successors: vec![Vec::new(); first_moment + moments.len() + 1] };
+        let mut graph =
+            Self { transactions, successors: vec![Vec::new(); first_moment + moments.len() + 1] };
         for (moment, (_, place)) in (first_moment + 1..).zip(&moments) {
             graph.add(*place, moment, Reason::EndedBefore);
             graph.add(moment - 1, moment, Reason::EndedBefore);
@@ -57,9 +60,13 @@ impl<'h> Graph<'h> {
             let transaction = self.transactions.get(node)?;
             Some(match reason {
                 Reason::WroteBefore(list) => format!("{transaction} wrote {list:?} before"),
-                Reason::WasReadBy(list) => format!("{transaction} wrote what was read in {list:?} by"),
+                Reason::WasReadBy(list) => {
+                    format!("{transaction} wrote what was read in {list:?} by")
+                }
                 Reason::Missed(list) => format!("{transaction} read {list:?} without the write of"),
-                Reason::EndedBefore => format!("{transaction} was acknowledged before the start of"),
+                Reason::EndedBefore => {
+                    format!("{transaction} was acknowledged before the start of")
+                }
             })
         };
         Some(format!(
@@ -90,7 +97,8 @@ impl<'h> Graph<'h> {
         None
     }
 
-    /// Each node with the reason why it precedes the next. Steps along the chain of moments are free.
+    /// Each node with the reason why it precedes the next. Steps along the chain of moments are
+    /// free.
     fn shortest_cycle_through(&self, start: usize) -> Vec<(usize, Reason)> {
         let mut came_from = vec![None; self.successors.len()];
         let mut queue = VecDeque::from([start]);

@@ -31,8 +31,8 @@ pub fn check(history: &History, breaches: &mut Breaches) {
         if read.elements.starts_with(longest.elements) {
             *longest = read;
         } else if !longest.elements.starts_with(read.elements) {
-            let [one, other] =
-                [*longest, read].map(|read| format!("{:?} to {}", read.elements, transactions[read.reader]));
+            let [one, other] = [*longest, read]
+                .map(|read| format!("{:?} to {}", read.elements, transactions[read.reader]));
             breaches.add(Promise::Serializable, format!("{:?} was {one}, but {other}", read.list));
         }
     }
@@ -44,7 +44,9 @@ pub fn check(history: &History, breaches: &mut Breaches) {
         let mut writers = Vec::new();
         for element in longest.elements {
             match appends.get(&(list, *element)) {
-                Some(&writer) if transactions[writer].may_have_committed() && !writers.contains(&writer) => {
+                Some(&writer)
+                    if transactions[writer].may_have_committed() && !writers.contains(&writer) =>
+                {
                     committed[writer] = true;
                     writers.push(writer);
                 }
@@ -58,14 +60,16 @@ pub fn check(history: &History, breaches: &mut Breaches) {
         }
         writers.windows(2).for_each(|pair| graph.add(pair[0], pair[1], Reason::WroteBefore(list)));
     }
-    for read in
-        reads.iter().filter(|read| committed[read.reader] || history.setup.engine == Engine::Understudy)
+    for read in reads
+        .iter()
+        .filter(|read| committed[read.reader] || history.setup.engine == Engine::Understudy)
     {
         let writer = |element: &TransactionId| appends.get(&(read.list, *element)).copied();
         if let Some(writer) = read.elements.last().and_then(writer) {
             graph.add(writer, read.reader, Reason::WasReadBy(read.list));
         }
-        if let Some(missed) = orders[&read.list].elements.get(read.elements.len()).and_then(writer) {
+        if let Some(missed) = orders[&read.list].elements.get(read.elements.len()).and_then(writer)
+        {
             graph.add(read.reader, missed, Reason::Missed(read.list));
         }
     }
@@ -80,14 +84,18 @@ pub fn check(history: &History, breaches: &mut Breaches) {
             present.extend(elements.iter().map(|element| (*list, *element)));
         }
     }
-    let lost = appends.iter().filter(|(append, writer)| committed[**writer] && !present.contains(append));
+    let lost =
+        appends.iter().filter(|(append, writer)| committed[**writer] && !present.contains(append));
     for ((list, _), writer) in lost.collect::<BTreeMap<_, _>>() {
-        breaches
-            .add(Promise::Durable, format!("{} committed, but is not in {list:?}", transactions[*writer]));
+        breaches.add(
+            Promise::Durable,
+            format!("{} committed, but is not in {list:?}", transactions[*writer]),
+        );
     }
 }
 
-/// A transaction's own append must end whatever it reads afterwards, and is left out: it is no evidence of a commit.
+/// A transaction's own append must end whatever it reads afterwards, and is left out: it is no
+/// evidence of a commit.
 fn reads_and_appends<'h>(
     history: &'h History,
     breaches: &mut Breaches,
@@ -98,7 +106,8 @@ fn reads_and_appends<'h>(
             match fact {
                 Fact::Append(list) => drop(appends.insert((*list, transaction.id), place)),
                 Fact::List(list, elements) => {
-                    let own = appends.contains_key(&(*list, transaction.id)).then_some(transaction.id);
+                    let own =
+                        appends.contains_key(&(*list, transaction.id)).then_some(transaction.id);
                     match elements
                         .strip_suffix(own.as_slice())
                         .filter(|others| !others.contains(&transaction.id))

@@ -60,7 +60,10 @@ pub fn breaches(history: &History) -> Vec<Breach> {
     totals::check(history, &mut breaches);
     counters::check(history, &mut breaches);
     service::check(history, &mut breaches);
-    history.unrecovered.iter().for_each(|evidence| breaches.add(Promise::Recovers, evidence.clone()));
+    history
+        .unrecovered
+        .iter()
+        .for_each(|evidence| breaches.add(Promise::Recovers, evidence.clone()));
     breaches.0.sort_by_key(|breach| breach.promise);
     breaches.0
 }

@@ -10,10 +10,13 @@ const REFUSAL_LIMIT: Micros = Duration::from_secs(10).as_micros() as Micros;
 
 pub fn check(history: &History, breaches: &mut Breaches) {
     for transaction in &history.transactions {
-        let faults: Vec<_> = history.faults.iter().filter(|fault| fault.overlaps(transaction)).collect();
-        let stranding = faults.iter().find(|fault| strands(history, fault, transaction) == Some(true));
+        let faults: Vec<_> =
+            history.faults.iter().filter(|fault| fault.overlaps(transaction)).collect();
+        let stranding =
+            faults.iter().find(|fault| strands(history, fault, transaction) == Some(true));
         let is_cut_off = faults.iter().any(|fault| fault.struck_gateway_of(transaction));
-        if let Some(complaint) = stranding.and_then(|fault| improper_refusal(fault, transaction, is_cut_off))
+        if let Some(complaint) =
+            stranding.and_then(|fault| improper_refusal(fault, transaction, is_cut_off))
         {
             breaches.add(
                 Promise::Available,
@@ -56,27 +59,37 @@ fn may_conflict(work: Work) -> bool {
     matches!(work, Append | TakeTicket | SwapShift | Transfer | MoveStock | ReplaceTable)
 }
 
-/// Whether the fault took both copies of the transaction's rows. That is known only of the counters.
+/// Whether the fault took both copies of the transaction's rows. That is known only of the
+/// counters.
 fn strands(history: &History, fault: &Fault, transaction: &Transaction) -> Option<bool> {
     let workers = transaction.facts().find_map(|fact| match fact {
         Fact::Increment(id) | Fact::AskCounter(id) => history.setup.counter_workers.get(*id),
         _ => None,
     })?;
-    Some(fault.severity == Severity::TwoDown && workers.iter().all(|worker| fault.nodes.contains(worker)))
+    Some(
+        fault.severity == Severity::TwoDown
+            && workers.iter().all(|worker| fault.nodes.contains(worker)),
+    )
 }
 
-/// A request is judged only if the outage began before it, and lasted for all the time that it is allowed.
-/// A gateway that is cut off too cannot know which workers are down, and names the council instead.
+/// A request is judged only if the outage began before it, and lasted for all the time that it is
+/// allowed. A gateway that is cut off too cannot know which workers are down, and names the council
+/// instead.
 fn improper_refusal(fault: &Fault, request: &Transaction, is_cut_off: bool) -> Option<String> {
-    if request.began < fault.began || fault.relieved < request.ended.min(request.began + REFUSAL_LIMIT) {
+    if request.began < fault.began
+        || fault.relieved < request.ended.min(request.began + REFUSAL_LIMIT)
+    {
         return None;
     }
     match &request.ending {
-        _ if request.ended - request.began > REFUSAL_LIMIT => Some(format!("waited {:.1?}", request.took())),
+        _ if request.ended - request.began > REFUSAL_LIMIT => {
+            Some(format!("waited {:.1?}", request.took()))
+        }
         Ending::Failed { code, message, .. } if code == "58000" => {
             let names_them = fault.nodes.iter().all(|worker| message.contains(worker));
             let names_council = is_cut_off && message.contains("council");
-            (!names_them && !names_council).then(|| format!("was not told of {:?}: {message}", fault.nodes))
+            (!names_them && !names_council)
+                .then(|| format!("was not told of {:?}: {message}", fault.nodes))
         }
         ending => Some(format!("ended as {ending:?}")),
     }

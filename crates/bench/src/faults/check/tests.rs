@@ -43,16 +43,26 @@ impl Transaction {
 
     fn failing(self, code: &str, message: &str) -> Self {
         let in_doubt = code == "40003";
-        Self { ending: Ending::Failed { code: code.into(), message: message.into(), in_doubt }, ..self }
+        Self {
+            ending: Ending::Failed { code: code.into(), message: message.into(), in_doubt },
+            ..self
+        }
     }
 }
 
 fn broken_during(faults: Vec<Fault>, transactions: impl Into<Vec<Transaction>>) -> Vec<Promise> {
-    let counter_workers =
-        [["worker-0", "worker-1"], ["worker-0", "worker-2"]].map(|pair| pair.map(String::from)).into();
-    let setup =
-        Setup { seed: 0, engine: Engine::Understudy, batch_rows: 4, is_remote: false, counter_workers };
-    let history = History { setup, transactions: transactions.into(), faults, unrecovered: Vec::new() };
+    let counter_workers = [["worker-0", "worker-1"], ["worker-0", "worker-2"]]
+        .map(|pair| pair.map(String::from))
+        .into();
+    let setup = Setup {
+        seed: 0,
+        engine: Engine::Understudy,
+        batch_rows: 4,
+        is_remote: false,
+        counter_workers,
+    };
+    let history =
+        History { setup, transactions: transactions.into(), faults, unrecovered: Vec::new() };
     let mut promises: Vec<_> = breaches(&history).iter().map(|breach| breach.promise).collect();
     promises.dedup();
     promises
@@ -78,7 +88,11 @@ fn fault(severity: Severity, nodes: &[&str]) -> Vec<Fault> {
 fn write_skew_is_a_cycle() {
     let history = |seen: &[TransactionId]| {
         let first = done(1, [list(Y, &[]), Fact::Append(X)]);
-        broken([first, done(2, [list(X, seen), Fact::Append(Y)]), audit([list(X, &[1]), list(Y, &[2])])])
+        broken([
+            first,
+            done(2, [list(X, seen), Fact::Append(Y)]),
+            audit([list(X, &[1]), list(Y, &[2])]),
+        ])
     };
     assert_eq!(history(&[1]), []);
     assert_eq!(history(&[]), [Serializable]);
@@ -87,7 +101,11 @@ fn write_skew_is_a_cycle() {
 #[test]
 fn a_stale_read_is_a_cycle_through_real_time() {
     let history = |began| {
-        broken([done(1, [Fact::Append(X)]), done(2, [list(X, &[])]).during(began, 3), audit([list(X, &[1])])])
+        broken([
+            done(1, [Fact::Append(X)]),
+            done(2, [list(X, &[])]).during(began, 3),
+            audit([list(X, &[1])]),
+        ])
     };
     assert_eq!(history(0), []);
     assert_eq!(history(2), [Serializable]);
@@ -96,8 +114,11 @@ fn a_stale_read_is_a_cycle_through_real_time() {
 #[test]
 fn half_a_transaction_convicts_even_if_its_reader_fails() {
     let reader = done(2, [list(X, &[1]), list(Y, &[])]).failing("40001", "");
-    let history =
-        [done(1, [Fact::Append(X), Fact::Append(Y)]), reader, audit([list(X, &[1]), list(Y, &[1])])];
+    let history = [
+        done(1, [Fact::Append(X), Fact::Append(Y)]),
+        reader,
+        audit([list(X, &[1]), list(Y, &[1])]),
+    ];
     assert_eq!(broken(history), [Serializable]);
 }
 
@@ -110,22 +131,27 @@ fn lists_have_one_order_of_committed_elements_each_once() {
             done(3, [Fact::Append(X)]).failing("40001", ""),
         ]
     };
-    let history =
-        |seen, last| broken([&writers()[..], &[done(4, [list(X, seen)]), audit([list(X, last)])]].concat());
+    let history = |seen, last| {
+        broken([&writers()[..], &[done(4, [list(X, seen)]), audit([list(X, last)])]].concat())
+    };
     assert_eq!(history(&[1], &[1, 2]), []);
     assert_eq!(history(&[2], &[1, 2]), [Serializable]);
     assert_eq!(history(&[1], &[1, 2, 3]), [Serializable]);
     assert_eq!(history(&[1], &[1, 2, 2]), [Serializable]);
     assert_eq!(history(&[1], &[1, 2, -1]), [Serializable]);
     assert_eq!(history(&[1], &[1]), [Durable]);
-    assert_eq!(broken([done(1, [Fact::Append(X), list(X, &[])]), audit([list(X, &[1])])]), [Serializable]);
+    assert_eq!(
+        broken([done(1, [Fact::Append(X), list(X, &[])]), audit([list(X, &[1])])]),
+        [Serializable]
+    );
 }
 
 #[test]
 fn a_commit_in_doubt_is_all_or_nothing() {
     let writer = || done(1, [Fact::Append(X), Fact::Append(Y)]).failing("40003", "");
-    let history =
-        |x, y| broken_during(fault(Severity::Outage, &[]), [writer(), audit([list(X, x), list(Y, y)])]);
+    let history = |x, y| {
+        broken_during(fault(Severity::Outage, &[]), [writer(), audit([list(X, x), list(Y, y)])])
+    };
     assert_eq!(history(&[], &[]), []);
     assert_eq!(history(&[1], &[1]), []);
     assert_eq!(history(&[1], &[]), [Durable]);
@@ -152,7 +178,10 @@ fn the_transfers_explain_the_balances() {
 fn a_batch_shows_in_every_row_once() {
     let whole = StockGroup { batch: 1, changes: 1, rows: 4, sum_of_ids: 6, quantity: 400 };
     let history = |groups| {
-        broken([done(1, [Fact::Append(BATCHES)]), audit([list(BATCHES, &[1]), Fact::Stock(groups)])])
+        broken([
+            done(1, [Fact::Append(BATCHES)]),
+            audit([list(BATCHES, &[1]), Fact::Stock(groups)]),
+        ])
     };
     assert_eq!(history(vec![whole.clone()]), []);
     assert_eq!(history(vec![StockGroup { changes: 2, ..whole }]), [Serializable]);
@@ -191,8 +220,9 @@ fn a_tolerated_fault_excuses_only_the_clients_of_its_gateway() {
 
 #[test]
 fn two_down_refuse_their_own_rows_soon_and_by_name() {
-    let history =
-        |request| broken_during(fault(Severity::TwoDown, &["worker-0", "worker-1"]), [request, audit([])]);
+    let history = |request| {
+        broken_during(fault(Severity::TwoDown, &["worker-0", "worker-1"]), [request, audit([])])
+    };
     let read = |counter| done(1, [Fact::AskCounter(counter)]).doing(Work::ReadCounter);
     let refused = |counter| read(counter).failing("58000", "worker-0 and worker-1 are down");
     assert_eq!(history(refused(0)), []);
@@ -207,8 +237,10 @@ fn two_down_refuse_their_own_rows_soon_and_by_name() {
 #[test]
 fn a_gateway_that_is_cut_off_with_two_workers_may_name_the_council_instead() {
     let history = |request| {
-        let faults =
-            [fault(Severity::TwoDown, &["worker-0", "worker-1"]), fault(Severity::Tolerated, &["gateway-0"])];
+        let faults = [
+            fault(Severity::TwoDown, &["worker-0", "worker-1"]),
+            fault(Severity::Tolerated, &["gateway-0"]),
+        ];
         broken_during(faults.concat(), [request, audit([])])
     };
     let read = || done(1, [Fact::AskCounter(0)]).doing(Work::ReadCounter);

@@ -23,8 +23,10 @@ pub fn check(history: &History, breaches: &mut Breaches) {
         }
     }
     let audited = || history.audit().into_iter().flat_map(Transaction::facts);
-    let transfers = audited().find_map(|fact| if let Fact::Transfers(ids) = fact { Some(ids) } else { None });
-    let balances = audited().find_map(|fact| if let Fact::Balances(all) = fact { Some(all) } else { None });
+    let transfers =
+        audited().find_map(|fact| if let Fact::Transfers(ids) = fact { Some(ids) } else { None });
+    let balances =
+        audited().find_map(|fact| if let Fact::Balances(all) = fact { Some(all) } else { None });
     if let Some((transfers, balances)) = transfers.zip(balances) {
         reconcile(history, transfers, balances, breaches);
     }
@@ -45,8 +47,14 @@ fn expected_stock(reader: &Transaction, rows: i64) -> StockGroup {
     }
 }
 
-/// Each transfer leaves a row. Those rows must be the committed transfers, and must explain every balance.
-fn reconcile(history: &History, transfers: &[TransactionId], balances: &[i64], breaches: &mut Breaches) {
+/// Each transfer leaves a row. Those rows must be the committed transfers, and must explain every
+/// balance.
+fn reconcile(
+    history: &History,
+    transfers: &[TransactionId],
+    balances: &[i64],
+    breaches: &mut Breaches,
+) {
     let mut unexplained: BTreeSet<_> = transfers.iter().collect();
     if unexplained.len() < transfers.len() {
         breaches.add(Promise::Serializable, "a transfer is there twice".into());
@@ -59,11 +67,15 @@ fn reconcile(history: &History, transfers: &[TransactionId], balances: &[i64], b
                 *balance += amount * (i64::from(account == to) - i64::from(account == from));
             }
         } else if writer.is_acknowledged() {
-            breaches.add(Promise::Durable, format!("{writer} was acknowledged, but its transfer is gone"));
+            breaches.add(
+                Promise::Durable,
+                format!("{writer} was acknowledged, but its transfer is gone"),
+            );
         }
     }
     for id in unexplained {
-        breaches.add(Promise::Serializable, format!("transfer {id} is there, but was never committed"));
+        breaches
+            .add(Promise::Serializable, format!("transfer {id} is there, but was never committed"));
     }
     if balances != expected {
         breaches.add(

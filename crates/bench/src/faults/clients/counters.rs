@@ -1,7 +1,7 @@
 //! The smallest reads and writes: one statement on one row, whose two workers are known.
 //!
-//! A counter has one writer, so these never queue behind each other. Whatever they wait for is a stall, and
-//! whatever refuses them is the state of their own slice.
+//! A counter has one writer, so these never queue behind each other. Whatever they wait for is a
+//! stall, and whatever refuses them is the state of their own slice.
 
 use super::session::{Outcome, Session};
 use crate::error::Failure;
@@ -10,8 +10,10 @@ use crate::faults::tables::COUNTERS;
 
 pub async fn increment(session: &mut Session) -> Outcome {
     let writers = session.shared.incrementers as usize;
-    let id = session.random.below((COUNTERS / writers) as u64) as usize * writers + session.rank as usize;
-    let sql = format!("UPDATE faults_counter SET value = value + 1 WHERE id = {id} RETURNING value");
+    let id = session.random.below((COUNTERS / writers) as u64) as usize * writers
+        + session.rank as usize;
+    let sql =
+        format!("UPDATE faults_counter SET value = value + 1 WHERE id = {id} RETURNING value");
     let value = session.number(sql, Some(Fact::Increment(id))).await?;
     session.saw(Fact::Counter(id, value));
     Ok(Ending::Committed)
@@ -26,9 +28,13 @@ pub async fn read(session: &mut Session) -> Outcome {
 }
 
 pub async fn audit(session: &mut Session) -> Result<(), Failure> {
-    let values = session.query("SELECT value FROM faults_counter ORDER BY id".into(), None).await?.concat();
+    let values =
+        session.query("SELECT value FROM faults_counter ORDER BY id".into(), None).await?.concat();
     if values.len() != COUNTERS {
-        return Err(Failure::Wrong(format!("there are {} counters, and not {COUNTERS}", values.len())));
+        return Err(Failure::Wrong(format!(
+            "there are {} counters, and not {COUNTERS}",
+            values.len()
+        )));
     }
     values.into_iter().enumerate().for_each(|(id, value)| session.saw(Fact::Counter(id, value)));
     Ok(())

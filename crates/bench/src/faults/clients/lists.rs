@@ -54,8 +54,8 @@ pub async fn read(session: &mut Session) -> Outcome {
     session.commit().await
 }
 
-/// Holds locks and uncommitted rows on several slices for long enough that most faults find it open. Its lists
-/// are its own, so nothing excuses a conflict.
+/// Holds locks and uncommitted rows on several slices for long enough that most faults find it
+/// open. Its lists are its own, so nothing excuses a conflict.
 pub async fn linger(session: &mut Session) -> Outcome {
     let first = -8 * session.id;
     session.begin().await?;
@@ -100,15 +100,19 @@ async fn append_and_undo(session: &mut Session, list: i64) -> Result<(), Failure
 
 /// Returns its length.
 pub async fn read_one(session: &mut Session, list: i64) -> Result<usize, Failure> {
-    let rows = session.query(format!("SELECT elements FROM faults_list WHERE id = {list}"), None).await?;
+    let rows =
+        session.query(format!("SELECT elements FROM faults_list WHERE id = {list}"), None).await?;
     session.saw(Fact::List(ListId::Row(list), rows.concat()));
     Ok(rows.iter().map(Vec::len).sum())
 }
 
-/// A list that the scan does not return was read as empty, and one returned twice has its elements twice.
+/// A list that the scan does not return was read as empty, and one returned twice has its elements
+/// twice.
 async fn scan(session: &mut Session, lists: Range<i64>) -> Result<(), Failure> {
-    let sql =
-        format!("SELECT id, elements FROM faults_list WHERE id >= {} AND id < {}", lists.start, lists.end);
+    let sql = format!(
+        "SELECT id, elements FROM faults_list WHERE id >= {} AND id < {}",
+        lists.start, lists.end
+    );
     let rows = session.query(sql, None).await?;
     for list in lists {
         let elements = rows.iter().filter(|row| row[0] == list).flat_map(|row| &row[1..]);

@@ -1,4 +1,5 @@
-//! The clients. Each repeats one kind of work, and never tries a transaction again: every attempt is evidence.
+//! The clients. Each repeats one kind of work, and never tries a transaction again: every attempt
+//! is evidence.
 
 mod bank;
 mod catalog;
@@ -47,11 +48,20 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn start(server: &Arc<Server>, setup: &Setup, options: &Options, recorder: &Arc<Recorder>) -> Self {
+    pub fn start(
+        server: &Arc<Server>,
+        setup: &Setup,
+        options: &Options,
+        recorder: &Arc<Recorder>,
+    ) -> Self {
         let many = options.clients;
         let shared = Arc::new(Shared {
             recorder: recorder.clone(),
-            begin: if options.read_committed { "BEGIN ISOLATION LEVEL READ COMMITTED" } else { "BEGIN" },
+            begin: if options.read_committed {
+                "BEGIN ISOLATION LEVEL READ COMMITTED"
+            } else {
+                "BEGIN"
+            },
             patience: options.patience,
             batch_rows: setup.batch_rows,
             incrementers: many,
@@ -64,7 +74,12 @@ impl Clients {
         let mut sessions = 0;
         let mut session = |rank| {
             sessions += 1;
-            Session::new(server, shared.clone(), rank, Random::new(setup.seed, Purpose::Clients, sessions))
+            Session::new(
+                server,
+                shared.clone(),
+                rank,
+                Random::new(setup.seed, Purpose::Clients, sessions),
+            )
         };
         let on_understudy = u32::from(setup.engine == Engine::Understudy);
         let mut running = JoinSet::new();
@@ -113,7 +128,9 @@ impl Clients {
 async fn repeat(mut session: Session, work: Work, mean_rest: Duration) {
     while !session.shared.stop.is_cancelled() {
         let rest = match attempt(&mut session, work).await {
-            Some(Ending::Failed { code, .. }) if !code.starts_with("40") => Duration::from_millis(100),
+            Some(Ending::Failed { code, .. }) if !code.starts_with("40") => {
+                Duration::from_millis(100)
+            }
             _ => mean_rest.mul_f64(session.random.gap()),
         };
         tokio::time::sleep(rest).await;

@@ -1,8 +1,8 @@
 //! One client's connection, which writes down whatever passes through it.
 //!
-//! A write is noted before it is sent, since it may take effect whatever comes back. A transaction begins before
-//! its first byte is sent and ends after its last is received, so the real-time order in the history is never
-//! stricter than the true one.
+//! A write is noted before it is sent, since it may take effect whatever comes back. A transaction
+//! begins before its first byte is sent and ends after its last is received, so the real-time order
+//! in the history is never stricter than the true one.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,7 +17,9 @@ use tokio_postgres::SimpleQueryMessage;
 use super::Shared;
 use crate::connection::{Connection, Server};
 use crate::error::Failure;
-use crate::faults::history::{Ending, Event, Fact, Micros, Statement, Transaction, TransactionId, Work};
+use crate::faults::history::{
+    Ending, Event, Fact, Micros, Statement, Transaction, TransactionId, Work,
+};
 use crate::random::Random;
 
 pub type Outcome = Result<Ending, Failure>;
@@ -36,18 +38,28 @@ pub struct Session {
     connection: Connection,
     began: Micros,
     statements: Vec<Statement>,
-    /// Whether the last statement sent left a transaction open, and so cannot have committed anything.
+    /// Whether the last statement sent left a transaction open, and so cannot have committed
+    /// anything.
     is_open: bool,
 }
 
 impl Session {
     pub fn new(server: &Arc<Server>, shared: Arc<Shared>, rank: u32, random: Random) -> Self {
         let connection = server.connect_later();
-        Self { shared, rank, random, id: 0, connection, began: 0, statements: Vec::new(), is_open: false }
+        Self {
+            shared,
+            rank,
+            random,
+            id: 0,
+            connection,
+            began: 0,
+            statements: Vec::new(),
+            is_open: false,
+        }
     }
 
-    /// Readies the session for a new transaction, and says whether it could. A failure is recorded, or a gateway that
-    /// let nobody in would seem to have refused nothing.
+    /// Readies the session for a new transaction, and says whether it could. A failure is recorded,
+    /// or a gateway that let nobody in would seem to have refused nothing.
     pub async fn open(&mut self) -> bool {
         let tried = self.shared.recorder.now();
         let connected = self.connect().await;
@@ -83,7 +95,8 @@ impl Session {
         let ending = outcome.unwrap_or_else(|failure| {
             failed(
                 &failure,
-                !self.is_open && (failure.leaves_outcome_unknown() || matches!(failure, Failure::Wrong(_))),
+                !self.is_open
+                    && (failure.leaves_outcome_unknown() || matches!(failure, Failure::Wrong(_))),
             )
         });
         self.record(work, ending.clone());
@@ -101,8 +114,8 @@ impl Session {
         ending
     }
 
-    /// Sends one statement, and hands each row to `take`, which says how long to dawdle before the next. Returns
-    /// the count in the command's tag.
+    /// Sends one statement, and hands each row to `take`, which says how long to dawdle before the
+    /// next. Returns the count in the command's tag.
     pub async fn stream(
         &mut self,
         sql: String,
@@ -116,8 +129,8 @@ impl Session {
             while let Some(reply) = replies.try_next().await? {
                 match reply {
                     SimpleQueryMessage::Row(row) => {
-                        let words =
-                            (0..row.len()).flat_map(|at| row.get(at).unwrap_or("NULL").split_whitespace());
+                        let words = (0..row.len())
+                            .flat_map(|at| row.get(at).unwrap_or("NULL").split_whitespace());
                         let number = |word: &str| {
                             word.parse().map_err(|_| Failure::Wrong(format!("{word} is no number")))
                         };
@@ -136,7 +149,11 @@ impl Session {
         outcome
     }
 
-    pub async fn query(&mut self, sql: String, intent: Option<Fact>) -> Result<Vec<Numbers>, Failure> {
+    pub async fn query(
+        &mut self,
+        sql: String,
+        intent: Option<Fact>,
+    ) -> Result<Vec<Numbers>, Failure> {
         let mut rows = Vec::new();
         let keep = |row| {
             rows.push(row);
@@ -157,7 +174,12 @@ impl Session {
     }
 
     /// A statement that must change exactly so many rows.
-    pub async fn change(&mut self, rows: i64, sql: String, intent: Option<Fact>) -> Result<(), Failure> {
+    pub async fn change(
+        &mut self,
+        rows: i64,
+        sql: String,
+        intent: Option<Fact>,
+    ) -> Result<(), Failure> {
         match self.stream(sql, intent, |_| None).await? as i64 {
             count if count == rows => Ok(()),
             count => Err(Failure::Wrong(format!("{count} rows were changed, and not {rows}"))),
@@ -212,7 +234,8 @@ impl Session {
             0..5 => self.roll_back().await,
             5 => Ok(Ending::Vanished { in_doubt: false }),
             6 => {
-                let waited = timeout(Duration::from_millis(self.random.below(3)), self.commit()).await;
+                let waited =
+                    timeout(Duration::from_millis(self.random.below(3)), self.commit()).await;
                 waited.unwrap_or(Ok(Ending::Vanished { in_doubt: true }))
             }
             _ => self.commit().await,
@@ -240,5 +263,7 @@ async fn within(
 }
 
 pub fn fixed<const N: usize>(numbers: Numbers) -> Result<[i64; N], Failure> {
-    numbers.try_into().map_err(|numbers| Failure::Wrong(format!("the answer {numbers:?} is not {N} numbers")))
+    numbers
+        .try_into()
+        .map_err(|numbers| Failure::Wrong(format!("the answer {numbers:?} is not {N} numbers")))
 }

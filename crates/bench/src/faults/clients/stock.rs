@@ -1,7 +1,9 @@
-//! Batches that change every stock row and replace a copy of them all, under small writers and under readers.
+//! Batches that change every stock row and replace a copy of them all, under small writers and
+//! under readers.
 //!
-//! Each batch also appends to one list. Whoever reads that list knows which batch every row must show, and how
-//! many have changed it, so a row that was missed, changed twice or not undone stands out.
+//! Each batch also appends to one list. Whoever reads that list knows which batch every row must
+//! show, and how many have changed it, so a row that was missed, changed twice or not undone stands
+//! out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,7 +37,9 @@ pub async fn batch(session: &mut Session) -> Outcome {
             (0..rows).map(|row| format!("{row}\t{id}\t{changes}\t{OPENING_QUANTITY}\n")).collect();
         session.copy_in("COPY faults_stock_copy FROM STDIN", text).await?;
     } else {
-        session.change(rows, "INSERT INTO faults_stock_copy SELECT * FROM faults_stock".into(), None).await?;
+        session
+            .change(rows, "INSERT INTO faults_stock_copy SELECT * FROM faults_stock".into(), None)
+            .await?;
     }
     read_both_tables(session).await?;
     match session.random.below(10) {
@@ -53,13 +57,18 @@ pub async fn move_some(session: &mut Session) -> Outcome {
     for sign in ['-', '+'] {
         let id = session.below(session.shared.batch_rows);
         session
-            .change(1, format!("UPDATE faults_stock SET quantity = quantity {sign} 7 WHERE id = {id}"), None)
+            .change(
+                1,
+                format!("UPDATE faults_stock SET quantity = quantity {sign} 7 WHERE id = {id}"),
+                None,
+            )
             .await?;
     }
     session.end_somehow().await
 }
 
-/// Now and then it idles first, so that its snapshot is older than a batch, a compaction or a failover.
+/// Now and then it idles first, so that its snapshot is older than a batch, a compaction or a
+/// failover.
 pub async fn read(session: &mut Session) -> Outcome {
     session.begin().await?;
     lists::read_one(session, 0).await?;
@@ -73,10 +82,17 @@ pub async fn read(session: &mut Session) -> Outcome {
 pub async fn read_both_tables(session: &mut Session) -> Result<(), Failure> {
     let sums = "a.batch, a.changes, count(*), sum(a.id), sum(a.quantity)";
     // For the first join one side must travel between the workers, and for the second both.
-    let joins = ["", "", "JOIN faults_stock b ON b.id = a.id", "JOIN faults_stock b ON b.id + 1 = a.id + 1"];
-    for (table, join) in [("faults_stock", ""), ("faults_stock_copy", *session.random.pick(&joins))] {
-        let groups =
-            session.table(format!("SELECT {sums} FROM {table} a {join} GROUP BY a.batch, a.changes")).await?;
+    let joins = [
+        "",
+        "",
+        "JOIN faults_stock b ON b.id = a.id",
+        "JOIN faults_stock b ON b.id + 1 = a.id + 1",
+    ];
+    for (table, join) in [("faults_stock", ""), ("faults_stock_copy", *session.random.pick(&joins))]
+    {
+        let groups = session
+            .table(format!("SELECT {sums} FROM {table} a {join} GROUP BY a.batch, a.changes"))
+            .await?;
         let group = |[batch, changes, rows, sum_of_ids, quantity]: [i64; 5]| StockGroup {
             batch,
             changes,
@@ -89,8 +105,8 @@ pub async fn read_both_tables(session: &mut Session) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Reads every row slowly, padded so that the sockets cannot hold the result, and the query is still running
-/// when a fault comes.
+/// Reads every row slowly, padded so that the sockets cannot hold the result, and the query is
+/// still running when a fault comes.
 pub async fn stream(session: &mut Session) -> Outcome {
     let (gulp, mut taken) = (session.shared.batch_rows / GULPS, 0);
     let (mut groups, mut malformed) = (BTreeMap::<_, StockGroup>::new(), Ok(()));
@@ -111,7 +127,8 @@ pub async fn stream(session: &mut Session) -> Outcome {
     session.begin().await?;
     lists::read_one(session, 0).await?;
     let order = session.random.pick(&["", "", " ORDER BY id"]);
-    let sql = format!("SELECT id, batch, changes, quantity, repeat(' ', 400) FROM faults_stock{order}");
+    let sql =
+        format!("SELECT id, batch, changes, quantity, repeat(' ', 400) FROM faults_stock{order}");
     session.stream(sql, None, take).await?;
     malformed?;
     session.saw(Fact::Stock(groups.into_values().collect()));

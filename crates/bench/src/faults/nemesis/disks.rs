@@ -30,21 +30,25 @@ impl Backup {
     }
 
     pub fn restore(self) -> Result<(), BenchError> {
-        let from = self.copy.path().canonicalize().map_err(BenchError::io("find a copy of a disk"))?;
+        let from =
+            self.copy.path().canonicalize().map_err(BenchError::io("find a copy of a disk"))?;
         self.node.erase()?;
         fs::rename(from, &self.node.dir)
             .map_err(BenchError::io(format!("restore {}", self.node.dir.display())))
     }
 }
 
-/// Flips a bit in each of a few files of one sort, so that the many segments do not crowd out the few logs, and
-/// damage to a log does not always hide damage to a segment. Returns the files.
+/// Flips a bit in each of a few files of one sort, so that the many segments do not crowd out the
+/// few logs, and damage to a log does not always hide damage to a segment. Returns the files.
 pub fn flip_bits(node: &Node, random: &mut Random) -> Result<Vec<PathBuf>, BenchError> {
     let mut flip = || {
         let mut sorts: BTreeMap<_, Vec<PathBuf>> = BTreeMap::new();
         for file in files_under(&node.dir)? {
-            let top =
-                file.strip_prefix(&node.dir).ok().and_then(|path| path.iter().next()).map(ToOwned::to_owned);
+            let top = file
+                .strip_prefix(&node.dir)
+                .ok()
+                .and_then(|path| path.iter().next())
+                .map(ToOwned::to_owned);
             sorts.entry((top, file.extension().map(ToOwned::to_owned))).or_default().push(file);
         }
         let sorts: Vec<_> = sorts.into_values().collect();

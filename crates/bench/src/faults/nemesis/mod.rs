@@ -32,7 +32,8 @@ pub enum Kind {
     /// Bring them back on an earlier copy of their disks.
     OldDisk,
     EmptyDisk,
-    /// Erase the disks of one set of workers after another, each the moment that the last is said to be serving.
+    /// Erase the disks of one set of workers after another, each the moment that the last is said
+    /// to be serving.
     RollingReplace,
     /// Flip bits in their logs, checkpoints or segments.
     FlippedBit,
@@ -49,7 +50,8 @@ pub enum Kind {
     CouncilDisk,
     /// Kill a worker in each cluster, the council's leader and a gateway at once.
     KillMachine,
-    /// Kill every process. A worker in each cluster loses its disk, and the rest must serve without it.
+    /// Kill every process. A worker in each cluster loses its disk, and the rest must serve without
+    /// it.
     KillEverything,
     /// Kill every process as a batch is rolled back, and again as they recover.
     KillEverythingInUndo,

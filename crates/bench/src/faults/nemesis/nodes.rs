@@ -35,9 +35,13 @@ impl Nemesis<'_> {
         for (cluster, node) in self.nodes.iter().filter_map(|node| Some((node.cluster?, node))) {
             clusters.entry(cluster).or_default().push(node.name.clone());
         }
-        let mut draw =
-            |names: &mut Vec<String>| names.swap_remove(self.random.below(names.len() as u64) as usize);
-        clusters.into_values().map(|mut names| (0..count).map(|_| draw(&mut names)).collect()).collect()
+        let mut draw = |names: &mut Vec<String>| {
+            names.swap_remove(self.random.below(names.len() as u64) as usize)
+        };
+        clusters
+            .into_values()
+            .map(|mut names| (0..count).map(|_| draw(&mut names)).collect())
+            .collect()
     }
 
     pub(super) async fn wait(&mut self, milliseconds: RangeInclusive<i32>) {
@@ -86,8 +90,9 @@ impl Nemesis<'_> {
         let deadline = Instant::now() + self.options.patience;
         loop {
             self.look().await?;
-            let awaited =
-                || self.nodes.iter().filter(|node| !node.is_serving() && !except.contains(&node.name));
+            let awaited = || {
+                self.nodes.iter().filter(|node| !node.is_serving() && !except.contains(&node.name))
+            };
             if let Some(node) = awaited().find(|node| node.pid.is_none()) {
                 return Err(died(node));
             }
@@ -109,7 +114,8 @@ fn died(node: &Node) -> BenchError {
     BenchError::Fault(format!("{} died of itself", node.name))
 }
 
-/// A signal would also reach a dead process that nobody has reaped, which has one thread left and no files.
+/// A signal would also reach a dead process that nobody has reaped, which has one thread left and
+/// no files.
 fn is_running(pid: Pid) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
     let is_zombie = status.contains("State:\tZ") && status.contains("Threads:\t1\n");

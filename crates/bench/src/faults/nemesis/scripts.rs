@@ -19,11 +19,12 @@ impl Nemesis<'_> {
         use Kind::*;
         let name = kind.to_possible_value().expect("no kind is hidden");
         let leader = self.named(|node| node.leader == Some(true));
-        let (workers, gateway) = (self.workers(1).concat(), self.one(|node| node.role == "gateway"));
+        let (workers, gateway) =
+            (self.workers(1).concat(), self.one(|node| node.role == "gateway"));
         let follower = self.one(|node| node.leader == Some(false));
         let (severity, nodes) = match kind {
-            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace | FlippedBit
-            | CrashInCatchUp | CrashInUndo => (Tolerated, workers.clone()),
+            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace
+            | FlippedBit | CrashInCatchUp | CrashInUndo => (Tolerated, workers.clone()),
             KillGateway | PauseGateway => (Tolerated, gateway),
             KillFollower => (Tolerated, follower),
             KillLeader | PauseLeader | CouncilDisk => (Tolerated, leader),
@@ -39,7 +40,8 @@ impl Nemesis<'_> {
             }
         };
         if matches!(kind, CrashInUndo | KillEverythingInUndo) {
-            let rollback = tokio::time::timeout(self.options.patience, self.rollbacks.notified()).await;
+            let rollback =
+                tokio::time::timeout(self.options.patience, self.rollbacks.notified()).await;
             rollback.map_err(|_| BenchError::Fault("no batch reached its rollback".into()))?;
             self.wait(0..=4).await;
         }
@@ -81,7 +83,8 @@ impl Nemesis<'_> {
         self.kill(nodes).await
     }
 
-    /// The dead nodes serve again for a while, and are then left dead with the disks that they have now.
+    /// The dead nodes serve again for a while, and are then left dead with the disks that they have
+    /// now.
     async fn age_disks(&mut self, nodes: &[String]) -> Done {
         let copies: Vec<_> = self.among(nodes).map(disks::Backup::of).collect::<Result<_, _>>()?;
         self.start(nodes).await?;
@@ -120,7 +123,8 @@ impl Nemesis<'_> {
         }
     }
 
-    /// Everything is dead. The rest must serve in full before these workers are replaced by empty ones.
+    /// Everything is dead. The rest must serve in full before these workers are replaced by empty
+    /// ones.
     async fn return_without(&mut self, lost: &[String]) -> Done {
         self.among(lost).try_for_each(Node::erase)?;
         self.start(&self.named(|node| !lost.contains(&node.name))).await?;

@@ -1,6 +1,7 @@
 //! Formatting and reading by template: `to_char`, `to_date`, `to_timestamp` and `to_number`.
 //!
-//! A pattern that PostgreSQL knows and this module does not is refused, never copied out as if it were text.
+//! A pattern that PostgreSQL knows and this module does not is refused, never copied out as if it
+//! were text.
 
 mod moments;
 mod numbers;
@@ -16,18 +17,32 @@ use reading::read_moment;
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
-        "to_char"(local: Timestamp, template: &str) -> String { show_moment(local, None, template)? }
+        "to_char"(local: Timestamp, template: &str) -> String {
+            show_moment(local, None, template)?
+        }
         "to_char"(instant: Instant, template: &str, zone: TimeZone) -> String {
             show_moment(zone.local(instant), Some((instant, zone)), template)?
         }
         "to_char"(span: Interval, template: &str) -> String { show_interval(span, template)? }
-        "to_char"(value: Numeric, template: &str) -> String { show_number(Number::Exact(value), template)? }
-        "to_char"(value: i64, template: &str) -> String { show_number(Number::Exact(value.into()), template)? }
-        "to_char"(value: i32, template: &str) -> String { show_number(Number::Exact(i64::from(value).into()), template)? }
-        "to_char"(value: f64, template: &str) -> String { show_number(Number::Float(value, f64::DIGITS), template)? }
-        "to_char"(value: f32, template: &str) -> String { show_number(Number::Float(value.into(), f32::DIGITS), template)? }
+        "to_char"(value: Numeric, template: &str) -> String {
+            show_number(Number::Exact(value), template)?
+        }
+        "to_char"(value: i64, template: &str) -> String {
+            show_number(Number::Exact(value.into()), template)?
+        }
+        "to_char"(value: i32, template: &str) -> String {
+            show_number(Number::Exact(i64::from(value).into()), template)?
+        }
+        "to_char"(value: f64, template: &str) -> String {
+            show_number(Number::Float(value, f64::DIGITS), template)?
+        }
+        "to_char"(value: f32, template: &str) -> String {
+            show_number(Number::Float(value.into(), f32::DIGITS), template)?
+        }
         "to_date"(text: &str, template: &str) -> Date { read_moment(text, template)?.date }
-        "to_timestamp"(text: &str, template: &str, zone: TimeZone) -> Instant { read_moment(text, template)?.instant(zone)? }
+        "to_timestamp"(text: &str, template: &str, zone: TimeZone) -> Instant {
+            read_moment(text, template)?.instant(zone)?
+        }
         "to_number"(text: &str, template: &str) -> Numeric { read_number(text, template)? }
     }
 }
@@ -39,7 +54,9 @@ fn check_length(template: &str) -> Result<()> {
     crate::checkpoint()?;
     match template.len() <= MAX_TEMPLATE_BYTES {
         true => Ok(()),
-        false => Err(SqlError::unsupported(format!("a template of more than {MAX_TEMPLATE_BYTES} bytes"))),
+        false => Err(SqlError::unsupported(format!(
+            "a template of more than {MAX_TEMPLATE_BYTES} bytes"
+        ))),
     }
 }
 
@@ -64,7 +81,10 @@ fn take_text(rest: &mut &str, mut each: impl FnMut(char, bool)) {
     match characters.next() {
         Some('"') => {
             while let Some(character) = characters.next().filter(|&character| character != '"') {
-                each(if character == '\\' { characters.next().unwrap_or('\\') } else { character }, true);
+                each(
+                    if character == '\\' { characters.next().unwrap_or('\\') } else { character },
+                    true,
+                );
             }
         }
         Some('\\') if characters.as_str().starts_with('"') => {
@@ -103,6 +123,11 @@ fn roman(number: i64) -> String {
         9 => [one, ten].concat(),
         value => five.repeat(value / 5) + &one.repeat(value % 5),
     };
-    let places = [(1000, ["M", "", ""]), (100, ["C", "D", "M"]), (10, ["X", "L", "C"]), (1, ["I", "V", "X"])];
+    let places = [
+        (1000, ["M", "", ""]),
+        (100, ["C", "D", "M"]),
+        (10, ["X", "L", "C"]),
+        (1, ["I", "V", "X"]),
+    ];
     places.into_iter().map(|(unit, letters)| digit(number / unit % 10, letters)).collect()
 }

@@ -1,16 +1,19 @@
 //! The templates of dates, times and intervals, and writing by them.
 
 use super::{in_case, ordinal, refused, roman, take, take_text};
-use crate::values::calendar::{FIRST_DAY, HOUR, Instant, MINUTE, MONTHS, SECOND, Timestamp, WEEKDAYS};
+use crate::values::calendar::{
+    FIRST_DAY, HOUR, Instant, MINUTE, MONTHS, SECOND, Timestamp, WEEKDAYS,
+};
 use crate::values::interval::Interval;
 use crate::{Result, SqlState, TimeZone};
 
 /// Longer patterns come before those that they begin with.
 const PATTERNS: [&str; 58] = [
-    "A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "CC", "DAY", "DDD", "DD", "DY", "Day", "Dy", "D", "FF1", "FF2",
-    "FF3", "FF4", "FF5", "FF6", "FX", "HH24", "HH12", "HH", "IDDD", "ID", "IW", "IYYY", "IYY", "IY", "I",
-    "J", "MI", "MM", "MONTH", "MON", "MS", "Month", "Mon", "OF", "P.M.", "PM", "Q", "RM", "SSSSS", "SSSS",
-    "SS", "TZH", "TZM", "TZ", "US", "WW", "W", "Y,YYY", "YYYY", "YYY", "YY", "Y",
+    "A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "CC", "DAY", "DDD", "DD", "DY", "Day", "Dy", "D",
+    "FF1", "FF2", "FF3", "FF4", "FF5", "FF6", "FX", "HH24", "HH12", "HH", "IDDD", "ID", "IW",
+    "IYYY", "IYY", "IY", "I", "J", "MI", "MM", "MONTH", "MON", "MS", "Month", "Mon", "OF", "P.M.",
+    "PM", "Q", "RM", "SSSSS", "SSSS", "SS", "TZH", "TZM", "TZ", "US", "WW", "W", "Y,YYY", "YYYY",
+    "YYY", "YY", "Y",
 ];
 
 #[derive(Clone, Copy)]
@@ -45,14 +48,21 @@ pub fn pieces(mut rest: &str) -> Result<Vec<Piece<'_>>> {
         let is_translated = !is_unpadded && take(&mut rest, "TM").is_some();
         let first = rest.bytes().next().map(|byte| byte.to_ascii_uppercase());
         let mut candidates = PATTERNS.iter().filter(|name| name.bytes().next() == first);
-        let Some((name, written)) = candidates.find_map(|&name| Some((name, take(&mut rest, name)?))) else {
+        let Some((name, written)) =
+            candidates.find_map(|&name| Some((name, take(&mut rest, name)?)))
+        else {
             take_text(&mut rest, |character, is_quoted| {
                 let is_text = is_quoted || !is_separator(character);
-                pieces.push(if is_text { Piece::Text(character) } else { Piece::Separator(character) });
+                pieces.push(if is_text {
+                    Piece::Text(character)
+                } else {
+                    Piece::Separator(character)
+                });
             });
             continue;
         };
-        let name = PATTERNS.into_iter().find(|upper| upper.eq_ignore_ascii_case(name)).unwrap_or(name);
+        let name =
+            PATTERNS.into_iter().find(|upper| upper.eq_ignore_ascii_case(name)).unwrap_or(name);
         let ordinal = take(&mut rest, "TH");
         // PostgreSQL accepts the suffix for spelling a number out, and does nothing with it.
         if ordinal.is_none() {
@@ -111,8 +121,9 @@ fn show(template: &str, field: impl Fn(&Pattern) -> Result<Shown>) -> Result<Opt
 
 fn time_field(name: &str, microseconds: i64) -> Option<Shown> {
     let (hours, fraction) = (microseconds / HOUR, microseconds % SECOND);
-    let decimals =
-        |count: u32| Shown::Digits(format!("{:01$}", fraction / 10_i64.pow(6 - count), count as usize));
+    let decimals = |count: u32| {
+        Shown::Digits(format!("{:01$}", fraction / 10_i64.pow(6 - count), count as usize))
+    };
     Some(match name {
         "HH24" => Shown::Number(hours, 2),
         "HH" | "HH12" if hours % 12 == 0 => Shown::Number(12, 2 + usize::from(hours < 0)),
@@ -153,8 +164,9 @@ pub fn show_moment(
     let (month_name, weekday) = (MONTHS[month as usize - 1], WEEKDAYS[date.weekday() as usize]);
     let of_era = |year: i64| if year > 0 { year } else { 1 - year };
     let offset = || zoned.map_or(0, |(instant, zone)| zone.offset_at(instant));
-    let offset_hours =
-        |width| format!("{}{:02$}", if offset() < 0 { '-' } else { '+' }, offset().abs() / HOUR, width);
+    let offset_hours = |width| {
+        format!("{}{:02$}", if offset() < 0 { '-' } else { '+' }, offset().abs() / HOUR, width)
+    };
     let offset_minutes = || format!("{:02}", offset().abs() % HOUR / MINUTE);
     show(template, |&Pattern { name, written, is_unpadded, .. }| {
         Ok(match name {
@@ -182,13 +194,20 @@ pub fn show_moment(
             "TZ" => {
                 let abbreviation =
                     zoned.map(|(instant, zone)| zone.abbreviation_at(instant)).unwrap_or_default();
-                Shown::Text(if written == "tz" { abbreviation.to_lowercase() } else { abbreviation })
+                Shown::Text(if written == "tz" {
+                    abbreviation.to_lowercase()
+                } else {
+                    abbreviation
+                })
             }
             "TZH" => Shown::Text(offset_hours(2)),
             "TZM" => Shown::Text(offset_minutes()),
             "OF" => {
-                let minutes =
-                    if offset() % HOUR == 0 { String::new() } else { format!(":{}", offset_minutes()) };
+                let minutes = if offset() % HOUR == 0 {
+                    String::new()
+                } else {
+                    format!(":{}", offset_minutes())
+                };
                 Shown::Text(offset_hours(if is_unpadded { 0 } else { 2 }) + &minutes)
             }
             _ => time_field(name, local.time().0).ok_or_else(|| refused(written))?,
@@ -215,8 +234,8 @@ pub fn show_interval(span: Interval, template: &str) -> Result<Option<String>> {
             "Q" => Shown::Number((months - 1) / 3 + 1, 0),
             "RM" if span.months == 0 => Shown::Text(String::new()),
             "RM" => Shown::Word(roman((months - i64::from(span.months > 0)).rem_euclid(12) + 1), 4),
-            "TZ" | "TZH" | "TZM" | "OF" | "AD" | "BC" | "A.D." | "B.C." | "MONTH" | "MON" | "DAY" | "DY"
-            | "D" | "ID" => {
+            "TZ" | "TZH" | "TZM" | "OF" | "AD" | "BC" | "A.D." | "B.C." | "MONTH" | "MON"
+            | "DAY" | "DY" | "D" | "ID" => {
                 return Err(SqlState::INVALID_DATETIME_FORMAT
                     .error("invalid format specification for an interval value"));
             }

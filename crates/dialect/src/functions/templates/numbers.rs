@@ -5,8 +5,8 @@ use crate::values::numeric::Rounding;
 use crate::{Numeric, Result, SqlError};
 
 const PATTERNS: [&str; 20] = [
-    ",", ".", "0", "9", "B", "C", "D", "EEEE", "FM", "G", "L", "MI", "PL", "PR", "RN", "SG", "SP", "S", "TH",
-    "V",
+    ",", ".", "0", "9", "B", "C", "D", "EEEE", "FM", "G", "L", "MI", "PL", "PR", "RN", "SG", "SP",
+    "S", "TH", "V",
 ];
 const ROMAN_WIDTH: usize = 15;
 const MAX_PLACES: usize = 1000;
@@ -47,12 +47,16 @@ impl<'t> Template<'t> {
         while !rest.is_empty() {
             match PATTERNS.into_iter().find_map(|name| Some((name, take(&mut rest, name)?))) {
                 Some((name, written)) => template.add(name, written)?,
-                None => take_text(&mut rest, |character, _| template.pieces.push(Piece::Text(character))),
+                None => take_text(&mut rest, |character, _| {
+                    template.pieces.push(Piece::Text(character))
+                }),
             }
         }
         match template.whole + template.decimals + template.shifted <= MAX_PLACES {
             true => Ok(template),
-            false => Err(SqlError::unsupported(format!("a template of more than {MAX_PLACES} digits"))),
+            false => {
+                Err(SqlError::unsupported(format!("a template of more than {MAX_PLACES} digits")))
+            }
         }
     }
 
@@ -77,7 +81,8 @@ impl<'t> Template<'t> {
             "RN" => &["RN"],
             _ => &[],
         };
-        if let Some(rival) = self.seen.iter().find(|seen| rivals.contains(seen) || **seen == "EEEE") {
+        if let Some(rival) = self.seen.iter().find(|seen| rivals.contains(seen) || **seen == "EEEE")
+        {
             return Err(SqlError::syntax(format!(
                 "cannot use \"{written}\" after \"{rival}\" in a template"
             )));
@@ -127,8 +132,11 @@ fn scientific(value: &Number, Template { whole, decimals, .. }: &Template) -> Re
             let point = text.find('.').unwrap_or(text.len()) as i64;
             let first = text.find(|digit| matches!(digit, '1'..='9')).map(|at| at as i64);
             let exponent = first.map_or(0, |first| point - first - i64::from(first < point));
-            let digits =
-                value.divide_to(&power_of_ten(exponent)?, *decimals as u32, Rounding::HalfAwayFromZero)?;
+            let digits = value.divide_to(
+                &power_of_ten(exponent)?,
+                *decimals as u32,
+                Rounding::HalfAwayFromZero,
+            )?;
             (digits.to_string(), exponent)
         }
         _ => return Ok(format!(" {}.{}", "#".repeat(*whole), "#".repeat(decimals + 4))),
@@ -139,15 +147,18 @@ fn scientific(value: &Number, Template { whole, decimals, .. }: &Template) -> Re
 /// The value's text with its sign. A float is given no more decimals than it can be trusted for.
 fn positional(value: Number, template: &mut Template) -> Result<String> {
     Ok(match value {
-        Number::Exact(value) => {
-            value.times(&power_of_ten(template.shifted as i64)?)?.round(template.decimals as i32).to_string()
-        }
+        Number::Exact(value) => value
+            .times(&power_of_ten(template.shifted as i64)?)?
+            .round(template.decimals as i32)
+            .to_string(),
         Number::Float(value, trusted) => {
             let value = value * 10_f64.powi(template.shifted as i32);
-            let written =
-                |value: f64, decimals: usize| format!("{value:.decimals$}").replace("inf", "Infinity");
-            template.decimals =
-                template.decimals.min((trusted as usize).saturating_sub(written(value.abs(), 0).len()));
+            let written = |value: f64, decimals: usize| {
+                format!("{value:.decimals$}").replace("inf", "Infinity")
+            };
+            template.decimals = template
+                .decimals
+                .min((trusted as usize).saturating_sub(written(value.abs(), 0).len()));
             written(value, template.decimals)
         }
     })
@@ -162,7 +173,8 @@ pub fn show_number(value: Number, template: &str) -> Result<String> {
     }
     let text = positional(value, &mut template)?;
     let (is_negative, digits) = (text.starts_with('-'), text.trim_start_matches('-'));
-    let (places, length) = (template.whole + template.shifted, digits.find('.').unwrap_or(digits.len()));
+    let (places, length) =
+        (template.whole + template.shifted, digits.find('.').unwrap_or(digits.len()));
     let overflow = format!("{}.{}", "#".repeat(places), "#".repeat(template.decimals));
     let digits = if length > places { &overflow } else { digits };
     let mut writer = Writer::new(&template, digits, places.saturating_sub(length), is_negative);
@@ -175,7 +187,8 @@ fn show_roman(value: Number, template: &Template) -> Result<String> {
         Number::Exact(value) => value.round(0).to_f64(),
         Number::Float(value, _) => value.round_ties_even(),
     };
-    let numeral = if (1.0..4000.0).contains(&whole) { roman(whole as i64) } else { "#".repeat(ROMAN_WIDTH) };
+    let numeral =
+        if (1.0..4000.0).contains(&whole) { roman(whole as i64) } else { "#".repeat(ROMAN_WIDTH) };
     let width = if template.has(&["FM"]) { 0 } else { ROMAN_WIDTH };
     let show = |piece: &Piece| match *piece {
         Piece::Text(character) => Ok(character.to_string()),
@@ -209,7 +222,12 @@ struct Writer<'w> {
 }
 
 impl<'w> Writer<'w> {
-    fn new(template: &'w Template, digits: &'w str, blanks: usize, is_negative: bool) -> Writer<'w> {
+    fn new(
+        template: &'w Template,
+        digits: &'w str,
+        blanks: usize,
+        is_negative: bool,
+    ) -> Writer<'w> {
         let (is_padded, has_point) = (!template.has(&["FM"]), template.has(&["."]));
         let places_sign = template.has(&["MI", "SG", "PL"]);
         let owes_sign = match places_sign {
@@ -264,8 +282,9 @@ impl<'w> Writer<'w> {
             }
             Piece::Pattern("," | "MI" | "PL", _) => self.pad(),
             Piece::Pattern("TH", written) => {
-                let is_counting =
-                    !self.is_negative && !self.template.has(&["."]) && !self.digits.starts_with('#');
+                let is_counting = !self.is_negative
+                    && !self.template.has(&["."])
+                    && !self.digits.starts_with('#');
                 self.text.extend(is_counting.then(|| ordinal(self.digits, written)));
             }
             Piece::Pattern(..) => {}
@@ -275,14 +294,18 @@ impl<'w> Writer<'w> {
     fn write_place(&mut self, is_zero_pattern: bool) {
         let (template, digit) = (self.template, self.digits[self.position..].chars().next());
         let has_leading_sign = template.has_leading_sign(template.whole + template.shifted);
-        let ends_at_point = self.last_needed.is_some_and(|last| self.digits.as_bytes()[last] == b'.');
+        let ends_at_point =
+            self.last_needed.is_some_and(|last| self.digits.as_bytes()[last] == b'.');
         // The zero of `0.5` is left out unless the template asks for zeros.
         let is_bare_zero = template.first_zero.is_none()
             && self.position == 0
             && digit == Some('0')
             && template.decimals > 0;
         let is_filled = template.first_zero.is_some_and(|first| first <= self.place);
-        if self.owes_sign && (self.place >= self.blanks || is_filled) && (!is_bare_zero || ends_at_point) {
+        if self.owes_sign
+            && (self.place >= self.blanks || is_filled)
+            && (!is_bare_zero || ends_at_point)
+        {
             self.owes_sign = template.has(&["S"]) && !has_leading_sign;
             match () {
                 _ if self.owes_sign => {}
@@ -295,7 +318,8 @@ impl<'w> Writer<'w> {
         if self.place >= self.blanks {
             match digit {
                 Some('.') => self.text.push('.'),
-                _ if !is_zero_pattern && self.last_needed.is_some_and(|last| self.position > last) => {}
+                _ if !is_zero_pattern
+                    && self.last_needed.is_some_and(|last| self.position > last) => {}
                 _ if is_bare_zero && ends_at_point => self.text.push('0'),
                 _ if is_bare_zero => self.pad(),
                 Some(digit) => {
@@ -335,11 +359,17 @@ pub fn read_number(text: &str, template: &str) -> Result<Option<Numeric>> {
         match piece {
             Piece::Text(_) => drop(reader.take(|_| true)),
             Piece::Pattern(name @ ("9" | "0" | "."), _) => reader.read_place(name != "."),
-            Piece::Pattern(",", _) if !template.has(&["FM"]) => drop(reader.take(|next| next == ',')),
+            Piece::Pattern(",", _) if !template.has(&["FM"]) => {
+                drop(reader.take(|next| next == ','))
+            }
             Piece::Pattern("L", _) => reader.skip_decoration(),
-            Piece::Pattern("TH", _) if !template.has(&["."]) => (0..2).for_each(|_| reader.skip_decoration()),
+            Piece::Pattern("TH", _) if !template.has(&["."]) => {
+                (0..2).for_each(|_| reader.skip_decoration())
+            }
             Piece::Pattern(name @ ("MI" | "PL" | "SG"), _) => {
-                match reader.take(|next| (next == '-' && name != "PL") || (next == '+' && name != "MI")) {
+                match reader
+                    .take(|next| (next == '-' && name != "PL") || (next == '+' && name != "MI"))
+                {
                     Some(sign) => reader.sign = Some(sign),
                     None => reader.skip_decoration(),
                 }
@@ -389,12 +419,15 @@ impl Reader<'_> {
         if next.is_ascii_digit() && decimals == Some(template.decimals) {
             return;
         }
-        let is_read = next.is_ascii_digit() || (next == '.' && template.has(&["."]) && decimals.is_none());
+        let is_read =
+            next.is_ascii_digit() || (next == '.' && template.has(&["."]) && decimals.is_none());
         self.digits.extend(is_read.then_some(next));
         if self.sign.is_none() && has_digits(&self.digits) {
             self.sign = match is_read {
                 true if template.has(&["S"]) => self.take(is_sign),
-                false if template.has(&["MI", "PL", "SG"]) => Some(next).filter(|&next| is_sign(next)),
+                false if template.has(&["MI", "PL", "SG"]) => {
+                    Some(next).filter(|&next| is_sign(next))
+                }
                 _ => None,
             };
         }

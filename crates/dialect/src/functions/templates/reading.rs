@@ -22,9 +22,15 @@ pub struct Moment {
 
 impl Moment {
     pub fn instant(self, session_zone: TimeZone) -> Result<Instant> {
-        let instant =
-            self.zone.unwrap_or(session_zone).instant(self.date.midnight()?.later(self.time.into())?);
-        Ok(Instant(crate::round_microseconds(instant.0, crate::SqlType::TimestampTz, self.precision)))
+        let instant = self
+            .zone
+            .unwrap_or(session_zone)
+            .instant(self.date.midnight()?.later(self.time.into())?);
+        Ok(Instant(crate::round_microseconds(
+            instant.0,
+            crate::SqlType::TimestampTz,
+            self.precision,
+        )))
     }
 }
 
@@ -73,7 +79,8 @@ fn malformed(message: String) -> SqlError {
 }
 
 pub fn read_moment(text: &str, template: &str) -> Result<Moment> {
-    let (pieces, mut reader) = (pieces(template)?, Reader { text, rest: text, ..Reader::default() });
+    let (pieces, mut reader) =
+        (pieces(template)?, Reader { text, rest: text, ..Reader::default() });
     for (index, &piece) in pieces.iter().enumerate() {
         match piece {
             _ if reader.rest.is_empty() => break,
@@ -148,7 +155,8 @@ impl Reader<'_> {
         let rest = self.rest.trim_ascii_start();
         let length = integer_length(rest).min(width.unwrap_or(usize::MAX));
         let digits = &rest[..length];
-        if !digits.ends_with(|last: char| last.is_ascii_digit()) || width.is_some_and(|width| length < width)
+        if !digits.ends_with(|last: char| last.is_ascii_digit())
+            || width.is_some_and(|width| length < width)
         {
             return Err(malformed(format!("invalid value \"{rest}\" for \"{written}\"")));
         }
@@ -164,7 +172,8 @@ impl Reader<'_> {
     /// The position of the longest of `words` that comes next.
     fn word<W: AsRef<str>>(&mut self, words: &[W], written: &str) -> Result<i64> {
         let rest = self.rest;
-        let comes = |word: &str| rest.get(..word.len()).is_some_and(|next| next.eq_ignore_ascii_case(word));
+        let comes =
+            |word: &str| rest.get(..word.len()).is_some_and(|next| next.eq_ignore_ascii_case(word));
         let found = (0..).zip(words.iter().map(W::as_ref)).filter(|(_, word)| comes(word));
         let (position, word) = found
             .max_by_key(|(_, word)| word.len())
@@ -175,9 +184,10 @@ impl Reader<'_> {
 
     fn pattern(&mut self, pattern: Pattern, precedes_digit: bool) -> Result<()> {
         let Pattern { name, written, .. } = pattern;
-        let is_gregorian =
-            name.starts_with(['Y', 'W']) || ["DDD", "DD", "D", "MM", "MONTH", "MON", "RM"].contains(&name);
-        if (is_gregorian || name.starts_with('I')) && self.is_iso.replace(!is_gregorian) == Some(is_gregorian)
+        let is_gregorian = name.starts_with(['Y', 'W'])
+            || ["DDD", "DD", "D", "MM", "MONTH", "MON", "RM"].contains(&name);
+        if (is_gregorian || name.starts_with('I'))
+            && self.is_iso.replace(!is_gregorian) == Some(is_gregorian)
         {
             return Err(malformed("invalid combination of date conventions".to_owned()));
         }
@@ -194,8 +204,10 @@ impl Reader<'_> {
             "DY" => (Field::Weekday, self.word(&WEEKDAYS.map(|name| &name[..3]), written)? + 1),
             "TZ" | "OF" => return Err(refused(written)),
             _ => {
-                return self
-                    .number(pattern, precedes_digit && !pattern.is_unpadded && pattern.ordinal.is_none());
+                return self.number(
+                    pattern,
+                    precedes_digit && !pattern.is_unpadded && pattern.ordinal.is_none(),
+                );
             }
         };
         self.set(field, value, written)
@@ -291,26 +303,29 @@ impl Reader<'_> {
     /// Counted with a year zero.
     fn full_year(&self) -> i64 {
         let sign = if self.get(Field::BeforeChrist).is_some() { -1 } else { 1 };
-        let year = match (self.get(Field::Year), self.get(Field::Century).map(|century| century * sign)) {
-            (Some(year), Some(century)) if !self.has_full_year => {
-                century.signum()
-                    * ((century.abs() - 1) * 100 + if year % 100 == 0 { 100 } else { year % 100 })
-            }
-            (Some(year), _) => year * sign,
-            (None, Some(century)) => {
-                if century > 0 {
-                    century * 100 - 99
-                } else {
-                    century * 100
+        let year =
+            match (self.get(Field::Year), self.get(Field::Century).map(|century| century * sign)) {
+                (Some(year), Some(century)) if !self.has_full_year => {
+                    century.signum()
+                        * ((century.abs() - 1) * 100
+                            + if year % 100 == 0 { 100 } else { year % 100 })
                 }
-            }
-            (None, None) => 0,
-        };
+                (Some(year), _) => year * sign,
+                (None, Some(century)) => {
+                    if century > 0 {
+                        century * 100 - 99
+                    } else {
+                        century * 100
+                    }
+                }
+                (None, None) => 0,
+            };
         year + i64::from(year < 0)
     }
 
     fn date(&self) -> Result<Date> {
-        let civil = |days: i64| Date::checked(days).map(Date::civil).map_err(|_| self.out_of_range());
+        let civil =
+            |days: i64| Date::checked(days).map(Date::civil).map_err(|_| self.out_of_range());
         let first_monday = |year: i64| {
             let fourth = days_from_civil(year, 1, 4);
             fourth - (fourth + 3).rem_euclid(7)
@@ -322,17 +337,24 @@ impl Reader<'_> {
         let (is_iso, mut day_of_year) = (self.is_iso == Some(true), self.get(Field::DayOfYear));
         match self.get(Field::Week) {
             Some(week) if is_iso => {
-                let weekday = self.get(Field::Weekday).map_or(0, |day| if day > 1 { day - 2 } else { 6 });
+                let weekday =
+                    self.get(Field::Weekday).map_or(0, |day| if day > 1 { day - 2 } else { 6 });
                 (year, month, day) = civil(first_monday(year) + (week - 1) * 7 + weekday)?;
             }
             Some(week) => day_of_year = Some(week * 7 - 6),
             None => {}
         }
-        day = self.get(Field::WeekOfMonth).map(|week| week * 7 - 6).or(self.get(Field::Day)).unwrap_or(day);
+        day = self
+            .get(Field::WeekOfMonth)
+            .map(|week| week * 7 - 6)
+            .or(self.get(Field::Day))
+            .unwrap_or(day);
         month = self.get(Field::Month).unwrap_or(month);
         if let Some(day_of_year) = day_of_year.filter(|_| month <= 1 || day <= 1) {
             if year == 0 && self.get(Field::BeforeChrist).is_none() {
-                return Err(malformed("cannot calculate day of year without year information".to_owned()));
+                return Err(malformed(
+                    "cannot calculate day of year without year information".to_owned(),
+                ));
             } else if is_iso {
                 (year, month, day) = civil(first_monday(year) + day_of_year - 1)?;
             } else {
@@ -352,15 +374,19 @@ impl Reader<'_> {
         let seconds = self.get(Field::Second).unwrap_or(seconds % 60);
         if self.has_twelve_hours {
             if !(1..=12).contains(&hours) {
-                return Err(malformed(format!("hour \"{hours}\" is invalid for the 12-hour clock")));
+                return Err(malformed(format!(
+                    "hour \"{hours}\" is invalid for the 12-hour clock"
+                )));
             }
             hours = hours % 12 + 12 * given(Field::Afternoon);
         }
-        let (date, fraction) = (self.date()?, given(Field::Millisecond) * 1000 + given(Field::Microsecond));
+        let (date, fraction) =
+            (self.date()?, given(Field::Millisecond) * 1000 + given(Field::Microsecond));
         let (0..24, 0..60, 0..60, 0..SECOND) = (hours, minutes, seconds, fraction) else {
             return Err(self.out_of_range());
         };
-        let (zone_hours @ 0..16, zone_minutes @ 0..60) = (given(Field::ZoneHour), given(Field::ZoneMinute))
+        let (zone_hours @ 0..16, zone_minutes @ 0..60) =
+            (given(Field::ZoneHour), given(Field::ZoneMinute))
         else {
             return Err(SqlState::new("22009")
                 .error(format!("time zone displacement out of range: \"{}\"", self.text)));
@@ -368,9 +394,9 @@ impl Reader<'_> {
         Ok(Moment {
             date,
             time: hours * HOUR + minutes * MINUTE + seconds * SECOND + fraction,
-            zone: self
-                .zone_sign
-                .map(|sign| TimeZone::fixed((sign * (zone_hours * 3600 + zone_minutes * 60)) as i32)),
+            zone: self.zone_sign.map(|sign| {
+                TimeZone::fixed((sign * (zone_hours * 3600 + zone_minutes * 60)) as i32)
+            }),
             precision: self.precision.unwrap_or(6),
         })
     }

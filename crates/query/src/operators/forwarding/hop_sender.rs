@@ -1,6 +1,7 @@
 //! One task's part in one hop: sorting rows by the peer that takes them next, and sending them.
 //!
-//! While it travels, a row has one more column: how far it has to go, or for a broadcast how many tasks it must reach.
+//! While it travels, a row has one more column: how far it has to go, or for a broadcast how many
+//! tasks it must reach.
 
 use std::sync::Arc;
 
@@ -20,8 +21,8 @@ use crate::transport::{Address, Peers, Request, SequenceNumber, encode_compresse
 /// About how much is sent to each peer at once.
 const MESSAGE_BYTES: usize = 128 << 10;
 
-/// Every task of the system sends at the same time. With a message to each peer under way, they fill the network's
-/// queues for so long that heartbeats seem lost.
+/// Every task of the system sends at the same time. With a message to each peer under way, they
+/// fill the network's queues for so long that heartbeats seem lost.
 const BYTES_IN_FLIGHT: usize = 64 << 10;
 
 /// What a value counts as, if its width varies.
@@ -54,13 +55,23 @@ impl HopSender {
         self.send(pending, number, true).await
     }
 
-    async fn send(&self, pending: Vec<RecordBatch>, number: u64, last: bool) -> Result<(), Failure> {
+    async fn send(
+        &self,
+        pending: Vec<RecordBatch>,
+        number: u64,
+        last: bool,
+    ) -> Result<(), Failure> {
         let messages = self.sort(pending)?.into_iter().enumerate();
-        let messages: Vec<_> = messages.filter(|(_, batches)| last || !batches.is_empty()).collect();
-        // The sender is as far behind its nth peer as that is ahead, so each of a mailbox's senders has another n.
+        let messages: Vec<_> =
+            messages.filter(|(_, batches)| last || !batches.is_empty()).collect();
+        // The sender is as far behind its nth peer as that is ahead, so each of a mailbox's senders
+        // has another n.
         let post = |(sender, batches): (usize, Bytes)| async move {
-            let ((peer, address), sequence) = (self.peers[sender], SequenceNumber { sender, number, last });
-            self.network.call_with_resends(peer, &Request::Post { address, sequence, batches }).await
+            let ((peer, address), sequence) =
+                (self.peers[sender], SequenceNumber { sender, number, last });
+            self.network
+                .call_with_resends(peer, &Request::Post { address, sequence, batches })
+                .await
         };
         let bytes: usize = messages.iter().map(|(_, batches)| batches.len()).sum();
         let at_once = (messages.len() * BYTES_IN_FLIGHT / bytes.max(1)).max(1);
@@ -81,8 +92,8 @@ impl HopSender {
         };
         for (row, &to_go) in (0..).zip(rows.column(width).as_primitive::<UInt32Type>().values()) {
             if self.broadcasts {
-                let copies =
-                    (0..self.hop.peers).filter_map(|peer| Some((peer, self.hop.fan_out(to_go, peer)?)));
+                let copies = (0..self.hop.peers)
+                    .filter_map(|peer| Some((peer, self.hop.fan_out(to_go, peer)?)));
                 copies.for_each(|(peer, rest)| give(peer, row, rest));
             } else {
                 let (peer, rest) = self.hop.step(to_go);
@@ -93,7 +104,8 @@ impl HopSender {
             if chosen.is_empty() {
                 return Ok(Bytes::new());
             }
-            let (schema, mut columns, _) = take_record_batch(&rows, &UInt32Array::from(chosen))?.into_parts();
+            let (schema, mut columns, _) =
+                take_record_batch(&rows, &UInt32Array::from(chosen))?.into_parts();
             columns[width] = Arc::new(UInt32Array::from(rest));
             encode_compressed(&RecordBatch::try_new(schema, columns)?)
         };

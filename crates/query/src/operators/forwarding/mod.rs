@@ -33,8 +33,9 @@ use crate::pools::PriorityPool;
 use crate::transport::{Address, Count, FragmentId};
 use hop_sender::HopSender;
 
-/// The top of such a plan. It starts every exchange at once, since other tasks wait for this one's rows whether or not
-/// it comes to read theirs, and it ends only when they have all finished with this task.
+/// The top of such a plan. It starts every exchange at once, since other tasks wait for this one's
+/// rows whether or not it comes to read theirs, and it ends only when they have all finished with
+/// this task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ring {
     pub run: u64,
@@ -45,7 +46,8 @@ pub(crate) struct Ring {
     pub moved: BTreeMap<SliceId, WorkerId>,
     pub max_peers: u32,
     pub pool: PriorityPool,
-    /// If the gateway merges the tasks' rows, it may not read this one's for a long time, and would miss its failure.
+    /// If the gateway merges the tasks' rows, it may not read this one's for a long time, and would
+    /// miss its failure.
     pub is_merged: bool,
 }
 
@@ -64,7 +66,8 @@ struct Arrivals(Mutex<HashMap<FragmentId, Batches>>);
 impl Arrivals {
     /// `fragment`'s rows, after which whatever it never read of its own exchanges is discarded, so
     /// that their senders are not held back. Exchanges further down are left to their own readers,
-    /// which may not even have started: a join with an empty side ends without waiting for the other.
+    /// which may not even have started: a join with an empty side ends without waiting for the
+    /// other.
     fn discarding_after(self: Arc<Self>, rows: Batches, fragment: &Plan) -> Batches {
         let (mut own, mut unvisited) = (Vec::new(), vec![fragment]);
         while let Some(node) = unvisited.pop() {
@@ -83,7 +86,12 @@ type BackgroundWork = BoxFuture<'static, Result<(), Failure>>;
 impl Operation for Ring {
     const NAME: &str = "Ring";
 
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let (running, arrivals) = (provided::<RunningTask>(&context)?, Arc::<Arrivals>::default());
         let config = context.session_config().clone().with_extension(arrivals.clone());
         let context = running.caller.node.context(config);
@@ -101,8 +109,9 @@ impl Operation for Ring {
             rows = rows.and_then(move |batch| done.clone().map_ok(|()| batch).err_into()).boxed();
         }
         let rows = arrivals.discarding_after(rows, &inputs[0]);
-        let failure =
-            background.into_stream().filter_map(async |ended| ended.err().map(|failure| Err(failure.into())));
+        let failure = background
+            .into_stream()
+            .filter_map(async |ended| ended.err().map(|failure| Err(failure.into())));
         Ok(stream::select(rows, failure).boxed())
     }
 }
@@ -118,8 +127,9 @@ impl Ring {
     ) -> Result<Batches> {
         let running = Arc::new(provided::<RunningTask>(context)?.counting_as(exchange.fragment));
         let me = running.worker.id();
-        let mut join_ring =
-            |position, rows| self.join_ring(position, rows, exchange, (&running, context), background);
+        let mut join_ring = |position, rows| {
+            self.join_ring(position, rows, exchange, (&running, context), background)
+        };
         for (&absent, _) in self.stand_ins.iter().filter(|(_, stand_in)| **stand_in == me) {
             drop(join_ring(absent, stream::empty().boxed()));
         }
@@ -138,12 +148,16 @@ impl Ring {
     ) -> Batches {
         let positions = running.caller.node.council.map().layout.worker_count() as u32;
         for (nth, hop) in ring::hops(positions, self.max_peers).into_iter().enumerate() {
-            let address = Address { run: self.run, fragment: exchange.fragment, hop: nth, position };
+            let address =
+                Address { run: self.run, fragment: exchange.fragment, hop: nth, position };
             let memory = MemoryConsumer::new(Forwarded::NAME).register(context.memory_pool());
             let (opened, arriving) = running.mailboxes.open(address, hop.peers as usize, memory);
             let ahead = |peer| {
                 let owner = WorkerId((position + peer * hop.stride) % positions);
-                (*self.stand_ins.get(&owner).unwrap_or(&owner), Address { position: owner.0, ..address })
+                (
+                    *self.stand_ins.get(&owner).unwrap_or(&owner),
+                    Address { position: owner.0, ..address },
+                )
             };
             let hop_sender = HopSender {
                 network: running.caller.node.peers.clone(),
@@ -168,14 +182,17 @@ impl Ring {
         context: &TaskContext,
     ) -> Batches {
         let (ring, running, keys) = (self.clone(), running.clone(), exchange.keys.clone());
-        let context =
-            running.caller.node.context(context.session_config().clone().with_extension(running.clone()));
+        let context = running
+            .caller
+            .node
+            .context(context.session_config().clone().with_extension(running.clone()));
         let layout = running.caller.node.council.map().layout.clone();
         let (me, positions) = (running.worker.id(), layout.worker_count() as u32);
         let (input, width) = (node.children()[0].clone(), node.schema().fields().len());
         let to_go = Arc::new(Field::new("to_go", DataType::UInt32, false));
-        let schema =
-            Arc::new(Schema::new(node.schema().fields().iter().cloned().chain([to_go]).collect::<Vec<_>>()));
+        let schema = Arc::new(Schema::new(
+            node.schema().fields().iter().cloned().chain([to_go]).collect::<Vec<_>>(),
+        ));
         let label = move |batch: RecordBatch| {
             let to_go = match &keys {
                 None => UInt32Array::from_value(positions, batch.num_rows()),
@@ -185,14 +202,16 @@ impl Ring {
                         .map_err(Failure::internal)?
                         .into_iter()
                         .map(|it| layout.slice_for(it));
-                    let owner = |slice| *ring.moved.get(&slice).unwrap_or(&layout.slice(slice).primary);
+                    let owner =
+                        |slice| *ring.moved.get(&slice).unwrap_or(&layout.slice(slice).primary);
                     UInt32Array::from_iter_values(
                         slices.map(|slice| (owner(slice).0 + positions - me.0) % positions),
                     )
                 }
             };
             running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });
-            let columns = batch.columns()[..width].iter().cloned().chain([Arc::new(to_go) as ArrayRef]);
+            let columns =
+                batch.columns()[..width].iter().cloned().chain([Arc::new(to_go) as ArrayRef]);
             Ok(RecordBatch::try_new(schema.clone(), columns.collect())?)
         };
         let rows = async move {
@@ -206,9 +225,15 @@ impl Ring {
 impl Operation for Forwarded {
     const NAME: &str = "Forwarded";
 
-    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
         let arriving = provided::<Arrivals>(&context)?.0.lock().remove(&self.fragment);
-        let arriving = arriving.ok_or_else(|| internal_datafusion_err!("an exchange is read twice"))?;
+        let arriving =
+            arriving.ok_or_else(|| internal_datafusion_err!("an exchange is read twice"))?;
         let columns: Vec<_> = (0..schema.fields().len()).collect();
         Ok(arriving.map(move |batch| relabel(batch?.project(&columns)?, &schema)).boxed())
     }

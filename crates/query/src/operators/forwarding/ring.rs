@@ -1,10 +1,11 @@
 //! Who sends to whom, when rows are forwarded.
 //!
-//! Tasks sit on a ring. A row's distance to its task is written in some base, and each hop covers one digit, the
-//! highest first. With 3,200 tasks that is three hops in base 15, so a task sends to 45 others and not to 3,199.
+//! Tasks sit on a ring. A row's distance to its task is written in some base, and each hop covers
+//! one digit, the highest first. With 3,200 tasks that is three hops in base 15, so a task sends to
+//! 45 others and not to 3,199.
 
-/// One hop: every task sends to those that lie `0, stride, 2 × stride …` places ahead, `peers` in all, and so hears
-/// from as many.
+/// One hop: every task sends to those that lie `0, stride, 2 × stride …` places ahead, `peers` in
+/// all, and so hears from as many.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Hop {
     pub stride: u32,
@@ -26,7 +27,8 @@ impl Hop {
         (distance / self.stride, distance % self.stride)
     }
 
-    /// For a row that this task and the next `reach - 1` must get: how many tasks `peer`'s copy is for, if it gets one.
+    /// For a row that this task and the next `reach - 1` must get: how many tasks `peer`'s copy is
+    /// for, if it gets one.
     pub fn fan_out(self, reach: u32, peer: u32) -> Option<u32> {
         Some(reach.saturating_sub(peer * self.stride).min(self.stride)).filter(|&reach| reach > 0)
     }
@@ -38,7 +40,9 @@ mod tests {
 
     #[test]
     fn a_shuffled_row_arrives_and_a_broadcast_one_reaches_each_task_once() {
-        for (tasks, max_peers) in (1..70).map(|tasks| (tasks, 3)).chain([(400, 20), (3192, 20), (3200, 20)]) {
+        for (tasks, max_peers) in
+            (1..70).map(|tasks| (tasks, 3)).chain([(400, 20), (3192, 20), (3200, 20)])
+        {
             let hops = hops(tasks, max_peers);
             assert!(hops.iter().all(|hop| hop.peers <= max_peers));
             for distance in 0..tasks {
@@ -51,8 +55,9 @@ mod tests {
             }
             let copies = hops.iter().fold(vec![(0, tasks)], |copies, &hop| {
                 let send = |(at, reach)| {
-                    (0..hop.peers)
-                        .filter_map(move |peer| Some((at + peer * hop.stride, hop.fan_out(reach, peer)?)))
+                    (0..hop.peers).filter_map(move |peer| {
+                        Some((at + peer * hop.stride, hop.fan_out(reach, peer)?))
+                    })
                 };
                 copies.into_iter().flat_map(send).collect()
             });

@@ -1,7 +1,8 @@
 //! Aggregates and windows: nodes that need each group's rows in one place.
 //!
-//! If the groups already lie together nothing moves. Otherwise each task aggregates what it has, and the partial
-//! states meet at the gateway if they are few, and are shuffled among workers if they are many.
+//! If the groups already lie together nothing moves. Otherwise each task aggregates what it has,
+//! and the partial states meet at the gateway if they are few, and are shuffled among workers if
+//! they are many.
 
 use std::sync::Arc;
 
@@ -19,7 +20,8 @@ use crate::planner::merge_again;
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
 pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
 
-/// A wide system's exchange costs dozens of messages for each worker, so this many times more rows are gathered instead.
+/// A wide system's exchange costs dozens of messages for each worker, so this many times more rows
+/// are gathered instead.
 const WIDE_GATHER: f64 = 8.0;
 
 impl Distributor<'_> {
@@ -28,13 +30,16 @@ impl Distributor<'_> {
         if *aggregate.mode() != AggregateMode::Final {
             let input = self.place(below).await?;
             return match aggregate.mode() {
-                AggregateMode::Partial | AggregateMode::PartialReduce => self.partial(node, aggregate, input),
+                AggregateMode::Partial | AggregateMode::PartialReduce => {
+                    self.partial(node, aggregate, input)
+                }
                 _ => self.gather(input, None).under(node),
             };
         }
 
-        let partial =
-            below.downcast_ref::<AggregateExec>().filter(|partial| *partial.mode() == AggregateMode::Partial);
+        let partial = below
+            .downcast_ref::<AggregateExec>()
+            .filter(|partial| *partial.mode() == AggregateMode::Partial);
         let states = match partial.filter(|_| self.runs_on_workers(below)) {
             None => self.place(below).await?,
             Some(partial) => {
@@ -44,7 +49,10 @@ impl Distributor<'_> {
                 if !groups.is_single() && input.is_on_workers() {
                     input.place = Place::Workers(None);
                 }
-                if groups.is_single() && !groups.is_empty() && input.keeps_together(&groups.input_exprs()) {
+                if groups.is_single()
+                    && !groups.is_empty()
+                    && input.keeps_together(&groups.input_exprs())
+                {
                     self.context.expect_work(self.estimator.of(node).rows);
                     return input.under(&in_one_step(partial)?);
                 }
@@ -54,12 +62,14 @@ impl Distributor<'_> {
         let groups = aggregate.group_expr().input_exprs();
         let rows = self.estimator.of(below).rows;
         if self.context.is_wide() && states.is_on_workers() && !states.keeps_together(&groups) {
-            // Intermediate aggregators merge their groups' states, so the gateway gets each group once from each of them.
+            // Intermediate aggregators merge their groups' states, so the gateway gets each group
+            // once from each of them.
             let merges = merge_again(&states.plan, states.plan.clone())
                 .is_ok_and(|merged| merged.is::<AggregateExec>());
             let merges = merges && self.estimator.workers > self.context.tuning.max_direct_tasks;
             let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
-            if (if merges { rows.min(merged) } else { rows }) <= self.context.tuning.gather_rows * WIDE_GATHER
+            if (if merges { rows.min(merged) } else { rows })
+                <= self.context.tuning.gather_rows * WIDE_GATHER
             {
                 self.context.expect_work(rows);
                 return self.gather(states, None).under(node);
@@ -69,14 +79,16 @@ impl Distributor<'_> {
     }
 
     fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {
-        let groups = || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
+        let groups =
+            || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
         let mut placed = input.under(node)?;
         let is_cacheable = self.context.may_reuse
             && scanned_row_by_row(placed.plan.children()[0]).is_some()
             && nodes_of(&placed.plan).all(is_deterministic);
         if is_simple_partial(partial) && is_cacheable && groups() <= MAX_CACHED_GROUPS {
             let fingerprint = Codec::fingerprint(&placed.plan)?;
-            placed.plan = PerPart { fingerprint }.plan(node.schema(), vec![reduce(partial, placed.plan)?]);
+            placed.plan =
+                PerPart { fingerprint }.plan(node.schema(), vec![reduce(partial, placed.plan)?]);
         }
         Ok(placed)
     }
@@ -91,10 +103,13 @@ impl Distributor<'_> {
     fn bring_together(&self, placed: Placed, keys: &[Expression], rows: f64) -> Placed {
         self.context.expect_work(rows);
         // With no keys there is one group, and a row for it even from a task that has no input.
-        if matches!(placed.place, Place::Gateway) || (!keys.is_empty() && placed.keeps_together(keys)) {
+        if matches!(placed.place, Place::Gateway)
+            || (!keys.is_empty() && placed.keeps_together(keys))
+        {
             return placed;
         }
-        let keys: Vec<_> = keys.iter().filter(|key| is_hashable(key, &placed.plan)).cloned().collect();
+        let keys: Vec<_> =
+            keys.iter().filter(|key| is_hashable(key, &placed.plan)).cloned().collect();
         if keys.is_empty() || rows <= self.context.tuning.gather_rows {
             return self.gather(placed, None);
         }
@@ -104,9 +119,12 @@ impl Distributor<'_> {
 
 /// If the node computes windows, the expressions by which all of them are partitioned.
 pub(super) fn window_partition(node: &Plan) -> Option<Vec<Expression>> {
-    let windows = (node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
-        .or_else(|| node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr))?;
-    let shared = |key: &&Expression| windows.iter().all(|window| window.partition_by().contains(key));
+    let windows =
+        (node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr)).or_else(|| {
+            node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr)
+        })?;
+    let shared =
+        |key: &&Expression| windows.iter().all(|window| window.partition_by().contains(key));
     Some(windows.first()?.partition_by().iter().filter(shared).cloned().collect())
 }
 

@@ -11,7 +11,9 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
+use datafusion::arrow::compute::{
+    SortColumn, concat_batches, lexsort_to_indices, take_record_batch,
+};
 use datafusion::common::Result;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -38,7 +40,8 @@ const CACHED_ALLOWANCE: f64 = 4.0;
 /// A broadcast is abandoned if its rows turn out this many times as large as the planner allows.
 const MAX_OVERRUN: f64 = 4.0;
 
-/// The gateway alone gets through this many rows in less time than it takes to ask every worker of a wide system.
+/// The gateway alone gets through this many rows in less time than it takes to ask every worker of
+/// a wide system.
 const SMALL_TABLE_ROWS: f64 = 50e3;
 
 /// The operator that gives a broadcast's rows to a task, and those rows.
@@ -50,13 +53,18 @@ impl Distributor<'_> {
         if placed.is_on_workers() {
             return Ok(Some(placed.clone()));
         }
-        Ok(self.broadcast_from_gateway(placed, true).await?.map(|(broadcast_input, _)| broadcast_input))
+        Ok(self
+            .broadcast_from_gateway(placed, true)
+            .await?
+            .map(|(broadcast_input, _)| broadcast_input))
     }
 
     /// Whether to answer from the table cache alone. That is not worth it if every scan is
     /// restricted to some slices, since the query then contacts few workers anyway.
     pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
-        let Some(table_cache) = self.context.table_cache.as_deref().filter(|_| self.context.is_wide()) else {
+        let Some(table_cache) =
+            self.context.table_cache.as_deref().filter(|_| self.context.is_wide())
+        else {
             return false;
         };
         let (layout, scans) = (&self.context.layout, || nodes_of(plan).filter_map(Scan::of));
@@ -67,14 +75,19 @@ impl Distributor<'_> {
                 && whole < self.context.tuning.gateway_broadcast_bytes
                 && table_cache.is_unchanged(scan.table.id)
         };
-        let is_everywhere =
-            |scan: &Scan| layout.slices_for_filter(&scan.table, &scan.filter).len() == layout.slices().len();
+        let is_everywhere = |scan: &Scan| {
+            layout.slices_for_filter(&scan.table, &scan.filter).len() == layout.slices().len()
+        };
         scans().all(is_small) && scans().any(is_everywhere)
     }
 
     /// Replaces a scan by one of the table cache. The whole table is cached, so that it serves any
     /// later query.
-    pub(super) async fn scan_table_cache(&self, node: &Plan, scan: &Scan) -> Result<Option<Placed>> {
+    pub(super) async fn scan_table_cache(
+        &self,
+        node: &Plan,
+        scan: &Scan,
+    ) -> Result<Option<Placed>> {
         if !self.scans_table_cache {
             return Ok(None);
         }
@@ -84,7 +97,11 @@ impl Distributor<'_> {
         let cached_scan = |(broadcast_input, _): Fetched| {
             CachedScan(scan.clone()).plan(node.schema(), vec![broadcast_input.plan])
         };
-        Ok(self.broadcast_from_gateway(&placed, false).await?.map(cached_scan).map(Placed::at_gateway))
+        Ok(self
+            .broadcast_from_gateway(&placed, false)
+            .await?
+            .map(cached_scan)
+            .map(Placed::at_gateway))
     }
 
     /// Whether workers would keep these rows, so that broadcasting them again sends nothing.
@@ -112,8 +129,8 @@ impl Distributor<'_> {
 
     /// The one scan that these rows come from, if they may go into the table cache.
     pub(super) fn cacheable_scan<'p>(&self, placed: &'p Placed) -> Option<&'p Scan> {
-        let scan =
-            scanned_row_by_row(&placed.plan).filter(|_| nodes_of(&placed.plan).all(is_deterministic))?;
+        let scan = scanned_row_by_row(&placed.plan)
+            .filter(|_| nodes_of(&placed.plan).all(is_deterministic))?;
         self.context
             .table_cache
             .as_deref()
@@ -180,7 +197,8 @@ impl Distributor<'_> {
         // A join keeps what it has seen, and this plan may have to run again.
         let mut computing = self.executor.fetch(&reset_plan_states(source.clone())?).await?;
         while let Some(batch) = computing.try_next().await? {
-            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+            let sizes =
+                batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
             if bytes as f64 > self.gateway_broadcast_bytes(placed) * MAX_OVERRUN {
                 return Ok(None);
@@ -189,13 +207,22 @@ impl Distributor<'_> {
         }
         let rows = concat_batches(&source.schema(), &batches)?;
         let rows = compact(&if self.is_cached_by_workers(placed) { in_order(rows) } else { rows })?;
-        Ok(Some(Arc::new(BroadcastRows { broadcast: CachedBroadcast::new(encode_batches([&rows])?), rows })))
+        Ok(Some(Arc::new(BroadcastRows {
+            broadcast: CachedBroadcast::new(encode_batches([&rows])?),
+            rows,
+        })))
     }
 }
 
-/// In one order if they can be sorted, so that every gateway makes the same broadcast of the same rows.
+/// In one order if they can be sorted, so that every gateway makes the same broadcast of the same
+/// rows.
 fn in_order(rows: RecordBatch) -> RecordBatch {
-    let columns: Vec<_> =
-        rows.columns().iter().map(|values| SortColumn { values: values.clone(), options: None }).collect();
-    lexsort_to_indices(&columns, None).and_then(|order| take_record_batch(&rows, &order)).unwrap_or(rows)
+    let columns: Vec<_> = rows
+        .columns()
+        .iter()
+        .map(|values| SortColumn { values: values.clone(), options: None })
+        .collect();
+    lexsort_to_indices(&columns, None)
+        .and_then(|order| take_record_batch(&rows, &order))
+        .unwrap_or(rows)
 }

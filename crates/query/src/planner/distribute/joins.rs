@@ -80,11 +80,15 @@ impl Distributor<'_> {
                 return self.join_on_workers(node, &join, moved);
             }
         }
-        Ok(Placed::at_gateway(rebuild(node, sides.map(|side| self.gather(side, None).plan).into())?))
+        Ok(Placed::at_gateway(rebuild(
+            node,
+            sides.map(|side| self.gather(side, None).plan).into(),
+        )?))
     }
 
-    /// The side that the gateway can keep, if the other has been aggregated down to less than copies of it would be.
-    /// Other rows stay on their workers, since a wrong estimate of them could flood the gateway.
+    /// The side that the gateway can keep, if the other has been aggregated down to less than
+    /// copies of it would be. Other rows stay on their workers, since a wrong estimate of them
+    /// could flood the gateway.
     fn labels_at_gateway(
         &self,
         join: &Join,
@@ -116,13 +120,16 @@ impl Distributor<'_> {
         let Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.context.tuning;
         let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
         let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
-        if on_workers != [true, true] && (0..2).all(|side| !on_workers[side] || bytes[side] <= gather_bytes) {
+        if on_workers != [true, true]
+            && (0..2).all(|side| !on_workers[side] || bytes[side] <= gather_bytes)
+        {
             return Vec::new();
         }
         let mut costed = Vec::new();
         for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
             // Each task that gets a copy must also hash it or probe with it.
-            let copies = 2.0 * bytes[side] * self.context.tasks_for(sides[1 - side].rows, true) as f64;
+            let copies =
+                2.0 * bytes[side] * self.context.tasks_for(sides[1 - side].rows, true) as f64;
             if bytes[side] <= self.gateway_broadcast_bytes(&sides[side]) {
                 let copies = if self.is_cached_by_workers(&sides[side]) {
                     copies * CACHED_BROADCAST_COST
@@ -141,8 +148,9 @@ impl Distributor<'_> {
                 costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
             }
         }
-        let movable =
-            |side: usize| on_workers[side] || bytes[side] <= self.gateway_broadcast_bytes(&sides[side]);
+        let movable = |side: usize| {
+            on_workers[side] || bytes[side] <= self.gateway_broadcast_bytes(&sides[side])
+        };
         let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>| {
             if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
                 let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();
@@ -150,15 +158,20 @@ impl Distributor<'_> {
             }
         };
         let hashable = |nth: &usize| {
-            is_hashable(&join.on[*nth].0, join.sides[0]) && is_hashable(&join.on[*nth].1, join.sides[1])
+            is_hashable(&join.on[*nth].0, join.sides[0])
+                && is_hashable(&join.on[*nth].1, join.sides[1])
         };
         for (staying, side) in sides.iter().enumerate() {
             let columns = join.key_columns(staying);
             let equated = |part: &KeyPart| {
                 columns.iter().position(|key| key.is_some_and(|key| part.columns.contains(&key)))
             };
-            let keys = side.key().and_then(|key| key.0.iter().map(equated).collect::<Option<Vec<_>>>());
-            shuffle(vec![1 - staying], keys.filter(|keys| keys.iter().all(hashable)).unwrap_or_default());
+            let keys =
+                side.key().and_then(|key| key.0.iter().map(equated).collect::<Option<Vec<_>>>());
+            shuffle(
+                vec![1 - staying],
+                keys.filter(|keys| keys.iter().all(hashable)).unwrap_or_default(),
+            );
         }
         shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect());
         costed.sort_by(|(one, _), (other, _)| one.total_cmp(other));
@@ -181,10 +194,14 @@ impl Distributor<'_> {
                     return Ok(None);
                 };
                 let hash_join = node.downcast_ref::<HashJoinExec>();
-                let nulls_differ =
-                    hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
+                let nulls_differ = hash_join
+                    .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
                 let is_restricted = side == 0 && fetched.is_some();
-                if nulls_differ && !is_restricted && join.drops_unmatched(1 - side) && self.context.executes {
+                if nulls_differ
+                    && !is_restricted
+                    && join.drops_unmatched(1 - side)
+                    && self.context.executes
+                {
                     sides[1 - side].plan =
                         self.add_key_conditions(&sides[1 - side].plan, join, side, &rows)?;
                 }
@@ -194,15 +211,21 @@ impl Distributor<'_> {
                 sides[side] = broadcast_input;
             }
             Strategy::Broadcast(side) => {
-                sides[side] =
-                    self.exchange(sides[side].clone(), RowPartitioning::Broadcast, estimates[side].rows);
+                sides[side] = self.exchange(
+                    sides[side].clone(),
+                    RowPartitioning::Broadcast,
+                    estimates[side].rows,
+                );
             }
             Strategy::Shuffle { sides: moving, keys } => {
                 for side in moving {
-                    let Some(on_workers) = self.move_to_workers(&sides[side]).await? else { return Ok(None) };
+                    let Some(on_workers) = self.move_to_workers(&sides[side]).await? else {
+                        return Ok(None);
+                    };
                     let all: Vec<_> = join.keys(side).collect();
-                    let partitioning =
-                        RowPartitioning::Shuffle(keys.iter().map(|&nth| all[nth].clone()).collect());
+                    let partitioning = RowPartitioning::Shuffle(
+                        keys.iter().map(|&nth| all[nth].clone()).collect(),
+                    );
                     sides[side] = self.exchange(on_workers, partitioning, estimates[side].rows);
                 }
             }
@@ -237,12 +260,20 @@ impl Distributor<'_> {
 
 /// Whether rows that match are sure to have one bucket.
 fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
-    let (Some(Key(left)), Some(Key(right))) = (sides[0].key(), sides[1].key()) else { return false };
-    let pairs: Vec<_> =
-        join.key_columns(0).into_iter().zip(join.key_columns(1)).filter_map(|(l, r)| l.zip(r)).collect();
+    let (Some(Key(left)), Some(Key(right))) = (sides[0].key(), sides[1].key()) else {
+        return false;
+    };
+    let pairs: Vec<_> = join
+        .key_columns(0)
+        .into_iter()
+        .zip(join.key_columns(1))
+        .filter_map(|(l, r)| l.zip(r))
+        .collect();
     let equal = |(left, right): (&KeyPart, &KeyPart)| {
         (left.constant.is_some() && left.constant == right.constant)
-            || pairs.iter().any(|(one, other)| left.columns.contains(one) && right.columns.contains(other))
+            || pairs
+                .iter()
+                .any(|(one, other)| left.columns.contains(one) && right.columns.contains(other))
     };
     !join.null_aware && left.len() == right.len() && left.iter().zip(right).all(equal)
 }
@@ -250,34 +281,54 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
 fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
     // A side that is padded with nulls no longer holds the values that placed its rows.
     let intact = (0..2).filter(|&side| !join.preserves(1 - side));
-    let mut key = intact.filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?))).reduce(
-        |mut key, other| {
-            key.0.iter_mut().zip(other.0).for_each(|(part, other)| part.columns.extend(other.columns));
+    let mut key = intact
+        .filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?)))
+        .reduce(|mut key, other| {
+            key.0
+                .iter_mut()
+                .zip(other.0)
+                .for_each(|(part, other)| part.columns.extend(other.columns));
             key
-        },
-    );
+        });
     if let Some(key) = key.as_mut().filter(|_| have_met(join, &sides)) {
         for side in (0..2).filter(|&side| join.preserves(1 - side)) {
             let padded = sides[side].key().into_iter().flat_map(|key| key.through(node, side).0);
-            key.0.iter_mut().zip(padded).for_each(|(part, padded)| part.or_null.extend(padded.columns));
+            key.0
+                .iter_mut()
+                .zip(padded)
+                .for_each(|(part, padded)| part.or_null.extend(padded.columns));
         }
     }
     let rows = sides[0].rows + sides[1].rows;
-    Ok(Placed { plan: rebuild(node, sides.map(|side| side.plan).into())?, place: Place::Workers(key), rows })
+    Ok(Placed {
+        plan: rebuild(node, sides.map(|side| side.plan).into())?,
+        place: Place::Workers(key),
+        rows,
+    })
 }
 
-/// A side's key in terms of the join's columns, with those of the other side that an inner join makes equal to it.
+/// A side's key in terms of the join's columns, with those of the other side that an inner join
+/// makes equal to it.
 fn with_equals(node: &Plan, join: &Join, side: usize, key: &Key) -> Key {
     let mut carried = key.through(node, side);
     if join.kind == JoinType::Inner {
-        let pairs: Vec<_> = join.key_columns(side).into_iter().zip(join.key_columns(1 - side)).collect();
+        let pairs: Vec<_> =
+            join.key_columns(side).into_iter().zip(join.key_columns(1 - side)).collect();
         let equals = |part: &KeyPart| {
-            let equated =
-                pairs.iter().filter(|(ours, _)| ours.is_some_and(|ours| part.columns.contains(&ours)));
-            KeyPart { columns: equated.filter_map(|(_, theirs)| *theirs).collect(), ..KeyPart::default() }
+            let equated = pairs
+                .iter()
+                .filter(|(ours, _)| ours.is_some_and(|ours| part.columns.contains(&ours)));
+            KeyPart {
+                columns: equated.filter_map(|(_, theirs)| *theirs).collect(),
+                ..KeyPart::default()
+            }
         };
         let others = Key(key.0.iter().map(equals).collect()).through(node, 1 - side);
-        carried.0.iter_mut().zip(others.0).for_each(|(part, other)| part.columns.extend(other.columns));
+        carried
+            .0
+            .iter_mut()
+            .zip(others.0)
+            .for_each(|(part, other)| part.columns.extend(other.columns));
     }
     carried
 }

@@ -1,11 +1,11 @@
 //! Where each node of a plan runs.
 //!
-//! Going up from the scans, rows stay on their workers for as long as that is known to be right, and move only
-//! when a node needs rows that lie apart to be together. A node that this module does not know runs at the
-//! gateway over all of its input, which is always right.
+//! Going up from the scans, rows stay on their workers for as long as that is known to be right,
+//! and move only when a node needs rows that lie apart to be together. A node that this module does
+//! not know runs at the gateway over all of its input, which is always right.
 //!
-//! One rule makes the rest simple: within a fragment, every hashed row is in the task that owns its *bucket*. That
-//! holds for stored rows and for shuffled ones, since both use the storage hash.
+//! One rule makes the rest simple: within a fragment, every hashed row is in the task that owns its
+//! *bucket*. That holds for stored rows and for shuffled ones, since both use the storage hash.
 
 mod aggregates;
 mod gateway_broadcasts;
@@ -35,8 +35,8 @@ use futures::future::BoxFuture;
 use super::lineage::{Join, column_of};
 use super::{Estimator, Executor, PlanContext};
 use crate::operators::{
-    Barrier, Concat, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan, Operation, Plan,
-    RowPartitioning, RuntimeFilter, Scan, Sink, with_inputs,
+    Barrier, Concat, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan,
+    Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, with_inputs,
 };
 use placement::{Key, Place, Placed, is_hashable};
 
@@ -51,8 +51,14 @@ pub(crate) async fn distribute(
     executor: &dyn Executor,
 ) -> Result<Plan> {
     let writes = sink.is_some();
-    let mut distributor =
-        Distributor { estimator, context, executor, ordered: !writes, writes, scans_table_cache: false };
+    let mut distributor = Distributor {
+        estimator,
+        context,
+        executor,
+        ordered: !writes,
+        writes,
+        scans_table_cache: false,
+    };
     distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
@@ -73,8 +79,14 @@ pub(super) async fn distribute_in_place(
     context: &PlanContext,
     executor: &dyn Executor,
 ) -> Result<(Plan, bool)> {
-    let mut distributor =
-        Distributor { estimator, context, executor, ordered: true, writes: false, scans_table_cache: false };
+    let mut distributor = Distributor {
+        estimator,
+        context,
+        executor,
+        ordered: true,
+        writes: false,
+        scans_table_cache: false,
+    };
     distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
     let mut placed = distributor.place(plan).await?;
     let is_on_workers = placed.is_on_workers();
@@ -106,7 +118,10 @@ impl Distributor<'_> {
                 return self.place(node.children()[0]).await;
             }
             if let Some(scan) = Scan::of(node) {
-                return Ok(self.scan_table_cache(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
+                return Ok(self
+                    .scan_table_cache(node, scan)
+                    .await?
+                    .unwrap_or_else(|| self.scan(node, scan)));
             }
             if MaterializedScan::of(node).is_some_and(|scan| scan.slices().next().is_some()) {
                 let rows = self.estimator.of(node).rows;
@@ -146,18 +161,23 @@ impl Distributor<'_> {
         Distributor { ordered: true, ..*self }
     }
 
-    /// In a wide system, shuffles many rows to the workers that will store them. Otherwise each task would write a few
-    /// rows to every slice.
+    /// In a wide system, shuffles many rows to the workers that will store them. Otherwise each
+    /// task would write a few rows to every slice.
     fn bring_to_slices(&self, placed: Placed, sink: &Sink, rows: f64) -> Placed {
         let table = &sink.grant.table;
         let column = |&position: &usize| {
             let column = sink.outputs.first()?.column_for(table, position)?;
-            let agreed = sink.outputs.iter().all(|output| output.column_for(table, position) == Some(column));
-            Some(column_of(&placed.plan, column)).filter(|key| agreed && is_hashable(key, &placed.plan))
+            let agreed = sink
+                .outputs
+                .iter()
+                .all(|output| output.column_for(table, position) == Some(column));
+            Some(column_of(&placed.plan, column))
+                .filter(|key| agreed && is_hashable(key, &placed.plan))
         };
         let keys = table.distribution.iter().map(column).collect::<Option<Vec<_>>>();
-        let pays =
-            self.context.is_wide() && placed.is_on_workers() && rows > self.context.tuning.rows_per_task;
+        let pays = self.context.is_wide()
+            && placed.is_on_workers()
+            && rows > self.context.tuning.rows_per_task;
         match keys.filter(|keys| pays && !keys.is_empty()) {
             Some(keys) => self.exchange(placed, RowPartitioning::Shuffle(keys), rows),
             None => placed,
@@ -179,7 +199,8 @@ impl Distributor<'_> {
     }
 
     fn is_large(&self, scan: &Plan) -> bool {
-        self.estimator.of(scan).rows >= self.context.tuning.large_scan_rows * self.estimator.workers as f64
+        self.estimator.of(scan).rows
+            >= self.context.tuning.large_scan_rows * self.estimator.workers as f64
     }
 
     /// Each task sorts, or keeps its top rows, and the gateway merges.
@@ -188,7 +209,11 @@ impl Distributor<'_> {
             return self.place(sort.input()).await;
         }
         let sorted = self.ordering().place(sort.input()).await?.under(node)?;
-        self.context.expect_work(if sort.fetch().is_none() { self.estimator.of(node).rows } else { 0.0 });
+        self.context.expect_work(if sort.fetch().is_none() {
+            self.estimator.of(node).rows
+        } else {
+            0.0
+        });
         let mut merged = self.gather(sorted, Some(sort.expr().clone()));
         if let Some(fetch) = sort.fetch() {
             merged.plan = Arc::new(GlobalLimitExec::new(merged.plan, 0, Some(fetch)));
@@ -199,7 +224,8 @@ impl Distributor<'_> {
     async fn limit(&self, node: &Plan, limit: &GlobalLimitExec) -> Result<Placed> {
         let mut input = self.place(limit.input()).await?;
         if let (Place::Workers(_), Some(fetch)) = (&input.place, limit.fetch()) {
-            input.plan = Arc::new(LocalLimitExec::new(input.plan, limit.skip().saturating_add(fetch)));
+            input.plan =
+                Arc::new(LocalLimitExec::new(input.plan, limit.skip().saturating_add(fetch)));
         }
         self.gather(input, None).under(node)
     }
@@ -216,7 +242,8 @@ impl Distributor<'_> {
             }
             if on_workers.len() == branches.len() {
                 let rows = on_workers.iter().map(|branch| branch.rows).sum();
-                let plan = with_inputs(node, on_workers.into_iter().map(|branch| branch.plan).collect())?;
+                let plan =
+                    with_inputs(node, on_workers.into_iter().map(|branch| branch.plan).collect())?;
                 return Ok(Placed { plan, place: Place::Workers(None), rows });
             }
         }
@@ -224,12 +251,15 @@ impl Distributor<'_> {
         Ok(Placed::at_gateway(with_inputs(node, branches)?))
     }
 
-    /// Whether workers know every function that the node calls. Those of a session are known only at its gateway.
+    /// Whether workers know every function that the node calls. Those of a session are known only
+    /// at its gateway.
     fn runs_on_workers(&self, node: &Plan) -> bool {
         let known = self.context.node.state().scalar_functions();
         let is_unknown = |expression: &Expression| {
             let call = expression.downcast_ref::<ScalarFunctionExpr>();
-            Ok(call.is_some_and(|call| known.get(call.name()).is_none_or(|known| **known != *call.fun())))
+            Ok(call.is_some_and(|call| {
+                known.get(call.name()).is_none_or(|known| **known != *call.fun())
+            }))
         };
         let stop_at_unknown = &mut |expression: &Expression| {
             Ok(if expression.exists(is_unknown)? {
@@ -275,14 +305,19 @@ fn rebuild(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     let mut sorted = Vec::new();
     for (input, required) in node.children().into_iter().zip(node.required_input_ordering()) {
         sorted.push(match required.map(|required| required.into_single()) {
-            Some(order) if !input.equivalence_properties().ordering_satisfy_requirement(order.clone())? => {
+            Some(order)
+                if !input
+                    .equivalence_properties()
+                    .ordering_satisfy_requirement(order.clone())? =>
+            {
                 Arc::new(SortExec::new(order.into(), input.clone()))
             }
             _ => input.clone(),
         });
     }
     let node = with_inputs(&node, sorted)?;
-    // These can make rows for ever without reading any, and must still give up their thread now and then.
+    // These can make rows for ever without reading any, and must still give up their thread now and
+    // then.
     let is_ours = Scan::of(&node).is_some() || node.is::<WorkTableExec>();
     let productive = Join::of(&node).is_some() || (node.children().is_empty() && !is_ours);
     Ok(if productive { Arc::new(CooperativeExec::new(node)) } else { node })

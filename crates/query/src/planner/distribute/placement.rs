@@ -66,10 +66,11 @@ impl Placed {
         !self.is_on_workers() || self.key().is_some_and(|key| key.0.iter().all(is_fixed))
     }
 
-    /// Whether each row, written as these outputs say, is sure to go to a slice of the task that has it. A key is
-    /// never written as null.
+    /// Whether each row, written as these outputs say, is sure to go to a slice of the task that
+    /// has it. A key is never written as null.
     pub fn writes_in_place(&self, table: &TableShape, outputs: &[Output]) -> bool {
-        let Some(Key(parts)) = self.key().filter(|key| key.0.len() == table.distribution.len()) else {
+        let Some(Key(parts)) = self.key().filter(|key| key.0.len() == table.distribution.len())
+        else {
             return false;
         };
         outputs.iter().all(|output| {
@@ -99,7 +100,8 @@ impl KeyPart {
             let is_held = |column| self.columns.contains(&column) || self.or_null.contains(&column);
             return as_column(expression, input).is_some_and(is_held);
         };
-        let mut results = case.when_then_expr().iter().map(|(_, then)| then).chain(case.else_expr());
+        let mut results =
+            case.when_then_expr().iter().map(|(_, then)| then).chain(case.else_expr());
         results.all(|result| self.is_given_or_null_by(result, input))
     }
 }
@@ -107,40 +109,47 @@ impl KeyPart {
 impl Key {
     pub fn stored(scan: &Scan) -> Option<Key> {
         let part = |&position: &usize| {
-            let constant = scan.filter.conditions.iter().find_map(|condition| match &condition.test {
-                Test::OneOf(values)
-                    if condition.column == scan.table.columns[position].id && values.len() == 1 =>
-                {
-                    values.first().cloned()
-                }
-                _ => None,
-            });
-            let columns = (0..scan.projection.len()).filter(|&column| scan.projection[column] == position);
+            let constant =
+                scan.filter.conditions.iter().find_map(|condition| match &condition.test {
+                    Test::OneOf(values)
+                        if condition.column == scan.table.columns[position].id
+                            && values.len() == 1 =>
+                    {
+                        values.first().cloned()
+                    }
+                    _ => None,
+                });
+            let columns =
+                (0..scan.projection.len()).filter(|&column| scan.projection[column] == position);
             KeyPart { columns: columns.collect(), constant, or_null: Vec::new() }
         };
-        Some(Key(scan.table.distribution.iter().map(part).collect())).filter(|key| !key.0.is_empty())
+        Some(Key(scan.table.distribution.iter().map(part).collect()))
+            .filter(|key| !key.0.is_empty())
     }
 
     pub fn shuffled(keys: &[Expression], input: &Plan) -> Key {
-        let part =
-            |key| KeyPart { columns: as_column(key, input).into_iter().collect(), ..KeyPart::default() };
+        let part = |key| KeyPart {
+            columns: as_column(key, input).into_iter().collect(),
+            ..KeyPart::default()
+        };
         Key(keys.iter().map(part).collect())
     }
 
     /// This key of one of `node`'s inputs, in terms of `node`'s own columns.
     pub fn through(&self, node: &Plan, input: usize) -> Key {
-        let origins: Vec<_> = (0..node.schema().fields().len()).map(|column| origin(node, column)).collect();
+        let origins: Vec<_> =
+            (0..node.schema().fields().len()).map(|column| origin(node, column)).collect();
         let carry = |part: &KeyPart| {
             let holds = |column: &usize| {
-                origins[*column].is_some_and(|(from, held)| from == input && part.columns.contains(&held))
+                origins[*column]
+                    .is_some_and(|(from, held)| from == input && part.columns.contains(&held))
             };
             let holds_or_null = |column: &usize| match node.downcast_ref::<ProjectionExec>() {
                 Some(projection) => {
                     part.is_given_or_null_by(&projection.expr()[*column].expr, projection.input())
                 }
-                None => {
-                    origins[*column].is_some_and(|(from, held)| from == input && part.or_null.contains(&held))
-                }
+                None => origins[*column]
+                    .is_some_and(|(from, held)| from == input && part.or_null.contains(&held)),
             };
             KeyPart {
                 columns: (0..origins.len()).filter(holds).collect(),

@@ -33,8 +33,8 @@ use super::aggregates::MAX_CACHED_GROUPS;
 use super::gateway_broadcasts::Fetched;
 use super::placement::Placed;
 use crate::operators::{
-    Barrier, CollectKeys, Concat, Exchange, GatewayBroadcast, KeyFilter, KeySet, Keys, Operation, Plan,
-    RuntimeFilter, Scan, nodes_of, with_inputs,
+    Barrier, CollectKeys, Concat, Exchange, GatewayBroadcast, KeyFilter, KeySet, Keys, Operation,
+    Plan, RuntimeFilter, Scan, nodes_of, with_inputs,
 };
 use crate::planner::join_order;
 use crate::planner::lineage::{Join, column_of, is_deterministic, origin};
@@ -64,8 +64,9 @@ fn filter_keys(node: &Plan, join: &Join) -> Vec<(usize, usize)> {
     if !nulls_differ(node) || !join.drops_unmatched(1) {
         return Vec::new();
     }
-    let fits =
-        |side: usize, column: usize| KeySet::can_hold(join.sides[side].schema().field(column).data_type());
+    let fits = |side: usize, column: usize| {
+        KeySet::can_hold(join.sides[side].schema().field(column).data_type())
+    };
     equated(join, 0).filter(|&(left, right)| fits(0, left) && fits(1, right)).collect()
 }
 
@@ -83,7 +84,8 @@ fn equated(join: &Join, side: usize) -> impl Iterator<Item = (usize, usize)> + u
 }
 
 impl Distributor<'_> {
-    /// Finds the keys of `left`, the join's left side as placed, if that promises to save more than it costs.
+    /// Finds the keys of `left`, the join's left side as placed, if that promises to save more than
+    /// it costs.
     pub(super) async fn prefetch_keys(
         &self,
         node: &Plan,
@@ -91,17 +93,22 @@ impl Distributor<'_> {
         left: &Placed,
     ) -> Result<Option<Prefetched>> {
         let wanted = self.candidate_keys(node, join, left);
-        let Some(best) =
-            wanted.first().filter(|best| best.share <= self.context.tuning.passing && self.context.executes)
+        let Some(best) = wanted
+            .first()
+            .filter(|best| best.share <= self.context.tuning.passing && self.context.executes)
         else {
             return Ok(None);
         };
         let [small, large] = join.sides;
         let is_cheap = |plan: &Plan| {
-            is_repeatable(plan) && self.rows_scanned(plan) <= best.scanned * self.context.tuning.read_twice
+            is_repeatable(plan)
+                && self.rows_scanned(plan) <= best.scanned * self.context.tuning.read_twice
         };
-        if is_cheap(small) && self.estimator.of(small).bytes(&small.schema()) <= self.inline_bytes() {
-            let Some(fetched) = self.broadcast_from_gateway(left, false).await? else { return Ok(None) };
+        if is_cheap(small) && self.estimator.of(small).bytes(&small.schema()) <= self.inline_bytes()
+        {
+            let Some(fetched) = self.broadcast_from_gateway(left, false).await? else {
+                return Ok(None);
+            };
             return self.filter_by_rows(node, join, &wanted, fetched).map(Some);
         }
         let (source, column) = self.source_of_keys(small, best.ours);
@@ -112,15 +119,20 @@ impl Distributor<'_> {
             )?))
         };
         let keys = only_key(&source)?;
-        if !is_cheap(&source) || self.estimator.of(&keys).bytes(&keys.schema()) > self.inline_bytes() {
+        if !is_cheap(&source)
+            || self.estimator.of(&keys).bytes(&keys.schema()) > self.inline_bytes()
+        {
             return Ok(None);
         }
-        let mut placed = if Arc::ptr_eq(&source, small) { left.clone() } else { self.place(&source).await? };
+        let mut placed =
+            if Arc::ptr_eq(&source, small) { left.clone() } else { self.place(&source).await? };
         if nodes_of(&placed.plan).any(|node| Exchange::of(node).is_some()) {
             return Ok(None);
         }
         placed.plan = only_key(&placed.plan)?;
-        let Some(fetched) = self.broadcast_from_gateway(&placed, false).await? else { return Ok(None) };
+        let Some(fetched) = self.broadcast_from_gateway(&placed, false).await? else {
+            return Ok(None);
+        };
         let key_filter = self.key_filter(&fetched, 0, large, best.theirs);
         if key_filter.share > self.context.tuning.passing {
             return Ok(None);
@@ -134,10 +146,14 @@ impl Distributor<'_> {
         let is_one_table = nodes_of(join.sides[1]).filter_map(Scan::of).count() == 1;
         let wanted = |(ours, theirs): (usize, usize)| {
             let meets_left = |(scan, column): &(Plan, usize)| {
-                Scan::of(scan).is_some_and(|scan| scan.table.distribution == [scan.projection[*column]])
+                Scan::of(scan)
+                    .is_some_and(|scan| scan.table.distribution == [scan.projection[*column]])
                     && (is_one_table || left.keeps_together(&[column_of(&left.plan, ours)]))
             };
-            let scans = self.large_scans(join.sides[1], theirs).into_iter().filter(|scan| !meets_left(scan));
+            let scans = self
+                .large_scans(join.sides[1], theirs)
+                .into_iter()
+                .filter(|scan| !meets_left(scan));
             let scanned = scans.map(|(scan, _)| self.estimator.of(&scan).rows).reduce(f64::max)?;
             let share = self.count_of(join.sides[0], ours)
                 / self.estimator.of(join.sides[1]).domains[theirs].distinct;
@@ -161,8 +177,10 @@ impl Distributor<'_> {
         let mut right = self.add_key_conditions(join.sides[1], join, 0, rows)?;
         for key in wanted {
             let mut key_filter = self.key_filter(&fetched, key.ours, &right, key.theirs);
-            let count = if let Keys::Given(set) = &key_filter.keys { set.exact_count() } else { None };
-            if count.is_some_and(|count| only_tests_existence(node, join, count == rows.num_rows())) {
+            let count =
+                if let Keys::Given(set) = &key_filter.keys { set.exact_count() } else { None };
+            if count.is_some_and(|count| only_tests_existence(node, join, count == rows.num_rows()))
+            {
                 let right = join_order::rewrite(&self.push(&right, key_filter)?, self.estimator)?;
                 return columns_of_right(node, right).map(Prefetched::JoinEliminated);
             } else if key_filter.share <= self.context.tuning.passing {
@@ -189,7 +207,8 @@ impl Distributor<'_> {
         KeyFilter { column, keys: Keys::Given(set), share, source }
     }
 
-    /// The part of `plan` with the least to read that has all of a column's values, and not many more.
+    /// The part of `plan` with the least to read that has all of a column's values, and not many
+    /// more.
     fn source_of_keys(&self, plan: &Plan, column: usize) -> (Plan, usize) {
         let most = self.count_of(plan, column) * MAX_SPARE_KEYS;
         let (mut best, mut unvisited) = ((plan.clone(), column), vec![(plan.clone(), column)]);
@@ -203,11 +222,14 @@ impl Distributor<'_> {
             }
             let mut routes = self.routes(&node, column);
             // Other joins keep values that their other side lacks.
-            if Join::of(&node).is_some_and(|join| !join.drops_unmatched(0) || !join.drops_unmatched(1)) {
+            if Join::of(&node)
+                .is_some_and(|join| !join.drops_unmatched(0) || !join.drops_unmatched(1))
+            {
                 routes.truncate(1);
             }
-            unvisited
-                .extend(routes.into_iter().map(|(input, column)| (node.children()[input].clone(), column)));
+            unvisited.extend(
+                routes.into_iter().map(|(input, column)| (node.children()[input].clone(), column)),
+            );
         }
         best
     }
@@ -219,31 +241,44 @@ impl Distributor<'_> {
     }
 
     fn rows_scanned(&self, plan: &Plan) -> f64 {
-        nodes_of(plan).filter(|node| Scan::of(node).is_some()).map(|scan| self.estimator.of(scan).rows).sum()
+        nodes_of(plan)
+            .filter(|node| Scan::of(node).is_some())
+            .map(|scan| self.estimator.of(scan).rows)
+            .sum()
     }
 
     /// Adds local filters: each task of the join filters its own scans by the keys that it has
     /// hashed.
-    pub(super) fn add_local_filters(&self, node: &Plan, join: &Join, sides: &mut [Placed; 2]) -> Result<()> {
+    pub(super) fn add_local_filters(
+        &self,
+        node: &Plan,
+        join: &Join,
+        sides: &mut [Placed; 2],
+    ) -> Result<()> {
         let mut collected_keys = Vec::new();
         for (ours, theirs) in filter_keys(node, join) {
             if !self.large_scans(&sides[1].plan, theirs).is_empty() {
                 let id = self.context.next_fragment();
-                let key_filter =
-                    KeyFilter { column: theirs, keys: Keys::Collected(id), share: 1.0, source: None };
+                let key_filter = KeyFilter {
+                    column: theirs,
+                    keys: Keys::Collected(id),
+                    share: 1.0,
+                    source: None,
+                };
                 sides[1].plan = self.push(&sides[1].plan, key_filter)?;
                 collected_keys.push((id, ours));
             }
         }
         if !collected_keys.is_empty() {
-            sides[0].plan =
-                CollectKeys(collected_keys).in_place_of(&sides[0].plan, vec![sides[0].plan.clone()]);
+            sides[0].plan = CollectKeys(collected_keys)
+                .in_place_of(&sides[0].plan, vec![sides[0].plan.clone()]);
         }
         Ok(())
     }
 
-    /// The inputs, with their columns, from which dropping the rows with some value drops from `plan` exactly those with
-    /// that value in `column`. The first is where the column comes from, and any other is only joined to that.
+    /// The inputs, with their columns, from which dropping the rows with some value drops from
+    /// `plan` exactly those with that value in `column`. The first is where the column comes from,
+    /// and any other is only joined to that.
     fn routes(&self, plan: &Plan, column: usize) -> Vec<(usize, usize)> {
         let Some((input, below)) = origin(plan, column).filter(|_| plan.fetch().is_none()) else {
             return Vec::new();
@@ -252,7 +287,8 @@ impl Distributor<'_> {
             if join.null_aware || join.preserves(1 - input) {
                 return Vec::new();
             }
-            let equals = equated(&join, input).filter(|&(ours, _)| ours == below && nulls_differ(plan));
+            let equals =
+                equated(&join, input).filter(|&(ours, _)| ours == below && nulls_differ(plan));
             return [(input, below)]
                 .into_iter()
                 .chain(equals.take(1).map(|(_, theirs)| (1 - input, theirs)))
@@ -274,14 +310,18 @@ impl Distributor<'_> {
         Vec::from_iter(passes.then_some((input, below)))
     }
 
-    /// The scans, with their columns, that a key filter on `column` would reach, if they are large and have none there yet.
+    /// The scans, with their columns, that a key filter on `column` would reach, if they are large
+    /// and have none there yet.
     fn large_scans(&self, plan: &Plan, column: usize) -> Vec<(Plan, usize)> {
         if Scan::of(plan).is_some() {
             return Vec::from_iter(self.is_large(plan).then(|| (plan.clone(), column)));
         }
-        let is_given =
-            |key_filter: &KeyFilter| key_filter.column == column && matches!(key_filter.keys, Keys::Given(_));
-        if RuntimeFilter::of(plan).is_some_and(|runtime_filter| runtime_filter.0.iter().any(is_given)) {
+        let is_given = |key_filter: &KeyFilter| {
+            key_filter.column == column && matches!(key_filter.keys, Keys::Given(_))
+        };
+        if RuntimeFilter::of(plan)
+            .is_some_and(|runtime_filter| runtime_filter.0.iter().any(is_given))
+        {
             return Vec::new();
         }
         let inputs = plan.children();
@@ -302,17 +342,21 @@ impl Distributor<'_> {
     fn push(&self, plan: &Plan, mut key_filter: KeyFilter) -> Result<Plan> {
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
         let mut branches = self.branches(plan, key_filter.column);
-        branches
-            .retain(|&(input, column)| KeySet::can_hold(inputs[input].schema().field(column).data_type()));
+        branches.retain(|&(input, column)| {
+            KeySet::can_hold(inputs[input].schema().field(column).data_type())
+        });
         let is_complete = Concat::of(plan).is_none() || branches.len() == inputs.len();
         if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
-            return Ok(RuntimeFilter([&key_filters[..], &[key_filter]].concat()).in_place_of(plan, inputs));
+            return Ok(
+                RuntimeFilter([&key_filters[..], &[key_filter]].concat()).in_place_of(plan, inputs)
+            );
         } else if branches.is_empty() || !is_complete {
             return Ok(RuntimeFilter(vec![key_filter]).in_place_of(plan, vec![plan.clone()]));
         }
         let own_side = origin(plan, key_filter.column).map(|(input, _)| input);
         for (input, column) in branches {
-            if own_side.is_none_or(|own| own == input) || !self.large_scans(&inputs[input], column).is_empty()
+            if own_side.is_none_or(|own| own == input)
+                || !self.large_scans(&inputs[input], column).is_empty()
             {
                 let source = key_filter.source.take();
                 inputs[input] =
@@ -351,5 +395,8 @@ fn columns_of_right(join: &Plan, right: Plan) -> Result<Plan> {
         let (_, below) = origin(join, position).expect("all are columns of the right side");
         (column_of(&right, below), field.name().clone())
     };
-    Ok(Arc::new(ProjectionExec::try_new(schema.fields().iter().enumerate().map(column), right.clone())?))
+    Ok(Arc::new(ProjectionExec::try_new(
+        schema.fields().iter().enumerate().map(column),
+        right.clone(),
+    )?))
 }

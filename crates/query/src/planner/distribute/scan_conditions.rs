@@ -1,5 +1,6 @@
-//! Once one side of a join has been computed, the other need only read rows that have one of its keys. That
-//! becomes a condition on the scan, which then skips segments, and perhaps whole workers.
+//! Once one side of a join has been computed, the other need only read rows that have one of its
+//! keys. That becomes a condition on the scan, which then skips segments, and perhaps whole
+//! workers.
 
 use std::ops::Bound;
 
@@ -14,21 +15,26 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
 
 use super::Distributor;
-use crate::operators::{Barrier, CollectKeys, Exchange, Operation, Plan, RuntimeFilter, Scan, with_inputs};
+use crate::operators::{
+    Barrier, CollectKeys, Exchange, Operation, Plan, RuntimeFilter, Scan, with_inputs,
+};
 use crate::planner::conditions::add_condition;
 use crate::planner::lineage::{Join, origin};
 
-/// Longer lists cost storage more to test than they save the join, unless it can search for the values.
+/// Longer lists cost storage more to test than they save the join, unless it can search for the
+/// values.
 const MAX_LISTED: usize = 32;
 const MAX_SEARCHED: usize = 1024;
 const MAX_SORTED: usize = 4 * MAX_SEARCHED;
 
-/// Testing every row, and copying those that pass, costs more than a wider range would save the join.
+/// Testing every row, and copying those that pass, costs more than a wider range would save the
+/// join.
 const MAX_PASSING_A_RANGE: f64 = 0.5;
 const MAX_PASSING_A_LIST: f64 = 0.99;
 
 impl Distributor<'_> {
-    /// `plan` without some of the rows that match none of `rows`, which are the join's side `known`.
+    /// `plan` without some of the rows that match none of `rows`, which are the join's side
+    /// `known`.
     pub(super) fn add_key_conditions(
         &self,
         plan: &Plan,
@@ -39,16 +45,19 @@ impl Distributor<'_> {
         let mut plan = plan.clone();
         for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
             let Some(column) = column else { continue };
-            plan = self.restrict(&plan, column, &key.evaluate(rows)?.into_array(rows.num_rows())?)?;
+            plan =
+                self.restrict(&plan, column, &key.evaluate(rows)?.into_array(rows.num_rows())?)?;
         }
         Ok(plan)
     }
 
-    /// Follows a column down to its scan, through nodes for which dropping a row below drops only rows with that
-    /// value above.
+    /// Follows a column down to its scan, through nodes for which dropping a row below drops only
+    /// rows with that value above.
     fn restrict(&self, plan: &Plan, column: usize, keys: &ArrayRef) -> Result<Plan> {
         if let Some(scan) = Scan::of(plan) {
-            return Ok(self.restrict_scan(plan, scan, column, keys).unwrap_or_else(|| plan.clone()));
+            return Ok(self
+                .restrict_scan(plan, scan, column, keys)
+                .unwrap_or_else(|| plan.clone()));
         }
         if let Some(exchange) = Exchange::of(plan) {
             let mut exchange = exchange.clone();
@@ -64,19 +73,28 @@ impl Distributor<'_> {
             || RuntimeFilter::of(plan).is_some()
             || CollectKeys::of(plan).is_some()
             || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
-        let Some((input, column)) = origin(plan, column).filter(|_| passes) else { return Ok(plan.clone()) };
+        let Some((input, column)) = origin(plan, column).filter(|_| passes) else {
+            return Ok(plan.clone());
+        };
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
         inputs[input] = self.restrict(&inputs[input], column, keys)?;
         with_inputs(plan, inputs)
     }
 
-    fn restrict_scan(&self, plan: &Plan, scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Plan> {
+    fn restrict_scan(
+        &self,
+        plan: &Plan,
+        scan: &Scan,
+        column: usize,
+        keys: &ArrayRef,
+    ) -> Option<Plan> {
         let condition = condition_for(scan, column, keys)?;
         let is_list = matches!(condition.test, Test::OneOf(_));
         let mut scan = scan.clone();
         add_condition(&mut scan.filter, condition);
         // A fragment that visits no slice would have no task to run the rest of it.
-        let visits_any = !self.context.layout.slices_for_filter(&scan.table, &scan.filter).is_empty();
+        let visits_any =
+            !self.context.layout.slices_for_filter(&scan.table, &scan.filter).is_empty();
         let restricted = scan.plan(plan.schema(), Vec::new());
         let passing = self.estimator.of(&restricted).rows / self.estimator.of(plan).rows;
         let most = if is_list { MAX_PASSING_A_LIST } else { MAX_PASSING_A_RANGE };

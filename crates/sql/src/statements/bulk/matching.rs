@@ -1,4 +1,5 @@
-//! Finding, in a change's optimized plan, which values a row of its table must have in order to matter.
+//! Finding, in a change's optimized plan, which values a row of its table must have in order to
+//! matter.
 //!
 //! Where the table is joined on `table.column = source.value`, and its rows without a partner go no
 //! further, only rows whose column is among the source's values matter. The source itself may be
@@ -30,7 +31,8 @@ pub fn is_scan_of(scan: &TableScan, table: TableId) -> bool {
 pub fn matches(plan: &LogicalPlan, table: TableId) -> Result<Vec<Match<'_>>> {
     let mut scans = 0;
     plan.apply_with_subqueries(|node| {
-        scans += usize::from(matches!(node, LogicalPlan::TableScan(scan) if is_scan_of(scan, table)));
+        scans +=
+            usize::from(matches!(node, LogicalPlan::TableScan(scan) if is_scan_of(scan, table)));
         Ok(TreeNodeRecursion::Continue)
     })?;
     let mut found = Vec::new();
@@ -66,7 +68,8 @@ fn matches_of(join: &Join, table: TableId) -> impl Iterator<Item = Match<'_>> {
     })
 }
 
-/// The table's column that `expr` is, if leaving out rows of the table only leaves out the rows made from them.
+/// The table's column that `expr` is, if leaving out rows of the table only leaves out the rows
+/// made from them.
 fn stored_column(plan: &LogicalPlan, expr: &Expr, table: TableId) -> Option<Column> {
     let column = bare(plan, expr).try_as_col()?;
     match plan {
@@ -92,15 +95,20 @@ fn repeatable_origin<'p>(plan: &'p LogicalPlan, expr: &Expr) -> Option<(&'p Logi
 fn one_step_down<'p>(plan: &'p LogicalPlan, column: &Column) -> Option<(&'p LogicalPlan, Expr)> {
     let index = plan.schema().maybe_index_of_column(column)?;
     match plan {
-        LogicalPlan::Projection(projection) => Some((&projection.input, projection.expr[index].clone())),
+        LogicalPlan::Projection(projection) => {
+            Some((&projection.input, projection.expr[index].clone()))
+        }
         LogicalPlan::SubqueryAlias(alias) => {
             Some((&alias.input, alias.input.schema().qualified_field(index).into()))
         }
-        LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
+        LogicalPlan::Aggregate(aggregate)
+            if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) =>
+        {
             Some((&aggregate.input, aggregate.group_expr.get(index)?.clone()))
         }
         LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Window(_) => {
-            let mut holders = plan.inputs().into_iter().filter(|input| input.schema().has_column(column));
+            let mut holders =
+                plan.inputs().into_iter().filter(|input| input.schema().has_column(column));
             let only = holders.next().filter(|_| holders.next().is_none())?;
             Some((only, Expr::Column(column.clone())))
         }
@@ -110,7 +118,8 @@ fn one_step_down<'p>(plan: &'p LogicalPlan, column: &Column) -> Option<(&'p Logi
 
 /// Takes off whatever leaves the value as it is.
 fn bare<'e>(plan: &LogicalPlan, expr: &'e Expr) -> &'e Expr {
-    let is_integer = |expr: &Expr| expr.get_type(plan.schema()).is_ok_and(|given| given.is_integer());
+    let is_integer =
+        |expr: &Expr| expr.get_type(plan.schema()).is_ok_and(|given| given.is_integer());
     match expr {
         Expr::Alias(alias) => bare(plan, &alias.expr),
         Expr::Cast(cast) if is_integer(expr) && is_integer(&cast.expr) => bare(plan, &cast.expr),
@@ -120,12 +129,14 @@ fn bare<'e>(plan: &LogicalPlan, expr: &'e Expr) -> &'e Expr {
 
 fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Aggregate, Join, RecursiveQuery, Sort, Window};
-    let is_costly =
-        |node: &_| Ok(matches!(node, Aggregate(_) | Join(_) | RecursiveQuery(_) | Sort(_) | Window(_)));
+    let is_costly = |node: &_| {
+        Ok(matches!(node, Aggregate(_) | Join(_) | RecursiveQuery(_) | Sort(_) | Window(_)))
+    };
     matches!(plan.exists(is_costly), Ok(false)) && is_repeatable(plan)
 }
 
-/// Whether joins, `min` and `max`, and storage all compare values of this type alike. Floats have two zeros.
+/// Whether joins, `min` and `max`, and storage all compare values of this type alike. Floats have
+/// two zeros.
 fn is_equal_by_order(data_type: &DataType) -> bool {
     use DataType::{BinaryView, Date32, Decimal128, Int16, Int32, Int64, Timestamp, Utf8View};
     matches!(

@@ -51,16 +51,25 @@ pub struct Written {
 }
 
 /// Runs a change from start to finish, through a staging table if it needs one.
-pub async fn run_bulk_write(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Written> {
-    if write.lowered.moves_keys || write.returning().is_some() || write.lowered.transition.is_some() {
+pub async fn run_bulk_write(
+    context: &mut StatementContext<'_>,
+    write: &BulkWrite,
+) -> Result<Written> {
+    if write.lowered.moves_keys || write.returning().is_some() || write.lowered.transition.is_some()
+    {
         let staged = stage_rows(context, write).await?;
         apply_staged(context, write, &staged).await?;
         let returned = returned_rows(context, write, &staged).await?;
-        return Ok(Written { count: staged.count, returned, transition: write.transition(&staged.scan)? });
+        return Ok(Written {
+            count: staged.count,
+            returned,
+            transition: write.transition(&staged.scan)?,
+        });
     }
     let query = lock_target(context, write).await?;
     let count =
-        write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone()).await?;
+        write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone())
+            .await?;
     Ok(Written { count, returned: None, transition: None })
 }
 
@@ -90,10 +99,13 @@ pub async fn returned_rows(
     staged: &Staged,
 ) -> Result<Option<Batches>> {
     let Some(returning) = write.returning() else { return Ok(None) };
-    // The ids of one batch are consecutive, and clients match a few returned rows to what they sent by their order.
+    // The ids of one batch are consecutive, and clients match a few returned rows to what they sent
+    // by their order.
     let id = staged.scan.schema().columns().pop().filter(|_| staged.count <= MAX_ROWS_IN_ORDER);
     let rows = match id {
-        Some(id) => LogicalPlanBuilder::new(staged.scan.clone()).sort_by([Expr::Column(id)])?.build()?,
+        Some(id) => {
+            LogicalPlanBuilder::new(staged.scan.clone()).sort_by([Expr::Column(id)])?.build()?
+        }
         None => staged.scan.clone(),
     };
     let query = context.optimize(returning.of(write.table().unpack(rows)?)?).await?;
@@ -137,18 +149,27 @@ async fn write_step(
     written.map_err(|error| explain_failure(context, write, error))
 }
 
-fn explain_failure(context: &StatementContext<'_>, write: &BulkWrite, error: WriteError) -> SqlError {
+fn explain_failure(
+    context: &StatementContext<'_>,
+    write: &BulkWrite,
+    error: WriteError,
+) -> SqlError {
     use TransactionError::{ChangedTwice, DuplicateKey};
     match (error, write.lowered.repeated_key) {
         (WriteError::Query(error), _) => error,
-        (WriteError::Transaction(ChangedTwice { .. }), RepeatedKey::Fail(command)) => affected_twice(command),
-        // The table was locked and searched for each key, so a duplicate can only be the statement's own.
+        (WriteError::Transaction(ChangedTwice { .. }), RepeatedKey::Fail(command)) => {
+            affected_twice(command)
+        }
+        // The table was locked and searched for each key, so a duplicate can only be the
+        // statement's own.
         (WriteError::Transaction(DuplicateKey { .. }), RepeatedKey::Fail(UPSERT))
             if !write.lowered.moves_keys && write.lowered.is_arbitrated_by_key =>
         {
             affected_twice(UPSERT)
         }
-        (WriteError::Transaction(error), _) => write.table().failure(error, context.evaluation.time_zone),
+        (WriteError::Transaction(error), _) => {
+            write.table().failure(error, context.evaluation.time_zone)
+        }
     }
 }
 
@@ -162,23 +183,30 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    pub async fn new(context: &mut StatementContext<'_>, Query { plan, reads }: Query) -> Result<Staging> {
+    pub async fn new(
+        context: &mut StatementContext<'_>,
+        Query { plan, reads }: Query,
+    ) -> Result<Staging> {
         let (shape, scan) = staging_table(context, &plan).await?;
-        let output =
-            Output { action: BulkAction::Insert, columns: (0..shape.columns.len()).collect(), when: None };
+        let output = Output {
+            action: BulkAction::Insert,
+            columns: (0..shape.columns.len()).collect(),
+            when: None,
+        };
         let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
         let rows = Query { plan: LogicalPlanBuilder::new(plan).project(columns)?.build()?, reads };
         Ok(Staging { shape, scan, rows, output })
     }
 }
 
-/// A table for the plan's columns and a row id, and a scan of it. No catalog entry owns it, so it ends with
-/// the transaction.
+/// A table for the plan's columns and a row id, and a scan of it. No catalog entry owns it, so it
+/// ends with the transaction.
 async fn staging_table(
     context: &mut StatementContext<'_>,
     plan: &LogicalPlan,
 ) -> Result<(Arc<TableShape>, LogicalPlan)> {
-    let types = plan.schema().fields().iter().map(|field| SqlType::from_field(field)?.column_type());
+    let types =
+        plan.schema().fields().iter().map(|field| SqlType::from_field(field)?.column_type());
     let column = |(id, column_type): (u32, Result<_>)| {
         Ok(Column { id: ColumnId(id), column_type: column_type?, missing: Value::Null })
     };
@@ -188,8 +216,10 @@ async fn staging_table(
         .iter()
         .map(|column| Field::new(name_at(column.id.0 as usize), column.column_type.arrow(), true))
         .collect();
-    let (id, key) = (context.transaction.create_table().await.map_err(failed)?, vec![columns.len() - 1]);
-    let shape = Arc::new(TableShape { id, columns, distribution: key.clone(), order: key.clone(), key });
+    let (id, key) =
+        (context.transaction.create_table().await.map_err(failed)?, vec![columns.len() - 1]);
+    let shape =
+        Arc::new(TableShape { id, columns, distribution: key.clone(), order: key.clone(), key });
     let source = provider_as_source(Arc::new(StoredTable::new(
         "staging",
         shape.clone(),

@@ -1,12 +1,13 @@
 //! A statement whose `WITH` holds changes.
 //!
-//! All its parts see the tables as they were before it, and learn of each other only through `RETURNING`. So
-//! every change is first staged, in order, each reading the staged rows of those before; and only when the
-//! last part has its view of the tables are they all applied.
+//! All its parts see the tables as they were before it, and learn of each other only through
+//! `RETURNING`. So every change is first staged, in order, each reading the staged rows of those
+//! before; and only when the last part has its view of the tables are they all applied.
 //!
-//! Each part is a query of its own, so a materialization cannot be shared between two. A `WITH` query
-//! that is read more than once, and is not repeatable, is therefore staged as well. Its rows then
-//! have two copies, as they must: once one part has acted on them, they cannot be computed again.
+//! Each part is a query of its own, so a materialization cannot be shared between two. A `WITH`
+//! query that is read more than once, and is not repeatable, is therefore staged as well. Its rows
+//! then have two copies, as they must: once one part has acted on them, they cannot be computed
+//! again.
 
 use std::sync::Arc;
 
@@ -49,8 +50,10 @@ pub async fn run_modifying_with(
         }
         match plan_part(context, &scope, part, types, values).await?.path {
             ExecutionPath::Bulk(write) => {
-                context
-                    .may_write(part.change().map_or("WITH", |change| change.verb()), Some(write.table()))?;
+                context.may_write(
+                    part.change().map_or("WITH", |change| change.verb()),
+                    Some(write.table()),
+                )?;
                 let staged = stage_rows(context, &write).await?;
                 count = staged.count;
                 match write.returning() {
@@ -95,11 +98,13 @@ async fn stage_query(
     query: &BoundQuery,
 ) -> Result<LogicalPlan> {
     let columns = query.plan.schema().columns().into_iter().zip(&query.columns);
-    let stored = columns.map(|(held, column)| packed(Expr::Column(held), column.sql_type)).collect();
+    let stored =
+        columns.map(|(held, column)| packed(Expr::Column(held), column.sql_type)).collect();
     let rows = context.optimize(project(query.plan.clone(), stored)?).await?;
     // Two consumers of one queue would deadlock if each first took a shared lock on it.
     for (table, filter) in &rows.reads {
-        let mode = if with.searched.contains(&table.id) { LockMode::Exclusive } else { LockMode::Shared };
+        let mode =
+            if with.searched.contains(&table.id) { LockMode::Exclusive } else { LockMode::Shared };
         context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
     }
     let Staging { shape, scan, rows, output } = Staging::new(context, rows).await?;
@@ -111,7 +116,8 @@ async fn stage_query(
         Err(WriteError::Query(error)) => return Err(error),
         Err(WriteError::Transaction(error)) => return Err(failed(error)),
     }
-    let without_id = scan.schema().columns().into_iter().take(query.columns.len()).map(Expr::Column);
+    let without_id =
+        scan.schema().columns().into_iter().take(query.columns.len()).map(Expr::Column);
     project(scan, without_id.collect())
 }
 
@@ -125,7 +131,9 @@ async fn bind_query(
     let (scope, part, values) = (scope.clone(), part.clone(), values.to_vec());
     let declared: Vec<_> = types.iter().copied().map(Some).collect();
     let binding = move || {
-        let Command::Select { query, .. } = &*part else { unreachable!("the caller found a query") };
+        let Command::Select { query, .. } = &*part else {
+            unreachable!("the caller found a query")
+        };
         Compiler::new(&scope, &declared).planner.with_values(&values).query(query)
     };
     context.services.on_planning_thread(binding).await
@@ -140,5 +148,8 @@ async fn plan_part(
 ) -> Result<Plan> {
     let (scope, part, values) = (scope.clone(), part.clone(), values.to_vec());
     let declared: Vec<_> = types.iter().copied().map(Some).collect();
-    context.services.on_planning_thread(move || Plan::general(&scope, &part, &declared, Some(&values))).await
+    context
+        .services
+        .on_planning_thread(move || Plan::general(&scope, &part, &declared, Some(&values)))
+        .await
 }

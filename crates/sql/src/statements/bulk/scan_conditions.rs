@@ -23,7 +23,8 @@ use crate::query::Query;
 const MAX_VALUES: usize = 4096;
 /// A short list beats a range even if it has no gaps, since it can rule out whole slices.
 const FEW_VALUES: usize = 16;
-/// Distinct values are sought among more rows than this only if their range shows that they must be few.
+/// Distinct values are sought among more rows than this only if their range shows that they must be
+/// few.
 const MAX_ROWS_LISTED: i64 = 200_000;
 
 const VALUE: &str = "value";
@@ -57,7 +58,8 @@ pub async fn add_scan_conditions(
 /// A condition that every row with a partner meets.
 async fn condition_from_keys(context: &mut StatementContext<'_>, found: Match<'_>) -> Result<Expr> {
     let column = Expr::Column(found.column);
-    let values = LogicalPlanBuilder::new(found.source.clone()).project([found.value.alias(VALUE)])?;
+    let values =
+        LogicalPlanBuilder::new(found.source.clone()).project([found.value.alias(VALUE)])?;
     let known = context.services.engine().state().aggregate_functions();
     let summaries = ["min", "max", "count"].map(|name| known[name].call(vec![ident(VALUE)]));
     let summary = values.clone().aggregate(Vec::<Expr>::new(), summaries)?.build()?;
@@ -68,10 +70,13 @@ async fn condition_from_keys(context: &mut StatementContext<'_>, found: Match<'_
     };
 
     let is_whole = found.value_type.is_integer() || matches!(least, ScalarValue::Date32(_));
-    let width = is_whole.then(|| whole(&greatest)?.checked_sub(whole(&least)?)?.checked_add(1)).flatten();
+    let width =
+        is_whole.then(|| whole(&greatest)?.checked_sub(whole(&least)?)?.checked_add(1)).flatten();
     if rows <= MAX_ROWS_LISTED || width.is_some_and(|width| width <= MAX_VALUES as i64) {
-        let distinct =
-            values.filter(ident(VALUE).is_not_null())?.distinct()?.limit(0, Some(MAX_VALUES + 1))?;
+        let distinct = values
+            .filter(ident(VALUE).is_not_null())?
+            .distinct()?
+            .limit(0, Some(MAX_VALUES + 1))?;
         let listed = read_locked(context, distinct.build()?).await?;
         let has_gaps = width != Some(listed.len() as i64);
         if listed.len() <= if has_gaps { MAX_VALUES } else { FEW_VALUES } {
@@ -91,7 +96,10 @@ fn whole(value: &ScalarValue) -> Option<i64> {
 }
 
 /// All the values of a small result, which stays true until the transaction ends.
-async fn read_locked(context: &mut StatementContext<'_>, plan: LogicalPlan) -> Result<Vec<ScalarValue>> {
+async fn read_locked(
+    context: &mut StatementContext<'_>,
+    plan: LogicalPlan,
+) -> Result<Vec<ScalarValue>> {
     let query = context.optimize(plan).await?;
     context.next_statement().await?;
     for (table, filter) in &query.reads {

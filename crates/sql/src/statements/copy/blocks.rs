@@ -23,7 +23,12 @@ pub struct BlockSplitter {
 impl BlockSplitter {
     pub fn new(options: CopyOptions) -> BlockSplitter {
         let awaits_signature = options.format == CopyFormat::Binary;
-        BlockSplitter { options, pending: BytesMut::new(), threshold: BLOCK_BYTES, awaits_signature }
+        BlockSplitter {
+            options,
+            pending: BytesMut::new(),
+            threshold: BLOCK_BYTES,
+            awaits_signature,
+        }
     }
 
     pub fn push(&mut self, chunk: &[u8]) -> Result<Option<Bytes>> {
@@ -34,11 +39,15 @@ impl BlockSplitter {
         self.skip_signature()?;
         let end = match self.options.format {
             CopyFormat::Text => end_of_text_rows(&self.pending),
-            CopyFormat::Csv => end_of_csv_rows(&self.pending, self.options.quote, self.options.escape),
+            CopyFormat::Csv => {
+                end_of_csv_rows(&self.pending, self.options.quote, self.options.escape)
+            }
             CopyFormat::Binary => end_of_binary_rows(&self.pending),
         };
         if end == 0 && self.pending.len() > MAX_ROW_BYTES {
-            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row of COPY is longer than 256 MiB"));
+            return Err(
+                SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row of COPY is longer than 256 MiB")
+            );
         }
         self.threshold = if end == 0 { self.pending.len() * 2 } else { BLOCK_BYTES };
         Ok((end > 0).then(|| self.pending.split_to(end).freeze()))
@@ -73,7 +82,8 @@ impl BlockSplitter {
 }
 
 fn end_of_text_rows(data: &[u8]) -> usize {
-    let is_escaped = |at: usize| data[..at].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1;
+    let is_escaped =
+        |at: usize| data[..at].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1;
     memrchr_iter(b'\n', data).find(|&at| !is_escaped(at)).map_or(0, |at| at + 1)
 }
 
@@ -81,7 +91,8 @@ fn end_of_csv_rows(data: &[u8], quote: u8, escape: u8) -> usize {
     if escape != quote {
         return end_of_escaped_csv_rows(data, quote, escape);
     }
-    // A doubled quote closes and opens again, so a line end is outside quotes if an even number precede it.
+    // A doubled quote closes and opens again, so a line end is outside quotes if an even number
+    // precede it.
     let mut is_quoted = memchr_iter(quote, data).count() % 2 == 1;
     let last = memchr2_iter(quote, b'\n', data).rev().find(|&at| {
         is_quoted ^= data[at] == quote;

@@ -28,9 +28,17 @@ pub struct Field<'f> {
 impl<'b> Fields<'b> {
     pub fn new(block: &'b [u8], options: &'b CopyOptions) -> Fields<'b> {
         let escaping = if options.format == CopyFormat::Csv { options.quote } else { b'\\' };
-        let is_special =
-            std::array::from_fn(|byte| [options.delimiter, escaping, b'\n', b'\r'].contains(&(byte as u8)));
-        Fields { rest: block, options, is_special, unescaped: Vec::new(), remaining: 0, has_ended: false }
+        let is_special = std::array::from_fn(|byte| {
+            [options.delimiter, escaping, b'\n', b'\r'].contains(&(byte as u8))
+        });
+        Fields {
+            rest: block,
+            options,
+            is_special,
+            unescaped: Vec::new(),
+            remaining: 0,
+            has_ended: false,
+        }
     }
 
     /// False at the end of the block or of the data.
@@ -59,7 +67,8 @@ impl<'b> Fields<'b> {
             return self.binary_field();
         }
         let rest = self.rest;
-        let plain = rest.iter().position(|&byte| self.is_special[usize::from(byte)]).unwrap_or(rest.len());
+        let plain =
+            rest.iter().position(|&byte| self.is_special[usize::from(byte)]).unwrap_or(rest.len());
         let is_plain = rest.get(plain).is_none_or(|&byte| self.ends_field(byte));
         let length = match self.options.format {
             _ if is_plain => plain,
@@ -77,7 +86,11 @@ impl<'b> Fields<'b> {
         };
         self.rest = &rest[length + terminator..];
         let is_null = rest[..length] == *self.options.null.as_bytes();
-        Ok(Field { bytes: if is_plain { &rest[..length] } else { &self.unescaped }, is_null, is_last })
+        Ok(Field {
+            bytes: if is_plain { &rest[..length] } else { &self.unescaped },
+            is_null,
+            is_last,
+        })
     }
 
     fn ends_field(&self, byte: u8) -> bool {
@@ -105,7 +118,9 @@ impl<'b> Fields<'b> {
                 [] if is_quoted => return Err(malformed("unterminated CSV quoted field")),
                 [] => return Ok(at),
                 [byte, ..] if !is_quoted && self.ends_field(byte) => return Ok(at),
-                [byte, next, ..] if is_quoted && byte == *escape && (next == *quote || next == *escape) => {
+                [byte, next, ..]
+                    if is_quoted && byte == *escape && (next == *quote || next == *escape) =>
+                {
                     self.unescaped.push(next);
                     at += 1;
                 }
@@ -129,7 +144,10 @@ impl<'b> Fields<'b> {
                     number(&self.rest[at + 2..], 16, 2, 2)
                 }
                 [b'\\', letter, ..] => (
-                    super::ESCAPES.iter().find(|escape| escape.0 == letter).map_or(letter, |escape| escape.1),
+                    super::ESCAPES
+                        .iter()
+                        .find(|escape| escape.0 == letter)
+                        .map_or(letter, |escape| escape.1),
                     2,
                 ),
                 [byte, ..] => (byte, 1),
@@ -142,7 +160,8 @@ impl<'b> Fields<'b> {
 
 /// The byte that some digits stand for, and the length of their escape.
 fn number(text: &[u8], radix: u32, most_digits: usize, prefix: usize) -> (u8, usize) {
-    let digits = text.iter().take(most_digits).map_while(|&digit| char::from(digit).to_digit(radix));
+    let digits =
+        text.iter().take(most_digits).map_while(|&digit| char::from(digit).to_digit(radix));
     let (value, length) =
         digits.fold((0, prefix), |(value, length), digit| (value * radix + digit, length + 1));
     (value as u8, length)

@@ -24,7 +24,8 @@ use crate::statements::integrity::{TableChange, lock_for_checks};
 use crate::statements::response::Response;
 use crate::syntax::{CopyOptions, Name, Privileges};
 
-/// How many blocks of one stream are decoded at once. When they are all waiting, so does the client.
+/// How many blocks of one stream are decoded at once. When they are all waiting, so does the
+/// client.
 const BLOCKS_IN_FLIGHT: usize = 8;
 const WRITER_BYTES: usize = 128 << 20;
 
@@ -87,7 +88,8 @@ impl CopyIn {
         let services = context.services.clone();
         // A worker holds each batch several times over while it decodes, sorts and encodes it.
         let held_back = WRITER_BYTES.min((services.all_workers_bytes() / 16) as usize);
-        let writer = BulkWriter::new(services.host().clone(), services.council().clone(), grant, held_back);
+        let writer =
+            BulkWriter::new(services.host().clone(), services.council().clone(), grant, held_back);
         let (blocks, decoded) = mpsc::channel(BLOCKS_IN_FLIGHT);
         let writer = AbortOnDropHandle::new(tokio::spawn(write(decoder.clone(), decoded, writer)));
         Ok(CopyIn {
@@ -135,7 +137,8 @@ impl CopyIn {
         };
         let (services, decoder, has_header) =
             (self.services.clone(), self.decoder.clone(), std::mem::take(&mut self.awaits_header));
-        let decoding = async move { services.compute(move || decoder.decode(&block, has_header)).await };
+        let decoding =
+            async move { services.compute(move || decoder.decode(&block, has_header)).await };
         slot.send(AbortOnDropHandle::new(tokio::spawn(decoding)));
         Ok(())
     }
@@ -151,8 +154,10 @@ async fn write(
     let (mut lines, mut has_ended) = (0, false);
     while let Some(block) = blocks.recv().await {
         if !has_ended {
-            let block =
-                block.await.map_err(SqlError::internal)??.map_err(|bad| decoder.locate(bad, lines))?;
+            let block = block
+                .await
+                .map_err(SqlError::internal)??
+                .map_err(|bad| decoder.locate(bad, lines))?;
             (lines, has_ended) = (lines + block.lines, block.ends_data);
             if block.rows.num_rows() > 0 {
                 writer.write(BulkAction::Insert, block.rows).await.map_err(failure)?;
@@ -163,24 +168,35 @@ async fn write(
 }
 
 impl Decoder {
-    fn new(scope: &Scope, table: &Name, columns: &[String], options: &CopyOptions) -> Result<Decoder> {
+    fn new(
+        scope: &Scope,
+        table: &Name,
+        columns: &[String],
+        options: &CopyOptions,
+    ) -> Result<Decoder> {
         let (table, compiler) =
             (scope.writable_table(table, Privileges::INSERT)?, &mut Compiler::new(scope, &[]));
         let positions = table.positions(columns)?;
-        let names: Vec<_> = positions.iter().map(|&position| &*table.columns[position].name).collect();
+        let names: Vec<_> =
+            positions.iter().map(|&position| &*table.columns[position].name).collect();
         let forced = named_by(&options.force_null, &names)?
             .into_iter()
             .zip(named_by(&options.force_not_null, &names)?);
-        let given = positions.iter().zip(forced).map(|(&position, (force_null, force_not_null))| Given {
-            position,
-            force_null,
-            force_not_null,
-        });
+        let given =
+            positions.iter().zip(forced).map(|(&position, (force_null, force_not_null))| Given {
+                position,
+                force_null,
+                force_not_null,
+            });
         let absent = (0..table.columns.len()).filter(|position| !positions.contains(position));
         let default = |position| {
             Ok((
                 position,
-                compiler.compile(&table.default_of(position)?, &[], Some(&table.target(position)))?,
+                compiler.compile(
+                    &table.default_of(position)?,
+                    &[],
+                    Some(&table.target(position)),
+                )?,
             ))
         };
         Ok(Decoder {
@@ -220,18 +236,25 @@ impl Decoder {
         let arrays = self
             .complete(columns.iter_mut().map(ColumnDecoder::finish), count)
             .map_err(bad(first_row, None))?;
-        let violation =
-            self.constraints.violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
+        let violation = self
+            .constraints
+            .violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
         if let Some((index, error)) = violation.map_err(bad(first_row, None))? {
             return Err(BadRow { line: first_row + index as u64, column: None, error });
         }
         let table = &self.constraints.table;
-        let packed =
-            arrays.iter().zip(&table.columns).map(|(array, column)| pack_column(array, column.sql_type));
+        let packed = arrays
+            .iter()
+            .zip(&table.columns)
+            .map(|(array, column)| pack_column(array, column.sql_type));
         let rows = packed
             .collect::<Result<_>>()
             .and_then(|arrays| Ok(RecordBatch::try_new(table.shape.schema(), arrays)?));
-        Ok(Block { rows: rows.map_err(bad(first_row, None))?, lines: line, ends_data: fields.has_ended })
+        Ok(Block {
+            rows: rows.map_err(bad(first_row, None))?,
+            lines: line,
+            ends_data: fields.has_ended,
+        })
     }
 
     /// An error comes with the position of its column, if it is about one value.
@@ -251,36 +274,50 @@ impl Decoder {
                 true => !given.force_not_null,
                 false => given.force_null && field.bytes == self.options.null.as_bytes(),
             };
-            column.push((!is_null).then_some(field.bytes)).map_err(|error| (Some(given.position), error))?;
+            column
+                .push((!is_null).then_some(field.bytes))
+                .map_err(|error| (Some(given.position), error))?;
             is_over = field.is_last;
         }
-        if is_over { Ok(()) } else { Err((None, malformed("extra data after last expected column"))) }
+        if is_over {
+            Ok(())
+        } else {
+            Err((None, malformed("extra data after last expected column")))
+        }
     }
 
     /// All the table's columns, in its order.
-    fn complete(&self, given: impl Iterator<Item = ArrayRef>, count: usize) -> Result<Vec<ArrayRef>> {
+    fn complete(
+        &self,
+        given: impl Iterator<Item = ArrayRef>,
+        count: usize,
+    ) -> Result<Vec<ArrayRef>> {
         let mut arrays: Vec<_> = self.given.iter().map(|given| given.position).zip(given).collect();
         for (position, default) in &self.defaults {
             let array = match self.constraints.table.row_id() == Some(*position) {
                 true => row_ids(count),
-                false => default.array(Inputs::Arrays(&[], count), Arguments::none(self.context))?,
+                false => {
+                    default.array(Inputs::Arrays(&[], count), Arguments::none(self.context))?
+                }
             };
             arrays.push((*position, array));
         }
         arrays.sort_by_key(|(position, _)| *position);
-        let rounded = |((_, array), column): ((_, ArrayRef), &ColumnDefinition)| match column.precision {
-            Some(precision) => round_column(&array, precision),
-            None => Ok(array),
-        };
+        let rounded =
+            |((_, array), column): ((_, ArrayRef), &ColumnDefinition)| match column.precision {
+                Some(precision) => round_column(&array, precision),
+                None => Ok(array),
+            };
         arrays.into_iter().zip(&self.constraints.table.definition.columns).map(rounded).collect()
     }
 
     fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {
         let table = &self.constraints.table;
-        let column =
-            column.map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
+        let column = column
+            .map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
         let place = format!("COPY {}, line {}{column}", table.name, lines_before + line + 1);
-        let detail = error.detail.as_ref().map_or(place.clone(), |detail| format!("{place}: {detail}"));
+        let detail =
+            error.detail.as_ref().map_or(place.clone(), |detail| format!("{place}: {detail}"));
         error.with_detail(detail)
     }
 }

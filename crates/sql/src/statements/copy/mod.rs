@@ -1,8 +1,8 @@
 //! `COPY`, from and to the client, as text, CSV or binary.
 //!
-//! Coming in, the stream is cut into [`blocks`] of whole rows, each block's [`fields`] are decoded into
-//! columns on a thread of its own, and one task hands the batches, in order, to a bulk writer. Only the cutting
-//! is serial, and it looks at nothing but line ends and quotes.
+//! Coming in, the stream is cut into [`blocks`] of whole rows, each block's [`fields`] are decoded
+//! into columns on a thread of its own, and one task hands the batches, in order, to a bulk writer.
+//! Only the cutting is serial, and it looks at nothing but line ends and quotes.
 
 mod blocks;
 mod fields;
@@ -28,12 +28,11 @@ fn malformed(message: impl Into<String>) -> SqlError {
 /// For each of the copied columns, whether an option such as `FORCE_QUOTE` names it.
 fn named_by(option: &[String], columns: &[&str]) -> Result<Vec<bool>> {
     match option.iter().find(|name| *name != "*" && !columns.contains(&name.as_str())) {
-        Some(name) => {
-            Err(SqlState::INVALID_COLUMN_REFERENCE
-                .error(format!("column \"{name}\" is not referenced by COPY")))
-        }
-        None => {
-            Ok(columns.iter().map(|column| option.iter().any(|name| name == "*" || name == column)).collect())
-        }
+        Some(name) => Err(SqlState::INVALID_COLUMN_REFERENCE
+            .error(format!("column \"{name}\" is not referenced by COPY"))),
+        None => Ok(columns
+            .iter()
+            .map(|column| option.iter().any(|name| name == "*" || name == column))
+            .collect()),
     }
 }

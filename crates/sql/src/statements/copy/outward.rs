@@ -38,8 +38,12 @@ impl CopyOut {
     ) -> Result<CopyOut> {
         let names: Vec<_> = rows.columns.iter().map(|column| &*column.name).collect();
         let force_quote = named_by(&options.force_quote, &names)?;
-        let encoder =
-            Encoder { options: options.clone(), columns: rows.columns.clone(), force_quote, time_zone };
+        let encoder = Encoder {
+            options: options.clone(),
+            columns: rows.columns.clone(),
+            force_quote,
+            time_zone,
+        };
         let (header, trailer) = match options.format {
             CopyFormat::Binary => {
                 (Some([SIGNATURE, &[0; 8]].concat().into()), Some(Bytes::from_static(&[0xff; 2])))
@@ -80,7 +84,9 @@ impl CopyOut {
         }
         match (self.header.take(), self.format()) {
             // Clients expect the signature in the same message as what follows it.
-            (Some(header), Format::Binary) => messages[0] = [header, messages[0].clone()].concat().into(),
+            (Some(header), Format::Binary) => {
+                messages[0] = [header, messages[0].clone()].concat().into()
+            }
             (Some(header), Format::Text) => messages.insert(0, header),
             (None, _) => {}
         }
@@ -107,7 +113,9 @@ impl Encoder {
     fn encode(&self, batch: &RecordBatch) -> Result<Vec<Bytes>> {
         let format = self.options.format.of_values();
         let encoders = (batch.columns().iter().zip(&*self.columns))
-            .map(|(array, column)| ColumnEncoder::new(array, column.sql_type, format, self.time_zone))
+            .map(|(array, column)| {
+                ColumnEncoder::new(array, column.sql_type, format, self.time_zone)
+            })
             .collect::<Result<Vec<_>>>()?;
         let (mut out, mut value, mut ends) = (BytesMut::new(), BytesMut::new(), vec![0]);
         let padding = self.columns.iter().map(|column| column.sql_type.max_padding()).sum();
@@ -125,7 +133,13 @@ impl Encoder {
         Ok(ends.windows(2).map(|ends| out.slice(ends[0]..ends[1])).collect())
     }
 
-    fn put_line(&self, encoders: &[ColumnEncoder], row: usize, value: &mut BytesMut, out: &mut BytesMut) {
+    fn put_line(
+        &self,
+        encoders: &[ColumnEncoder],
+        row: usize,
+        value: &mut BytesMut,
+        out: &mut BytesMut,
+    ) {
         for (index, encoder) in encoders.iter().enumerate() {
             if index > 0 {
                 out.put_u8(self.options.delimiter);

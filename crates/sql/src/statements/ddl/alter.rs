@@ -12,7 +12,9 @@ use datafusion::common::Column;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast, round_microseconds};
+use understudy_dialect::{
+    Result, ResultColumn, SqlError, SqlState, SqlType, ast, round_microseconds,
+};
 use understudy_rows::{ColumnId, Value};
 use understudy_transaction::LockMode;
 
@@ -43,7 +45,9 @@ pub(super) async fn alter(
     alterations: &[Alteration],
 ) -> Result<()> {
     match (kind, alterations) {
-        (Kind::Index, [Alteration::Rename(new)]) => return rename_index(context, name, new, if_exists),
+        (Kind::Index, [Alteration::Rename(new)]) => {
+            return rename_index(context, name, new, if_exists);
+        }
         (Kind::Index, _) => return Err(SqlError::unsupported("this change to an index")),
         _ => {}
     }
@@ -63,7 +67,9 @@ pub(super) async fn alter(
     for alteration in alterations {
         match alteration {
             Alteration::Rename(name) => rename_relation(context, &mut relation, None, Some(name))?,
-            Alteration::SetSchema(schema) => rename_relation(context, &mut relation, Some(schema), None)?,
+            Alteration::SetSchema(schema) => {
+                rename_relation(context, &mut relation, Some(schema), None)?
+            }
             Alteration::Restart { column: None, first } => {
                 restart_sequence(context, &mut relation, *first).await?
             }
@@ -89,15 +95,18 @@ fn rename_relation(
     schema: Option<&String>,
     name: Option<&String>,
 ) -> Result<()> {
-    let wanted = [schema.unwrap_or(&relation.schema).clone(), name.unwrap_or(&relation.name).clone()];
+    let wanted =
+        [schema.unwrap_or(&relation.schema).clone(), name.unwrap_or(&relation.name).clone()];
     let (schema, name) = context.scope().resolve_new_name(&wanted, false)?;
     if schema.starts_with(catalog::TEMPORARY_PREFIX) != relation.is_temporary() {
         return Err(SqlError::unsupported("moving a relation into or out of a temporary schema"));
     }
     ensure_free(context, &schema, &name)?;
-    for mut sequence in
-        if schema == relation.schema { Vec::new() } else { sequences_of(context, relation.oid, None)? }
-    {
+    for mut sequence in if schema == relation.schema {
+        Vec::new()
+    } else {
+        sequences_of(context, relation.oid, None)?
+    } {
         rename_relation(context, &mut sequence, Some(&schema), None)?;
         store_relation(context, &sequence);
     }
@@ -111,9 +120,13 @@ async fn alter_table(
     relation: &mut Relation,
     alteration: &Alteration,
 ) -> Result<()> {
-    let (oid, Body::Table(table @ TableDefinition { query: None, .. })) = (relation.oid, &mut relation.body)
+    let (oid, Body::Table(table @ TableDefinition { query: None, .. })) =
+        (relation.oid, &mut relation.body)
     else {
-        return Err(SqlError::unsupported(format!("altering the columns of a {}", relation.kind())));
+        return Err(SqlError::unsupported(format!(
+            "altering the columns of a {}",
+            relation.kind()
+        )));
     };
     match alteration {
         Alteration::AddColumn { column, constraints, if_not_exists } => {
@@ -148,9 +161,13 @@ async fn alter_table(
         Alteration::SetDefault { column, default } => {
             let column = table.column_mut(column)?;
             if column.identity.is_some() {
-                return Err(SqlError::syntax(format!("column \"{}\" is an identity column", column.name)));
+                return Err(SqlError::syntax(format!(
+                    "column \"{}\" is an identity column",
+                    column.name
+                )));
             }
-            let fixed = |default| compile_default(&context.scope(), &column.name, column.sql_type, default);
+            let fixed =
+                |default| compile_default(&context.scope(), &column.name, column.sql_type, default);
             column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
         }
         Alteration::SetNotNull { column, not_null } => {
@@ -183,8 +200,9 @@ async fn alter_table(
         }
         Alteration::Restart { column: Some(name), first } => {
             let column = table.column_mut(name)?;
-            let sequence =
-                sequences_of(context, oid, Some(column.id))?.pop().filter(|_| column.identity.is_some());
+            let sequence = sequences_of(context, oid, Some(column.id))?
+                .pop()
+                .filter(|_| column.identity.is_some());
             let plain = || {
                 SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                     .error(format!("column \"{name}\" is not an identity column"))
@@ -197,7 +215,9 @@ async fn alter_table(
         Alteration::RenameConstraint { from, to } => {
             table.ensure_no_constraint(to, &relation.name).map(|()| table.rename_part(from, to))?
         }
-        Alteration::AddConstraint(constraint) => add_constraint(context, relation, constraint).await?,
+        Alteration::AddConstraint(constraint) => {
+            add_constraint(context, relation, constraint).await?
+        }
         Alteration::DropConstraint { name, .. } if table.key_name.as_ref() == Some(name) => {
             return Err(SqlError::unsupported("dropping a primary key"));
         }
@@ -206,7 +226,9 @@ async fn alter_table(
         }
         Alteration::DropConstraint { name, cascade, .. } => {
             table.checks.retain(|check| check.name != *name);
-            table.indexes.retain(|index| index.name != *name || index.kind != IndexKind::UniqueConstraint);
+            table
+                .indexes
+                .retain(|index| index.name != *name || index.kind != IndexKind::UniqueConstraint);
             table.foreign_keys.retain(|key| key.name != *name);
             drop_broken_references(
                 context,
@@ -279,19 +301,24 @@ async fn add_constraint(
         }
         Constraint::Unique(index) => add_index(context, relation, index, true).await,
         Constraint::ForeignKey(key) => add_foreign_key(context, relation, key, true).await,
-        Constraint::PrimaryKey { .. } if table.key_name.is_some() => Err(second_primary_key(&old.name)),
+        Constraint::PrimaryKey { .. } if table.key_name.is_some() => {
+            Err(second_primary_key(&old.name))
+        }
         Constraint::PrimaryKey { name, columns } => {
             // What was left to the default followed the hidden key, and now follows the new one.
-            let chosen = |positions: &[usize]| match positions.iter().any(|&at| old.columns[at].hidden) {
-                true => Vec::new(),
-                false => positions.iter().map(|&at| old.columns[at].name.clone()).collect(),
-            };
+            let chosen =
+                |positions: &[usize]| match positions.iter().any(|&at| old.columns[at].hidden) {
+                    true => Vec::new(),
+                    false => positions.iter().map(|&at| old.columns[at].name.clone()).collect(),
+                };
             table.columns.retain(|column| !column.is_hidden());
             let key = Some((key_name(&old.name, name), &columns[..]));
             table.arrange(key, &chosen(&old.shape.distribution), &chosen(&old.shape.order))?;
             table.id = new_table_id(context, &old.schema).await?;
             relation.body = Body::Table(table);
-            fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?).await.map(drop)
+            fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
+                .await
+                .map(drop)
         }
     }
 }
@@ -306,7 +333,9 @@ async fn set_type(
     let (old, scope) = (Table::new(relation.clone())?, context.scope());
     let (position, mut table) = (old.position(name)?, old.definition.clone());
     sql_type.packed().column_type()?;
-    if !sql_type.can_be_key() && (old.shape.key.contains(&position) || old.shape.order.contains(&position)) {
+    if !sql_type.can_be_key()
+        && (old.shape.key.contains(&position) || old.shape.order.contains(&position))
+    {
         return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
     }
     let column = &mut table.columns[position];
@@ -318,7 +347,12 @@ async fn set_type(
     let id = column.id;
     for check in std::mem::take(&mut table.checks) {
         if check.columns.iter().any(|(used, _)| *used == id) {
-            table.add_check(&scope, &old.name, Some(&check.name), &table.current_condition(&check)?)?;
+            table.add_check(
+                &scope,
+                &old.name,
+                Some(&check.name),
+                &table.current_condition(&check)?,
+            )?;
         } else {
             table.checks.push(check);
         }
@@ -336,13 +370,18 @@ async fn set_type(
     drop_broken_views(context, relation, name, false).await.map_err(|_| used())?;
 
     let visible = old.positions(&[])?;
-    let mut values: Vec<_> =
-        visible.iter().map(|&at| Expr::Column(Column::new(Some("altered"), &old.columns[at].name))).collect();
-    let (target, tables) = (ResultColumn { name: name.to_owned(), sql_type }, [("altered", &*old.columns)]);
+    let mut values: Vec<_> = visible
+        .iter()
+        .map(|&at| Expr::Column(Column::new(Some("altered"), &old.columns[at].name)))
+        .collect();
+    let (target, tables) =
+        (ResultColumn { name: name.to_owned(), sql_type }, [("altered", &*old.columns)]);
     let mut written = using.cloned().unwrap_or_else(|| build::column("altered", name));
     build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
-    let converted = Compiler::new(&scope, &[]).planner.expression(&written, &tables, Some(&target))?.expr;
-    values[visible.iter().position(|&at| at == position).expect("it was found by its name")] = converted;
+    let converted =
+        Compiler::new(&scope, &[]).planner.expression(&written, &tables, Some(&target))?.expr;
+    values[visible.iter().position(|&at| at == position).expect("it was found by its name")] =
+        converted;
     let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));
     let rows = LogicalPlanBuilder::new(old.scan("altered")?).project(values)?.build()?;
 
@@ -352,10 +391,14 @@ async fn set_type(
 }
 
 /// Fails unless every row meets the table's constraints. The rows are tested where they are.
-async fn validate_row_constraints(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
+async fn validate_row_constraints(
+    context: &mut StatementContext<'_>,
+    relation: &Relation,
+) -> Result<()> {
     let table: Arc<Table> = Table::new(relation.clone())?;
     let (scope, all) = (context.scope(), Vec::from_iter(0..table.columns.len()));
-    let tested = checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
+    let tested =
+        checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
     // Counting each column keeps the one that carries the tests from being optimized away.
     let counts = tested.schema().columns().into_iter().map(|column| count(Expr::Column(column)));
     let counted = LogicalPlanBuilder::new(tested).aggregate(Vec::<Expr>::new(), counts)?;
@@ -379,15 +422,17 @@ async fn drop_broken_views(
     let broken: Vec<_> =
         catalog::views_of(&scope.catalog, table.oid)?.into_iter().filter(is_broken).collect();
     match broken.first() {
-        Some(view) if !cascade => {
-            Err(super::drop::still_needed(&format!("column {column} of table {}", table.name), view))
-        }
+        Some(view) if !cascade => Err(super::drop::still_needed(
+            &format!("column {column} of table {}", table.name),
+            view,
+        )),
         _ => drop_relations(context, broken, true).await,
     }
 }
 
 fn no_constraint(name: &str, table: &str) -> SqlError {
-    SqlState::UNDEFINED_OBJECT.error(format!("constraint \"{name}\" of relation \"{table}\" does not exist"))
+    SqlState::UNDEFINED_OBJECT
+        .error(format!("constraint \"{name}\" of relation \"{table}\" does not exist"))
 }
 
 fn drop_column(table: &mut TableDefinition, id: ColumnId, name: &str) -> Result<()> {

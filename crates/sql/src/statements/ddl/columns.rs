@@ -1,6 +1,9 @@
-//! Building up a table's definition, a column and a constraint at a time, for `CREATE` and `ALTER` alike.
+//! Building up a table's definition, a column and a constraint at a time, for `CREATE` and `ALTER`
+//! alike.
 
-use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType};
+use understudy_dialect::{
+    RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType,
+};
 use understudy_rows::{ColumnId, TableId, Value};
 
 use crate::catalog::{Check, ColumnDefinition, TableDefinition};
@@ -33,12 +36,17 @@ impl TableDefinition {
 
     pub(super) fn column_mut(&mut self, name: &str) -> Result<&mut ColumnDefinition> {
         (self.columns.iter_mut().find(|column| column.name == name && !column.is_hidden()))
-            .ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+            .ok_or_else(|| {
+                SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"))
+            })
     }
 
     pub(super) fn ensure_unused(&self, name: &str) -> Result<()> {
-        if name == ColumnDefinition::ROW_ID || self.columns.iter().any(|column| column.name == name) {
-            return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" already exists")));
+        if name == ColumnDefinition::ROW_ID || self.columns.iter().any(|column| column.name == name)
+        {
+            return Err(
+                SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" already exists"))
+            );
         }
         Ok(())
     }
@@ -47,9 +55,8 @@ impl TableDefinition {
         self.ensure_unused(&spec.name)?;
         spec.sql_type.packed().column_type()?;
         if self.columns.len() >= MAX_COLUMNS {
-            return Err(
-                SqlState::new("54011").error(format!("tables can have at most {MAX_COLUMNS} columns"))
-            );
+            return Err(SqlState::new("54011")
+                .error(format!("tables can have at most {MAX_COLUMNS} columns")));
         }
         self.push(spec, missing);
         Ok(())
@@ -83,7 +90,9 @@ impl TableDefinition {
         self.order = self.arranging(order_by, "ORDER BY")?;
         if let Some((name, columns)) = primary_key {
             (self.key_name, self.key) = (Some(name), self.arranging(columns, "PRIMARY KEY")?);
-            self.columns.iter_mut().for_each(|column| column.not_null |= self.key.contains(&column.id));
+            self.columns
+                .iter_mut()
+                .for_each(|column| column.not_null |= self.key.contains(&column.id));
             if !self.distribution.iter().all(|id| self.key.contains(id)) {
                 return Err(SqlState::INVALID_TABLE_DEFINITION
                     .error("the columns of DISTRIBUTED BY must all be in the primary key")
@@ -94,7 +103,9 @@ impl TableDefinition {
             let row_id = self.push(&ColumnSpec::new(name, SqlType::Bytea), Value::Null);
             self.key = self.distribution.iter().copied().chain([row_id]).collect();
         }
-        for list in [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty()) {
+        for list in
+            [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty())
+        {
             list.clone_from(&self.key);
         }
         Ok(())
@@ -104,12 +115,18 @@ impl TableDefinition {
         let id = |(index, name): (usize, &String)| {
             let column = self.column_mut(name)?;
             if names[..index].contains(name) {
-                Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" appears twice in {clause}")))
+                Err(SqlState::DUPLICATE_COLUMN
+                    .error(format!("column \"{name}\" appears twice in {clause}")))
             } else if !column.sql_type.can_be_key() {
-                Err(SqlError::unsupported(format!("a column of type {} in {clause}", column.sql_type))
-                    .with_hint(
-                        "Equal values of this type can be stored differently. Those of numeric(p, s) cannot.",
-                    ))
+                Err(SqlError::unsupported(format!(
+                    "a column of type {} in \
+                    {clause}",
+                    column.sql_type
+                ))
+                .with_hint(
+                    "Equal values of this type can be stored differently. Those of numeric(p, \
+                         s) cannot.",
+                ))
             } else {
                 Ok(column.id)
             }
@@ -130,8 +147,9 @@ impl TableDefinition {
             hidden: column.is_hidden(),
         };
         let all: Vec<_> = self.columns.iter().map(described).collect();
-        let (condition, compiled) = scope
-            .with_waiting(false, || compile_stored(scope, condition, &[(table, &all)], Some(&boolean())))?;
+        let (condition, compiled) = scope.with_waiting(false, || {
+            compile_stored(scope, condition, &[(table, &all)], Some(&boolean()))
+        })?;
         let used = compiled.columns().into_iter().map(|position| &self.columns[position]);
         let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
         let column = match &columns[..] {
@@ -140,7 +158,9 @@ impl TableDefinition {
         };
         let name = match name {
             Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
-            None => super::names::invented_name(table, column, "check", |name| self.has_constraint(name)),
+            None => super::names::invented_name(table, column, "check", |name| {
+                self.has_constraint(name)
+            }),
         };
         if self.checks.len() >= MAX_CHECKS {
             let message = format!("tables can have at most {MAX_CHECKS} check constraints");
@@ -174,7 +194,8 @@ pub(super) fn compile_stored(
     target: Option<&ResultColumn>,
 ) -> Result<(SqlText, CompiledExpression)> {
     let tree = written.expression()?;
-    let text = scope.fix_literals(written, |planner| planner.expression(&tree, tables, target).map(drop))?;
+    let text = scope
+        .fix_literals(written, |planner| planner.expression(&tree, tables, target).map(drop))?;
     let compiled = Compiler::new(scope, &[]).compile(&text.expression()?, tables, target)?;
     Ok((text, compiled))
 }

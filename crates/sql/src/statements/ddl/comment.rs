@@ -1,4 +1,5 @@
-//! `COMMENT ON`. A comment is an entry of its own, so that writing one disturbs nobody who is using the table.
+//! `COMMENT ON`. A comment is an entry of its own, so that writing one disturbs nobody who is using
+//! the table.
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
@@ -24,9 +25,14 @@ pub(super) fn comment_on(
         (None, [relation @ .., column]) if !relation.is_empty() => {
             let relation = scope.require(relation)?;
             let is_hidden = relation.table().is_some() && column == ColumnDefinition::ROW_ID;
-            let found = relation.column_names().into_iter().find(|(_, name)| name == column && !is_hidden);
-            let message = || format!("column \"{column}\" of relation \"{}\" does not exist", relation.name);
-            Subject::Column(relation.oid, found.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(message()))?.0)
+            let found =
+                relation.column_names().into_iter().find(|(_, name)| name == column && !is_hidden);
+            let message =
+                || format!("column \"{column}\" of relation \"{}\" does not exist", relation.name);
+            Subject::Column(
+                relation.oid,
+                found.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(message()))?.0,
+            )
         }
         (None, _) => return Err(SqlError::syntax("column name must be qualified")),
     };

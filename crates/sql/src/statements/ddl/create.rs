@@ -25,21 +25,27 @@ use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use crate::targets::RowPattern;
 
 /// Gives the number of rows, if a query filled the table.
-pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTable) -> Result<Option<u64>> {
+pub(super) async fn create_table(
+    context: &mut StatementContext<'_>,
+    new: &NewTable,
+) -> Result<Option<u64>> {
     let (schema, name) = context.scope().resolve_new_name(&new.name, new.temporary)?;
     if let Err(taken) = ensure_free(context, &schema, &name) {
         return context.client.fail_or_skip(taken, new.if_not_exists).map(|()| None);
     }
     if new.has_fill_factor {
-        context.client.notice("fillfactor has no effect, since rows are not stored in pages".to_owned());
+        context
+            .client
+            .notice("fillfactor has no effect, since rows are not stored in pages".to_owned());
     }
     if new.is_unlogged {
-        context.client.notice("UNLOGGED has no effect, since every table is kept on two workers".to_owned());
+        context
+            .client
+            .notice("UNLOGGED has no effect, since every table is kept on two workers".to_owned());
     }
     if new.drops_on_commit && !schema.starts_with(catalog::TEMPORARY_PREFIX) {
-        return Err(
-            SqlState::INVALID_TABLE_DEFINITION.error("ON COMMIT can only be used on temporary tables")
-        );
+        return Err(SqlState::INVALID_TABLE_DEFINITION
+            .error("ON COMMIT can only be used on temporary tables"));
     }
     let (planned, remembered) = match (&new.remembered, &new.query) {
         (Some(text), _) => {
@@ -49,15 +55,20 @@ pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTa
         (None, Some(query)) => (Some(bind_query(context, query.clone()).await?.0), None),
         (None, None) => (None, None),
     };
-    let selected = planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
+    let selected =
+        planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
     for binding in remembered.iter().flat_map(|view| &view.bindings) {
         if context.scope().relation_of(binding.oid)?.is_temporary() {
             return Err(SqlError::unsupported("a materialized view of a temporary relation"));
         }
     }
-    let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec::new(name, sql_type));
-    let written_out =
-        new.like.as_ref().map(|like| super::like::written_out(&context.scope(), new, like)).transpose()?;
+    let selected =
+        selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec::new(name, sql_type));
+    let written_out = new
+        .like
+        .as_ref()
+        .map(|like| super::like::written_out(&context.scope(), new, like))
+        .transpose()?;
     let layout = written_out.as_ref().unwrap_or(new);
     let columns: Vec<_> = layout.columns.iter().cloned().chain(selected).collect();
 
@@ -67,7 +78,8 @@ pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTa
     if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
         copy_comments(context, like, oid, &definition)?;
     }
-    (definition.is_populated, definition.query) = (remembered.is_none() || !new.with_no_data, remembered);
+    (definition.is_populated, definition.query) =
+        (remembered.is_none() || !new.with_no_data, remembered);
     let mut relation = Relation { oid, schema, name, body: Body::Table(definition) };
     for column in &columns {
         let id = relation.table_mut()?.column_mut(&column.name)?.id;
@@ -94,7 +106,8 @@ pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTa
     }
 }
 
-/// Inserts the rows of a plan that has the table's first visible columns. Any others get their defaults.
+/// Inserts the rows of a plan that has the table's first visible columns. Any others get their
+/// defaults.
 pub(super) async fn fill(
     context: &mut StatementContext<'_>,
     table: Arc<Table>,
@@ -105,7 +118,10 @@ pub(super) async fn fill(
         let compiler = &mut Compiler::new(&scope, &[]);
         let pattern = RowPattern::new(&table, &[], rows.schema().fields().len())?;
         let rows = whole_rows(compiler, &table, rows, &pattern)?;
-        BulkWrite::new(scope.services.engine().state(), Lowered::inserting(compiler, table, rows, None)?)
+        BulkWrite::new(
+            scope.services.engine().state(),
+            Lowered::inserting(compiler, table, rows, None)?,
+        )
     });
     Ok(run_bulk_write(context, &write.await?).await?.count)
 }
@@ -119,7 +135,9 @@ async fn bind_query(
     let (planned, scope) = (context.services.on_planning_thread(move || {
         let planned = {
             let mut binder = Binder::new(&scope, scope.context, &[]);
-            binder.query(&query).and_then(|planned| without_parameters(&binder).map(|()| planned))?
+            binder
+                .query(&query)
+                .and_then(|planned| without_parameters(&binder).map(|()| planned))?
         };
         Ok((planned, scope))
     }))
@@ -137,7 +155,9 @@ async fn define_view(
     let (scope, written) = (context.scope(), written.clone());
     let fixing = move || {
         let tree = written.query()?;
-        scope.qualify_system_tables(&scope.fix_literals(&written, |binder| binder.query(&tree).map(drop))?)
+        scope.qualify_system_tables(
+            &scope.fix_literals(&written, |binder| binder.query(&tree).map(drop))?,
+        )
     };
     let mut query = context.services.on_planning_thread(fixing).await?;
     let (planned, scope) = bind_query(context, query.query()?).await?;
@@ -145,7 +165,11 @@ async fn define_view(
     if planned.columns.iter().zip(names).any(|(column, name)| column.name != *name) {
         // The text alone must say what the columns are called, since a dump has no more.
         let names = names.iter().map(|name| SqlText::default().name(name));
-        query = SqlText::of("SELECT * FROM (").text(&query).syntax(") AS query(").list(names).syntax(")");
+        query = SqlText::of("SELECT * FROM (")
+            .text(&query)
+            .syntax(") AS query(")
+            .list(names)
+            .syntax(")");
     }
     let mut bindings = std::mem::take(&mut scope.notes.lock().bindings);
     for (_, oid) in oid_literals(&query)? {
@@ -222,7 +246,9 @@ fn fill_in(
                 definition.add_check(scope, table, name.as_deref(), condition)?
             }
             Constraint::Unique(_) | Constraint::ForeignKey(_) => {}
-            Constraint::PrimaryKey { .. } if primary_key.is_some() => return Err(second_primary_key(table)),
+            Constraint::PrimaryKey { .. } if primary_key.is_some() => {
+                return Err(second_primary_key(table));
+            }
             Constraint::PrimaryKey { name, columns } => {
                 primary_key = Some((key_name(table, name), &columns[..]))
             }
@@ -252,15 +278,16 @@ fn result_columns(planned: &BoundQuery, names: &[String]) -> Result<Vec<(String,
     if names.len() > planned.columns.len() {
         return Err(SqlError::syntax("more column names were given than the query has columns"));
     } else if planned.columns.len() > MAX_COLUMNS {
-        return Err(SqlState::new("54011").error(format!("tables can have at most {MAX_COLUMNS} columns")));
+        return Err(
+            SqlState::new("54011").error(format!("tables can have at most {MAX_COLUMNS} columns"))
+        );
     }
     let mut columns: Vec<(String, SqlType)> = Vec::new();
     for (index, column) in planned.columns.iter().enumerate() {
         let name = names.get(index).unwrap_or(&column.name);
         if columns.iter().any(|(earlier, _)| earlier == name) {
-            return Err(
-                SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once"))
-            );
+            return Err(SqlState::DUPLICATE_COLUMN
+                .error(format!("column \"{name}\" specified more than once")));
         }
         columns.push((name.clone(), column.sql_type));
     }
@@ -270,8 +297,10 @@ fn result_columns(planned: &BoundQuery, names: &[String]) -> Result<Vec<(String,
 fn ensure_replaceable(old: &Relation, new: &ViewDefinition) -> Result<()> {
     match &old.body {
         Body::View(old) if new.columns.starts_with(&old.columns) => Ok(()),
-        Body::View(_) => Err(SqlState::INVALID_TABLE_DEFINITION
-            .error(format!("cannot drop, rename or change the type of a column of view \"{}\"", old.name))),
+        Body::View(_) => Err(SqlState::INVALID_TABLE_DEFINITION.error(format!(
+            "cannot drop, rename or change the type of a column of view \"{}\"",
+            old.name
+        ))),
         Body::Table(_) | Body::Sequence(_) => old.expect_kind(Kind::View),
     }
 }

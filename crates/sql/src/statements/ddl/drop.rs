@@ -1,5 +1,5 @@
-//! `DROP` and `TRUNCATE`. Neither touches a row: workers let a table's rows go once no snapshot can see an
-//! entry that owns them.
+//! `DROP` and `TRUNCATE`. Neither touches a row: workers let a table's rows go once no snapshot can
+//! see an entry that owns them.
 
 use std::time::Duration;
 
@@ -36,8 +36,8 @@ pub(super) async fn drop_objects(
             relation.expect_kind(kind)?;
             to_drop.push(relation);
         } else {
-            let missing =
-                SqlState::UNDEFINED_TABLE.error(format!("{kind} \"{}\" does not exist", name.join(".")));
+            let missing = SqlState::UNDEFINED_TABLE
+                .error(format!("{kind} \"{}\" does not exist", name.join(".")));
             context.client.fail_or_skip(missing, if_exists)?;
         }
     }
@@ -54,7 +54,8 @@ fn drop_schema(
     if BUILT_IN_SCHEMAS.contains(&schema) {
         return Err(SqlError::unsupported(format!("dropping the schema {schema}")));
     } else if !context.scope().has_schema(schema) {
-        let missing = SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"));
+        let missing =
+            SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"));
         return context.client.fail_or_skip(missing, if_exists).map(|()| Vec::new());
     }
     catalog::rely_on_members(context.transaction.catalog(), schema);
@@ -76,7 +77,8 @@ pub async fn drop_relations(
 ) -> Result<()> {
     let mut seen: HashSet<Oid> = to_drop.iter().map(|relation| relation.oid).collect();
     let (catalog, own) = (context.transaction.catalog(), &context.client.identity.temporary_schema);
-    // Scratch tables come and go all day, and their sequences can only be in the session's own schema.
+    // Scratch tables come and go all day, and their sequences can only be in the session's own
+    // schema.
     let mut sequences = match to_drop.iter().all(Relation::is_temporary) {
         true => catalog::relations_in(catalog, own)?,
         false => catalog::sequences(catalog)?,
@@ -94,7 +96,9 @@ pub async fn drop_relations(
         let is_owned = |other: &mut Relation| {
             other.sequence().and_then(|it| it.owner).is_some_and(|(table, _)| table == relation.oid)
         };
-        to_drop.extend(sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)));
+        to_drop.extend(
+            sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)),
+        );
         catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
@@ -106,7 +110,13 @@ pub async fn drop_relations(
             context.lock_table(&table, LockMode::Exclusive).await?;
             for (child, key) in context.scope().references_to(&table)? {
                 if to_drop.iter().all(|other| other.oid != child.oid) {
-                    drop_reference(context, child.oid, &key, &format!("table {}", table.name), cascade)?;
+                    drop_reference(
+                        context,
+                        child.oid,
+                        &key,
+                        &format!("table {}", table.name),
+                        cascade,
+                    )?;
                 }
             }
         }
@@ -120,12 +130,16 @@ pub(super) async fn truncate(
     restart: bool,
     cascade: bool,
 ) -> Result<()> {
-    let mut emptied =
-        names.iter().map(|name| Ok(context.scope().require(name)?.oid)).collect::<Result<Vec<_>>>()?;
+    let mut emptied = names
+        .iter()
+        .map(|name| Ok(context.scope().require(name)?.oid))
+        .collect::<Result<Vec<_>>>()?;
     for nth in 0.. {
         let Some(&oid) = emptied.get(nth) else { break };
         let mut relation = context.scope().relation_of(oid)?;
-        relation.expect_kind(Kind::Table).and(context.scope().may_use(&relation, Privileges::TRUNCATE))?;
+        relation
+            .expect_kind(Kind::Table)
+            .and(context.scope().may_use(&relation, Privileges::TRUNCATE))?;
         let table = Table::new(relation.clone())?;
         context.lock_table(&table, LockMode::Exclusive).await?;
         for (child, _) in context.scope().references_to(&table)? {
@@ -153,7 +167,9 @@ pub(super) async fn truncate(
 }
 
 pub fn drop_temporary_relations(context: &mut StatementContext<'_>) -> Result<()> {
-    remove_within(context.transaction, |schema| *schema == *context.client.identity.temporary_schema)
+    remove_within(context.transaction, |schema| {
+        *schema == *context.client.identity.temporary_schema
+    })
 }
 
 pub(super) fn still_needed(what: &str, by: &Relation) -> SqlError {
@@ -168,7 +184,10 @@ pub(super) fn needed_by(what: &str, by: &str) -> SqlError {
 }
 
 /// Drops, in the background, what is in the temporary schemas of sessions that have ended.
-pub fn sweep_schemas(services: &Services, is_abandoned: impl Fn(&str) -> bool + Send + Sync + 'static) {
+pub fn sweep_schemas(
+    services: &Services,
+    is_abandoned: impl Fn(&str) -> bool + Send + Sync + 'static,
+) {
     let coordinator = services.coordinator().clone();
     services.host().spawn(async move {
         loop {
@@ -188,7 +207,10 @@ pub fn sweep_schemas(services: &Services, is_abandoned: impl Fn(&str) -> bool + 
 }
 
 /// Removes everything in those temporary schemas that `is_abandoned` accepts.
-pub fn remove_within(transaction: &mut Transaction, is_abandoned: impl Fn(&str) -> bool) -> Result<()> {
+pub fn remove_within(
+    transaction: &mut Transaction,
+    is_abandoned: impl Fn(&str) -> bool,
+) -> Result<()> {
     for relation in catalog::temporary_relations(transaction.catalog(), is_abandoned)? {
         catalog::remove(transaction, &relation);
         catalog::remove_comments(transaction, relation.oid);

@@ -1,4 +1,5 @@
-//! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they name.
+//! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they
+//! name.
 
 use understudy_dialect::ast::BinaryOperator;
 use understudy_dialect::{
@@ -29,7 +30,8 @@ pub(super) async fn create_index(
     if_not_exists: bool,
 ) -> Result<()> {
     let mut relation = context.scope().require(table)?;
-    if let Some(Err(taken)) = spec.name.as_ref().map(|name| ensure_no_index(context, &relation.schema, name))
+    if let Some(Err(taken)) =
+        spec.name.as_ref().map(|name| ensure_no_index(context, &relation.schema, name))
     {
         return context.client.fail_or_skip(taken, if_not_exists);
     }
@@ -40,12 +42,18 @@ pub(super) async fn create_index(
 
 fn ensure_no_index(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<()> {
     match holder_of_index(context, schema, name)? {
-        Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
+        Some(_) => {
+            Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists")))
+        }
         None => ensure_free(context, schema, name),
     }
 }
 
-fn holder_of_index(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<Option<Relation>> {
+fn holder_of_index(
+    context: &StatementContext<'_>,
+    schema: &str,
+    name: &str,
+) -> Result<Option<Relation>> {
     let holds = |table: &TableDefinition| {
         table.key_name.as_deref() == Some(name) || table.indexes.iter().any(|it| it.name == name)
     };
@@ -89,14 +97,20 @@ pub(super) async fn add_index(
     let index = Index { name, ..index };
     relation.table_mut()?.indexes.push(index.clone());
     store_relation(context, relation);
-    if has_rows && index.is_unique() { validate_unique_index(context, &table, &index).await } else { Ok(()) }
+    if has_rows && index.is_unique() {
+        validate_unique_index(context, &table, &index).await
+    } else {
+        Ok(())
+    }
 }
 
 /// The table that has the index which a statement names, and the index's own name.
 fn find_index(context: &StatementContext<'_>, name: &Name) -> Result<(Relation, String)> {
     let scope = context.scope();
     let (schema, own) = scope.split(name)?;
-    for schema in schema.map_or_else(|| scope.schemas_searched(true).collect(), |schema| vec![schema]) {
+    for schema in
+        schema.map_or_else(|| scope.schemas_searched(true).collect(), |schema| vec![schema])
+    {
         if let Some(relation) = holder_of_index(context, schema, own)? {
             return scope.must_own_relation(&relation).map(|()| (relation, own.to_owned()));
         }
@@ -166,8 +180,10 @@ pub(super) async fn add_foreign_key(
     let columns = ours.ids(&spec.columns)?;
     let referenced = match spec.referenced[..] {
         [] if theirs.row_id().is_some() => {
-            return Err(SqlState::UNDEFINED_OBJECT
-                .error(format!("there is no primary key for referenced table \"{}\"", theirs.name)));
+            return Err(SqlState::UNDEFINED_OBJECT.error(format!(
+                "there is no primary key for referenced table \"{}\"",
+                theirs.name
+            )));
         }
         [] => theirs.definition.key.clone(),
         _ => theirs.ids(&spec.referenced)?,
@@ -183,7 +199,9 @@ pub(super) async fn add_foreign_key(
         return Err(SqlState::new("42830").error(message));
     }
     let name = match &spec.name {
-        Some(name) => ours.definition.ensure_no_constraint(name, &ours.name).map(|()| name.clone())?,
+        Some(name) => {
+            ours.definition.ensure_no_constraint(name, &ours.name).map(|()| name.clone())?
+        }
         None => invented_name(&ours.name, &spec.columns.join("_"), "fkey", |name| {
             ours.definition.has_constraint(name)
         }),
@@ -287,12 +305,13 @@ pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Resu
     let mut bind = |written: &SqlText, target: Option<&ResultColumn>| {
         let (text, compiled) = compile_stored(scope, written, &tables, target)?;
         if compiled.is_volatile() || !is_same_in_all_sessions(scope, &text, &tables, target)? {
-            return Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"));
+            return Err(
+                SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE")
+            );
         }
         if compiled.sql_type == SqlType::Json {
-            return Err(
-                SqlState::UNDEFINED_OBJECT.error("data type json has no equality, and cannot be indexed")
-            );
+            return Err(SqlState::UNDEFINED_OBJECT
+                .error("data type json has no equality, and cannot be indexed"));
         }
         columns.extend(compiled.columns().into_iter().map(id));
         Ok((rename_columns(&text, |_| None)?, compiled.as_column()))
@@ -300,10 +319,16 @@ pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Resu
     let mut keys = Vec::new();
     for key in &spec.keys {
         let (text, column) = bind(key, None)?;
-        keys.push(column.map_or(IndexKey::Expression(text), |position| IndexKey::Column(id(position))));
+        keys.push(
+            column.map_or(IndexKey::Expression(text), |position| IndexKey::Column(id(position))),
+        );
     }
-    let predicate =
-        spec.predicate.as_ref().map(|it| bind(it, Some(&boolean()))).transpose()?.map(|(text, _)| text);
+    let predicate = spec
+        .predicate
+        .as_ref()
+        .map(|it| bind(it, Some(&boolean())))
+        .transpose()?
+        .map(|(text, _)| text);
     let IndexSpec { kind, nulls_are_distinct, .. } = *spec;
     Ok(Index {
         name: spec.name.clone().unwrap_or_default(),
@@ -315,7 +340,8 @@ pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Resu
     })
 }
 
-/// If two sessions could disagree on a key, each could add a row that the other finds to be a duplicate.
+/// If two sessions could disagree on a key, each could add a row that the other finds to be a
+/// duplicate.
 fn is_same_in_all_sessions(
     scope: &Scope,
     text: &SqlText,
@@ -362,9 +388,9 @@ impl TableDefinition {
 
     pub(super) fn rename_in_indexes(&mut self, old: &str, new: &str) -> Result<()> {
         for Index { keys, predicate, .. } in &mut self.indexes {
-            let expressions = keys
-                .iter_mut()
-                .filter_map(|key| if let IndexKey::Expression(text) = key { Some(text) } else { None });
+            let expressions = keys.iter_mut().filter_map(|key| {
+                if let IndexKey::Expression(text) = key { Some(text) } else { None }
+            });
             for text in expressions.chain(predicate) {
                 *text = rename_columns(text, |name| (name == old).then_some(new))?;
             }

@@ -14,8 +14,10 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
     let (_, model) = model(scope, like)?;
     let relations = catalog::sequences(&scope.catalog)?;
     let options_of = |id| {
-        let its =
-            relations.iter().filter_map(Relation::sequence).find(|it| it.owner == Some((model.oid, id)))?;
+        let its = relations
+            .iter()
+            .filter_map(Relation::sequence)
+            .find(|it| it.owner == Some((model.oid, id)))?;
         let [start, increment, least, greatest] =
             [its.start, its.increment, its.least, its.greatest].map(Some);
         Some(SequenceOptions {
@@ -28,14 +30,22 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
         })
     };
     let columns =
-        model.definition.columns.iter().filter(|column| !column.is_hidden()).map(|column| ColumnSpec {
-            name: column.name.clone(),
-            sql_type: column.sql_type,
-            not_null: column.not_null,
-            default: column.default.clone().filter(|_| like.defaults && column.identity.is_none()),
-            precision: column.precision,
-            identity: column.identity.filter(|_| like.identity),
-            sequence: column.identity.filter(|_| like.identity).and_then(|_| options_of(column.id)),
+        model.definition.columns.iter().filter(|column| !column.is_hidden()).map(|column| {
+            ColumnSpec {
+                name: column.name.clone(),
+                sql_type: column.sql_type,
+                not_null: column.not_null,
+                default: column
+                    .default
+                    .clone()
+                    .filter(|_| like.defaults && column.identity.is_none()),
+                precision: column.precision,
+                identity: column.identity.filter(|_| like.identity),
+                sequence: column
+                    .identity
+                    .filter(|_| like.identity)
+                    .and_then(|_| options_of(column.id)),
+            }
         });
     let mut constraints = Vec::new();
     for check in model.definition.checks.iter().filter(|_| like.checks) {
@@ -53,10 +63,14 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
         constraints.push(Constraint::PrimaryKey { name: None, columns: names(&model.shape.key) });
     }
     constraints.extend(model.definition.indexes.iter().filter(|_| like.key).map(|index| {
-        Constraint::Unique(IndexSpec { name: None, ..super::indexes::index_spec(&model.definition, index) })
+        Constraint::Unique(IndexSpec {
+            name: None,
+            ..super::indexes::index_spec(&model.definition, index)
+        })
     }));
-    let or_like =
-        |written: &[String], positions| if written.is_empty() { names(positions) } else { written.to_vec() };
+    let or_like = |written: &[String], positions| {
+        if written.is_empty() { names(positions) } else { written.to_vec() }
+    };
     Ok(NewTable {
         columns: columns.chain(new.columns.iter().cloned()).collect(),
         constraints: constraints.into_iter().chain(new.constraints.iter().cloned()).collect(),
@@ -83,7 +97,8 @@ pub(super) fn copy_comments(
     let (model_oid, model) = model(&scope, like)?;
     let theirs = model.definition.columns.iter().filter(|column| !column.is_hidden());
     for (theirs, ours) in theirs.zip(&new.columns) {
-        if let Some(text) = catalog::comment(&scope.catalog, Subject::Column(model_oid, theirs.id)) {
+        if let Some(text) = catalog::comment(&scope.catalog, Subject::Column(model_oid, theirs.id))
+        {
             catalog::set_comment(context.transaction, Subject::Column(oid, ours.id), Some(&text));
         }
     }

@@ -14,12 +14,14 @@ use crate::context::StatementContext;
 use crate::error::failed;
 use crate::syntax::{Kind, Name};
 
-/// Readers go on seeing the old rows until it commits, so it is always what `CONCURRENTLY` asks for.
+/// Readers go on seeing the old rows until it commits, so it is always what `CONCURRENTLY` asks
+/// for.
 pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> Result<()> {
     let mut relation = context.scope().require(name)?;
     relation.expect_kind(Kind::MaterializedView)?;
     context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
-    let (view, own) = (relation.view().expect("the kind was checked").clone(), relation.name.clone());
+    let (view, own) =
+        (relation.view().expect("the kind was checked").clone(), relation.name.clone());
     let scope = context.scope().as_owner_of(&relation)?;
     let binding = context.services.on_planning_thread(move || {
         let (plan, _) = scope.bind_view(&own, &view, &[])?;
@@ -32,7 +34,8 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     let rows = binding.await?;
     context.transaction.reserve_catalog_entry(&relation_key(relation.oid)).await.map_err(failed)?;
     let table = relation.table_mut()?;
-    (table.id, table.is_populated) = (context.transaction.create_table().await.map_err(failed)?, true);
+    (table.id, table.is_populated) =
+        (context.transaction.create_table().await.map_err(failed)?, true);
     fill(context, Table::new(relation.clone())?, rows).await?;
     catalog::store_new_rows(context.transaction, &relation);
     validate_cross_row_constraints(context, &relation).await

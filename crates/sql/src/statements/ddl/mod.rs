@@ -1,8 +1,9 @@
 //! Statements that change the catalog.
 //!
-//! They are transactional: nobody else sees a change before it commits, and whoever wrote while relying on the
-//! old entry, and commits later, gets `40001`. Where a statement also depends on a table's rows, or throws them
-//! away, it first locks the table, so that it waits for writers in progress instead of losing their work.
+//! They are transactional: nobody else sees a change before it commits, and whoever wrote while
+//! relying on the old entry, and commits later, gets `40001`. Where a statement also depends on a
+//! table's rows, or throws them away, it first locks the table, so that it waits for writers in
+//! progress instead of losing their work.
 
 mod alter;
 mod columns;
@@ -44,7 +45,10 @@ pub async fn define(context: &mut StatementContext<'_>, definition: &Definition)
     Ok(tag)
 }
 
-async fn apply_definition(context: &mut StatementContext<'_>, definition: &Definition) -> Result<String> {
+async fn apply_definition(
+    context: &mut StatementContext<'_>,
+    definition: &Definition,
+) -> Result<String> {
     let tag = definition.tag();
     context.may_write(&tag, None)?;
     context.scope().may_define(definition)?;
@@ -84,7 +88,9 @@ async fn apply_definition(context: &mut StatementContext<'_>, definition: &Defin
                 ),
             }
         }
-        Definition::Comment { kind, name, text } => comment_on(context, *kind, name, text.as_deref())?,
+        Definition::Comment { kind, name, text } => {
+            comment_on(context, *kind, name, text.as_deref())?
+        }
         Definition::CreateIndex { table, if_not_exists, index } => {
             create_index(context, table, index, *if_not_exists).await?
         }
@@ -96,15 +102,19 @@ pub async fn new_oid(context: &StatementContext<'_>) -> Result<Oid> {
     Ok(Oid::numbered(context.services.council().allocate_ids(1).await.map_err(failed)?.start))
 }
 
-/// An id for the rows of a table in `schema`. A temporary table's says whose quota they count against.
+/// An id for the rows of a table in `schema`. A temporary table's says whose quota they count
+/// against.
 async fn new_table_id(context: &mut StatementContext<'_>, schema: &str) -> Result<TableId> {
-    let owner = schema.starts_with(catalog::TEMPORARY_PREFIX).then_some(context.client.identity.role.oid.0);
+    let owner =
+        schema.starts_with(catalog::TEMPORARY_PREFIX).then_some(context.client.identity.role.oid.0);
     context.transaction.create_table_for(owner).await.map_err(failed)
 }
 
 fn ensure_free(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<()> {
     match context.scope().find_in(schema, name)? {
-        Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
+        Some(_) => {
+            Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists")))
+        }
         None => Ok(()),
     }
 }
@@ -112,7 +122,8 @@ fn ensure_free(context: &StatementContext<'_>, schema: &str, name: &str) -> Resu
 /// Makes the user the owner of a relation that it has just created.
 fn give_to_user(context: &mut StatementContext<'_>, relation: &Relation) {
     if !relation.is_temporary() {
-        Object::Relation(relation.oid).give_to(context.transaction, context.client.identity.role.clone());
+        Object::Relation(relation.oid)
+            .give_to(context.transaction, context.client.identity.role.clone());
     }
 }
 

@@ -1,30 +1,45 @@
 //! Running the statements that change roles, owners and privileges.
 //!
-//! Only a superuser manages roles, except that anybody may change their own password and variables. Only an object's owner
-//! grants privileges on it.
+//! Only a superuser manages roles, except that anybody may change their own password and variables.
+//! Only an object's owner grants privileges on it.
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::new_oid;
 use super::sequences::sequences_of;
-use crate::access::{ADMINISTRATOR, Object, Rights, Role, RoleId, RoleSettings, all_roles, denied, put};
+use crate::access::{
+    ADMINISTRATOR, Object, Rights, Role, RoleId, RoleSettings, all_roles, denied, put,
+};
 use crate::catalog::{self, Oid};
 use crate::context::StatementContext;
 use crate::scope::OWN_NAMES;
-use crate::syntax::{AccessChange, Kind, Name, Password, Privileges, RoleOption, Target, VariableChange};
+use crate::syntax::{
+    AccessChange, Kind, Name, Password, Privileges, RoleOption, Target, VariableChange,
+};
 use crate::variables::{join_values, validate_default};
 
 /// Normalizing a password can take time quadratic in its length, and cannot be interrupted.
 const MAX_PASSWORD_BYTES: usize = 1024;
 
-pub async fn change_access(context: &mut StatementContext<'_>, change: &AccessChange) -> Result<()> {
+pub async fn change_access(
+    context: &mut StatementContext<'_>,
+    change: &AccessChange,
+) -> Result<()> {
     match change {
         AccessChange::CreateRole { name, options } => {
             must_be_superuser(context, "create roles")?;
-            if name == "public" || name == "none" || name.starts_with("pg_") || OWN_NAMES.contains(&&**name) {
-                return Err(SqlState::new("42939").error(format!("role name \"{name}\" is reserved")));
+            if name == "public"
+                || name == "none"
+                || name.starts_with("pg_")
+                || OWN_NAMES.contains(&&**name)
+            {
+                return Err(
+                    SqlState::new("42939").error(format!("role name \"{name}\" is reserved"))
+                );
             } else if Role::find(&context.scope(), name)?.is_some() {
-                return Err(SqlState::DUPLICATE_OBJECT.error(format!("role \"{name}\" already exists")));
+                return Err(
+                    SqlState::DUPLICATE_OBJECT.error(format!("role \"{name}\" already exists"))
+                );
             }
             let id = RoleId { oid: new_oid(context).await?, name: name.clone() };
             alter_role(
@@ -56,24 +71,27 @@ pub async fn change_access(context: &mut StatementContext<'_>, change: &AccessCh
             must_be_superuser(context, "grant or revoke roles")?;
             for member in members {
                 let mut member = context.scope().role(member)?;
-                groups
-                    .iter()
-                    .try_for_each(|group| context.scope().set_membership(&mut member, group, *grant))?;
+                groups.iter().try_for_each(|group| {
+                    context.scope().set_membership(&mut member, group, *grant)
+                })?;
                 store_role(context, &member)?;
             }
             Ok(())
         }
         AccessChange::Privileges { grant, privileges, on, roles } => {
             let scope = context.scope();
-            let oid =
-                |name: &String| Ok(if name == "public" { RoleId::PUBLIC } else { scope.role(name)?.id.oid });
+            let oid = |name: &String| {
+                Ok(if name == "public" { RoleId::PUBLIC } else { scope.role(name)?.id.oid })
+            };
             let roles: Vec<Oid> = roles.iter().map(oid).collect::<Result<_>>()?;
             let change = |held: Privileges| {
                 if *grant { held.with(*privileges) } else { held.without(*privileges) }
             };
             change_rights(context, on, |rights| {
                 if !grant && roles.contains(&rights.owner.oid) {
-                    return Err(SqlError::unsupported("revoking privileges from an object's owner"));
+                    return Err(SqlError::unsupported(
+                        "revoking privileges from an object's owner",
+                    ));
                 }
                 roles.iter().for_each(|&role| rights.change(role, change));
                 Ok(())
@@ -99,20 +117,32 @@ fn change_owner(context: &mut StatementContext<'_>, target: &Target, owner: &Rol
             scope.as_role(owner.clone()).may_in_schema(&relation.schema, Privileges::CREATE)?;
         }
         // The former owner must not keep the power to reset or drop the table's sequences.
-        for sequence in sequences_of(context, relation.oid, None)?.iter().filter(|it| !it.is_temporary()) {
+        for sequence in
+            sequences_of(context, relation.oid, None)?.iter().filter(|it| !it.is_temporary())
+        {
             let object = Object::Relation(sequence.oid);
-            object
-                .set_rights(context.transaction, &Rights { owner: owner.clone(), ..object.rights(&scope)? });
+            object.set_rights(
+                context.transaction,
+                &Rights { owner: owner.clone(), ..object.rights(&scope)? },
+            );
         }
     }
     Ok(())
 }
 
 fn must_be_superuser(context: &StatementContext<'_>, to: &str) -> Result<()> {
-    if context.scope().actor()?.is_superuser { Ok(()) } else { Err(denied(format_args!("to {to}"))) }
+    if context.scope().actor()?.is_superuser {
+        Ok(())
+    } else {
+        Err(denied(format_args!("to {to}")))
+    }
 }
 
-fn alter_role(context: &mut StatementContext<'_>, mut role: Role, options: &[RoleOption]) -> Result<()> {
+fn alter_role(
+    context: &mut StatementContext<'_>,
+    mut role: Role,
+    options: &[RoleOption],
+) -> Result<()> {
     for option in options {
         match option {
             RoleOption::Login(allowed) => role.can_login = *allowed,
@@ -120,9 +150,12 @@ fn alter_role(context: &mut StatementContext<'_>, mut role: Role, options: &[Rol
             RoleOption::InRole(group) => context.scope().set_membership(&mut role, group, true)?,
             &RoleOption::ConnectionLimit(connection_limit) => {
                 let settings = RoleSettings::of(&context.scope(), role.id.oid)?;
-                RoleSettings { connection_limit, ..settings }.store(context.transaction, role.id.oid);
+                RoleSettings { connection_limit, ..settings }
+                    .store(context.transaction, role.id.oid);
             }
-            RoleOption::Password(None) => context.transaction.change_catalog(role.id.password_key(), None),
+            RoleOption::Password(None) => {
+                context.transaction.change_catalog(role.id.password_key(), None)
+            }
             RoleOption::Password(Some(password)) => {
                 put(context.transaction, role.id.password_key(), &verifier_of(password)?);
             }
@@ -187,16 +220,16 @@ fn store_role(context: &mut StatementContext<'_>, role: &Role) -> Result<()> {
 
 fn drop_role(context: &mut StatementContext<'_>, id: &RoleId) -> Result<()> {
     if *id == context.client.identity.role || id.name == ADMINISTRATOR {
-        return Err(
-            SqlState::new("55006").error(format!("role \"{}\" is in use, and cannot be dropped", id.name))
-        );
+        return Err(SqlState::new("55006")
+            .error(format!("role \"{}\" is in use, and cannot be dropped", id.name)));
     }
     let catalog = context.transaction.catalog().clone();
     catalog.rely_on_all("rights/");
     for (_, entry) in catalog.scan("rights/") {
         let Rights { owner, grants } = catalog::decode(&entry.value)?;
         if owner == *id || grants.iter().any(|(to, _)| *to == id.oid) {
-            let message = format!("role \"{}\" cannot be dropped because some objects depend on it", id.name);
+            let message =
+                format!("role \"{}\" cannot be dropped because some objects depend on it", id.name);
             return Err(SqlState::DEPENDENT_OBJECTS_STILL_EXIST
                 .error(message)
                 .with_hint("Revoke its privileges, and drop or give away what it owns."));
@@ -231,14 +264,17 @@ fn change_rights(
         Target::Database(name) => return Err(no_database(name)),
         Target::Schemas(names) => {
             scope.require_schemas(names)?;
-            return names.iter().try_for_each(|name| apply(Object::Schema(name), format!("schema {name}")));
+            return names
+                .iter()
+                .try_for_each(|name| apply(Object::Schema(name), format!("schema {name}")));
         }
         Target::Relations(names) => {
             names.iter().map(|name| scope.require(name)).collect::<Result<Vec<_>>>()?
         }
         Target::Sequences(names) => {
-            let sequence =
-                |name: &Name| scope.require(name).and_then(|it| it.expect_kind(Kind::Sequence).map(|()| it));
+            let sequence = |name: &Name| {
+                scope.require(name).and_then(|it| it.expect_kind(Kind::Sequence).map(|()| it))
+            };
             names.iter().map(sequence).collect::<Result<_>>()?
         }
         Target::AllIn(schemas) | Target::AllSequencesIn(schemas) => {
@@ -246,14 +282,17 @@ fn change_rights(
             scope.require_schemas(schemas)?;
             let all = catalog::relations(&scope.catalog)?.into_iter();
             all.filter(|relation| {
-                schemas.contains(&relation.schema) && relation.sequence().is_some() == wants_sequences
+                schemas.contains(&relation.schema)
+                    && relation.sequence().is_some() == wants_sequences
             })
             .collect()
         }
     };
     relations.iter().try_for_each(|relation| match relation.is_temporary() {
         true => Err(SqlError::unsupported("changing the rights of a temporary relation")),
-        false => apply(Object::Relation(relation.oid), format!("{} {}", relation.kind(), relation.name)),
+        false => {
+            apply(Object::Relation(relation.oid), format!("{} {}", relation.kind(), relation.name))
+        }
     })
 }
 

@@ -1,4 +1,5 @@
-//! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring with them.
+//! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring
+//! with them.
 
 use understudy_dialect::{Result, SqlError, SqlText, SqlType};
 use understudy_rows::ColumnId;
@@ -21,7 +22,9 @@ pub(super) async fn create_sequence(
     let (oid, increment) = (new_oid(context).await?, options.increment.unwrap_or(1));
     let sql_type = options.sql_type.unwrap_or(SqlType::Int8);
     if !sql_type.is_integer() {
-        return Err(SqlError::invalid_parameter("sequence type must be smallint, integer, or bigint"));
+        return Err(SqlError::invalid_parameter(
+            "sequence type must be smallint, integer, or bigint",
+        ));
     }
     let limit = i64::MAX >> (64 - 8 * sql_type.size());
     let least = options.least.unwrap_or(if increment > 0 { 1 } else { !limit });
@@ -87,14 +90,17 @@ pub fn sequences_of(
     table: Oid,
     column: Option<ColumnId>,
 ) -> Result<Vec<Relation>> {
-    let is_owner = |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
+    let is_owner =
+        |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
     let mut relations = catalog::sequences(context.transaction.catalog())?;
-    relations
-        .retain(|relation| relation.sequence().and_then(|sequence| sequence.owner).is_some_and(is_owner));
+    relations.retain(|relation| {
+        relation.sequence().and_then(|sequence| sequence.owner).is_some_and(is_owner)
+    });
     Ok(relations)
 }
 
-/// The default that is stored for a column of `table`. It makes the column's sequence, if it is to have one.
+/// The default that is stored for a column of `table`. It makes the column's sequence, if it is to
+/// have one.
 pub(super) async fn default_for(
     context: &mut StatementContext<'_>,
     table: &Relation,
@@ -102,8 +108,9 @@ pub(super) async fn default_for(
     column: &ColumnSpec,
 ) -> Result<Option<SqlText>> {
     let Some(options) = &column.sequence else {
-        let fixed =
-            |default| Ok(compile_default(&context.scope(), &column.name, column.sql_type, default)?.0);
+        let fixed = |default| {
+            Ok(compile_default(&context.scope(), &column.name, column.sql_type, default)?.0)
+        };
         return column.default.as_ref().map(fixed).transpose();
     };
     if column.default.is_some() {
@@ -117,7 +124,8 @@ pub(super) async fn default_for(
     });
     let options = SequenceOptions { sql_type: Some(column.sql_type), ..options.clone() };
     let sequence =
-        create_sequence(context, (table.schema.clone(), name), &options, Some((table.oid, id))).await?;
+        create_sequence(context, (table.schema.clone(), name), &options, Some((table.oid, id)))
+            .await?;
     // A table that is being created is not in the catalog yet, and will be the user's own.
     if !table.is_temporary() && context.scope().find_oid(table.oid)?.is_some() {
         let owner = context.scope().owner_of(table)?;
@@ -141,15 +149,18 @@ pub(super) fn drop_defaults_of(
         false => catalog::relations(context.transaction.catalog())?,
     };
     for mut relation in users {
-        let is_user =
-            relation.table().is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));
+        let is_user = relation
+            .table()
+            .is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));
         if !is_user || to_drop.iter().any(|other| other.oid == relation.oid) {
             continue;
         } else if !cascade {
             let user = format!("a default of table {}", relation.name);
             return Err(super::drop::needed_by(&format!("sequence {}", sequence.name), &user));
         }
-        for column in relation.table_mut()?.columns.iter_mut().filter(|column| calls(&column.default)) {
+        for column in
+            relation.table_mut()?.columns.iter_mut().filter(|column| calls(&column.default))
+        {
             (column.default, column.identity) = (None, None);
         }
         store_relation(context, &relation);

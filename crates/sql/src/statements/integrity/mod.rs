@@ -61,30 +61,38 @@ pub async fn enforce_constraints(
                 bounds,
                 parent_changed: false,
             };
-            foreign_key_checks
-                .extend(table_change.new_references(key).map(|bounds| (check(bounds), key.is_deferred)));
+            foreign_key_checks.extend(
+                table_change.new_references(key).map(|bounds| (check(bounds), key.is_deferred)),
+            );
         }
         for (child, key) in context.scope().references_to(table)? {
             let Some(bounds) = table_change.lost_referents(&key) else { continue };
-            let references = References { child: &child, key: &key, parent: table, bounds: &bounds };
+            let references =
+                References { child: &child, key: &key, parent: table, bounds: &bounds };
             for (event, reaction) in table_change.events(&key) {
                 if reaction != ReferentialAction::NoAction {
                     // Looking first spares the usual case, of no such rows, a write and its locks.
                     let transition = table_change.transition(&key)?;
-                    let search = references.affected(&transition, event, ReferentialAction::Restrict)?;
+                    let search =
+                        references.affected(&transition, event, ReferentialAction::Restrict)?;
                     let Some(values) = first_text(context, search).await? else { continue };
                     if reaction == ReferentialAction::Restrict {
                         return Err(still_referenced(context, &references, &values));
                     }
                     table_changes.push_back(
-                        run_action(context, references.affected(&transition, event, reaction)?).await?,
+                        run_action(context, references.affected(&transition, event, reaction)?)
+                            .await?,
                     );
                 }
                 // A default may be the very key that was taken away.
                 if matches!(reaction, ReferentialAction::NoAction | ReferentialAction::SetDefault) {
                     let (constraint, bounds) = (key.name.clone(), bounds.clone());
-                    let check =
-                        ForeignKeyCheck { child: child.oid, constraint, bounds, parent_changed: true };
+                    let check = ForeignKeyCheck {
+                        child: child.oid,
+                        constraint,
+                        bounds,
+                        parent_changed: true,
+                    };
                     foreign_key_checks
                         .push((check, key.is_deferred && reaction == ReferentialAction::NoAction));
                 }
@@ -102,17 +110,22 @@ fn defer(context: &mut StatementContext<'_>, check: ForeignKeyCheck) {
     deferred.push(check);
     if deferred.len() > MAX_DEFERRED {
         deferred.iter_mut().for_each(|check| check.bounds = Bounds::default());
-        deferred
-            .sort_by(|one, other| (one.child.0, &one.constraint).cmp(&(other.child.0, &other.constraint)));
+        deferred.sort_by(|one, other| {
+            (one.child.0, &one.constraint).cmp(&(other.child.0, &other.constraint))
+        });
         deferred.dedup();
     }
 }
 
-pub async fn check_foreign_key(context: &mut StatementContext<'_>, check: &ForeignKeyCheck) -> Result<()> {
+pub async fn check_foreign_key(
+    context: &mut StatementContext<'_>,
+    check: &ForeignKeyCheck,
+) -> Result<()> {
     let Some(child) = context.scope().find_oid(check.child)?.map(Table::new).transpose()? else {
         return Ok(());
     };
-    let Some(key) = child.definition.foreign_keys.iter().find(|key| key.name == check.constraint) else {
+    let Some(key) = child.definition.foreign_keys.iter().find(|key| key.name == check.constraint)
+    else {
         return Ok(());
     };
     let parent = context.scope().table_of(key.parent)?;
@@ -124,7 +137,9 @@ pub async fn check_foreign_key(context: &mut StatementContext<'_>, check: &Forei
     let (name, ours, theirs) = (&key.name, &child.name, &parent.name);
     let columns = child.definition.list(&key.columns);
     let error = SqlState::new("23503")
-        .error(format!("insert or update on table \"{ours}\" violates foreign key constraint \"{name}\""))
+        .error(format!(
+            "insert or update on table \"{ours}\" violates foreign key constraint \"{name}\""
+        ))
         .with_detail(format!("Key ({columns})=({values}) is not present in table \"{theirs}\"."));
     Err(redact_detail(context, &child, error))
 }

@@ -1,8 +1,8 @@
 //! The statements that look for violations, and those that carry out a foreign key's action.
 //!
-//! They are built as trees, with values as parameters. A user who may change a table need not be able
-//! to read it, nor the tables that refer to it, so each statement carries the privileges that it
-//! needs on its own one or two tables. It has no others.
+//! They are built as trees, with values as parameters. A user who may change a table need not be
+//! able to read it, nor the tables that refer to it, so each statement carries the privileges that
+//! it needs on its own one or two tables. It has no others.
 
 use std::sync::Arc;
 
@@ -19,7 +19,9 @@ use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
 use crate::plan::{ExecutionPath, Plan};
 use crate::statements::bulk::run_bulk_write;
-use crate::syntax::{Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build};
+use crate::syntax::{
+    Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build,
+};
 use crate::transition::{self, Transition};
 
 const CHILD: &str = "child";
@@ -44,7 +46,8 @@ struct Parameters {
 
 impl Parameters {
     fn add(&mut self, value: &Value, sql_type: SqlType) -> Result<Expr> {
-        self.values.push(ScalarValue::try_from_array(&array_of(sql_type.column_type()?, [value])?, 0)?);
+        self.values
+            .push(ScalarValue::try_from_array(&array_of(sql_type.column_type()?, [value])?, 0)?);
         self.types.push(Some(sql_type));
         Ok(build::parameter(self.values.len()))
     }
@@ -67,9 +70,14 @@ fn first_row(
     if duplicated && let ast::SetExpr::Select(select) = query.body.as_mut() {
         // A number in `GROUP BY` would be taken for a position in the select list.
         let group = |key| {
-            if matches!(build::unnested(&key), Expr::Value(_)) { build::call("concat", [key]) } else { key }
+            if matches!(build::unnested(&key), Expr::Value(_)) {
+                build::call("concat", [key])
+            } else {
+                key
+            }
         };
-        select.group_by = ast::GroupByExpr::Expressions(shown.into_iter().map(group).collect(), Vec::new());
+        select.group_by =
+            ast::GroupByExpr::Expressions(shown.into_iter().map(group).collect(), Vec::new());
         let count = build::call("count", [build::number(1)]);
         select.having = Some(build::binary(count, BinaryOperator::Gt, build::number(1)));
     }
@@ -87,7 +95,10 @@ pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Resul
     let (mut parameters, mut tests) = (Parameters::default(), Vec::from_iter(predicate));
     tests.extend(keys.iter().filter(|_| index.nulls_are_distinct).cloned().map(build::is_not_null));
     for bound in bounds.within(table) {
-        tests.push(build::is_in(table.column_with_id(CHILD, bound.column), parameters.add_all(bound)?));
+        tests.push(build::is_in(
+            table.column_with_id(CHILD, bound.column),
+            parameters.add_all(bound)?,
+        ));
     }
     Ok(Statement {
         command: first_row(vec![table.reference(CHILD)], keys, tests, true),
@@ -118,13 +129,20 @@ impl References<'_> {
 
     fn first(&self, other: Option<ast::TableWithJoins>, tests: Vec<Expr>) -> Command {
         let shown = self.key.columns.iter().map(|&id| self.ours(id)).collect();
-        first_row([self.child.reference(CHILD)].into_iter().chain(other).collect(), shown, tests, false)
+        first_row(
+            [self.child.reference(CHILD)].into_iter().chain(other).collect(),
+            shown,
+            tests,
+            false,
+        )
     }
 
     /// Gives the text of one reference to a row that does not exist.
     pub fn orphans(&self) -> Result<Statement> {
-        let (mut parameters, theirs) = (Parameters::default(), |id| self.parent.column_with_id(PARENT, id));
-        let mut tests: Vec<_> = self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
+        let (mut parameters, theirs) =
+            (Parameters::default(), |id| self.parent.column_with_id(PARENT, id));
+        let mut tests: Vec<_> =
+            self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
         let mut matches: Vec<_> = self
             .pairs()
             .map(|(id, other)| build::binary(theirs(other), BinaryOperator::Eq, self.ours(id)))
@@ -140,7 +158,10 @@ impl References<'_> {
             command: self.first(None, tests),
             parameters,
             table: self.child.oid,
-            privileges: vec![(self.child.oid, Privileges::SELECT), (self.parent.oid, Privileges::SELECT)],
+            privileges: vec![
+                (self.child.oid, Privileges::SELECT),
+                (self.parent.oid, Privileges::SELECT),
+            ],
             transition: None,
         })
     }
@@ -154,7 +175,8 @@ impl References<'_> {
         reaction: ReferentialAction,
     ) -> Result<Statement> {
         let mut parameters = Parameters::default();
-        let same = |(id, other)| build::binary(self.ours(id), BinaryOperator::Eq, transition::old(other));
+        let same =
+            |(id, other)| build::binary(self.ours(id), BinaryOperator::Eq, transition::old(other));
         let mut tests: Vec<_> = self.pairs().map(same).collect();
         for bound in self.bounds.within(self.child) {
             tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
@@ -162,11 +184,14 @@ impl References<'_> {
         if event == Event::Delete {
             tests.push(transition::is_deleted());
         } else {
-            let differs =
-                |&id| Expr::IsDistinctFrom(Box::new(transition::old(id)), Box::new(transition::new(id)));
+            let differs = |&id| {
+                Expr::IsDistinctFrom(Box::new(transition::old(id)), Box::new(transition::new(id)))
+            };
             let differences = self.key.referenced.iter().map(differs);
             tests.push(Expr::IsFalse(Box::new(transition::is_deleted())));
-            tests.extend(differences.reduce(|one, other| build::binary(one, BinaryOperator::Or, other)));
+            tests.extend(
+                differences.reduce(|one, other| build::binary(one, BinaryOperator::Or, other)),
+            );
         }
         let assign = |value: fn(ColumnId) -> Expr| {
             let column = |id| self.child.definition.name_of(id).to_owned();
@@ -214,8 +239,13 @@ async fn plan_internal(
     context: &mut StatementContext<'_>,
     statement: Statement,
 ) -> Result<(Command, ExecutionPath)> {
-    let Statement { command, parameters: Parameters { types, values }, table, privileges, transition } =
-        statement;
+    let Statement {
+        command,
+        parameters: Parameters { types, values },
+        table,
+        privileges,
+        transition,
+    } = statement;
     context.next_statement().await?;
     let scope = context.scope();
     let scope = scope.as_owner_of(&scope.relation_of(table)?)?.confined_to(privileges);
@@ -249,7 +279,8 @@ pub(super) async fn run_action(
         return Err(SqlError::internal("a foreign key's action is not a change"));
     };
     let table = Arc::clone(write.table());
-    let written =
-        run_bulk_write(context, &write).await.map_err(|error| redact_detail(context, &table, error))?;
+    let written = run_bulk_write(context, &write)
+        .await
+        .map_err(|error| redact_detail(context, &table, error))?;
     Ok(TableChange::of(table, change, None).with(written.transition))
 }

@@ -51,7 +51,9 @@ impl TableChange {
 
     pub fn of(table: Arc<Table>, change: &Change, rows: Option<ChangedRows>) -> TableChange {
         let effects: Vec<&Effect> = match &change.action {
-            Action::Insert { conflict, .. } => conflict.iter().map(|conflict| &conflict.arm.effect).collect(),
+            Action::Insert { conflict, .. } => {
+                conflict.iter().map(|conflict| &conflict.arm.effect).collect()
+            }
             Action::Search { effect, .. } => vec![effect],
             Action::Merge { arms, .. } => arms.iter().map(|arm| &arm.effect).collect(),
         };
@@ -68,9 +70,10 @@ impl TableChange {
                     let positions = assignments
                         .iter()
                         .filter_map(|assignment| table_change.table.find(&assignment.column));
-                    table_change
-                        .assigned
-                        .extend(positions.map(|position| table_change.table.definition.columns[position].id));
+                    table_change.assigned.extend(
+                        positions
+                            .map(|position| table_change.table.definition.columns[position].id),
+                    );
                 }
                 Effect::Nothing => {}
             }
@@ -81,7 +84,10 @@ impl TableChange {
     /// Whether its table must afterwards be searched for what it wrote.
     pub(super) fn needs_check(&self) -> bool {
         let definition = &self.table.definition;
-        definition.indexes.iter().any(|index| index.is_unique() && self.new_in_index(index).is_some())
+        definition
+            .indexes
+            .iter()
+            .any(|index| index.is_unique() && self.new_in_index(index).is_some())
             || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
     }
 
@@ -94,7 +100,8 @@ impl TableChange {
         &'t self,
         columns: &[ColumnId],
     ) -> Option<impl Iterator<Item = &'t (Option<Row>, Option<Row>)>> {
-        let positions: Vec<_> = columns.iter().map(|&id| self.table.definition.position_of(id)).collect();
+        let positions: Vec<_> =
+            columns.iter().map(|&id| self.table.definition.position_of(id)).collect();
         Some(self.rows.as_ref()?.iter().filter(move |pair| match pair {
             (Some(old), Some(new)) => positions.iter().any(|&at| old[at] != new[at]),
             _ => true,
@@ -114,8 +121,9 @@ impl TableChange {
             values.sort();
             values.dedup();
             let sql_type = self.table.columns[position].sql_type;
-            let is_useful =
-                sql_type.can_be_key() && values.len() <= MAX_VALUES && !values.iter().any(Value::is_null);
+            let is_useful = sql_type.can_be_key()
+                && values.len() <= MAX_VALUES
+                && !values.iter().any(Value::is_null);
             is_useful.then_some(Bound { column, sql_type, values })
         };
         (!rows.is_empty()).then(|| Bounds(pairs.filter_map(bound).collect()))
@@ -129,16 +137,21 @@ impl TableChange {
     pub(super) fn new_in_index(&self, index: &Index) -> Option<Bounds> {
         let plain: Vec<_> = index.keys.iter().filter_map(IndexKey::column).collect();
         let may_clash = |row: &&Row| !index.nulls_are_distinct || self.has_no_null(row, &plain);
-        let rows = self.changed(&index.columns).map(|pairs| pairs.flat_map(|(_, new)| new).filter(may_clash));
+        let rows = self
+            .changed(&index.columns)
+            .map(|pairs| pairs.flat_map(|(_, new)| new).filter(may_clash));
         self.bounds(rows, plain.iter().map(|&id| (id, id)))
             .filter(|_| self.inserts || self.assigns(&index.columns))
     }
 
-    /// Bounded by the rows' own keys too, or two transactions that refer to one row would read each other's.
+    /// Bounded by the rows' own keys too, or two transactions that refer to one row would read each
+    /// other's.
     pub(super) fn new_references(&self, key: &ForeignKey) -> Option<Bounds> {
         let refers = |row: &&Row| self.has_no_null(row, &key.columns);
-        let rows = self.changed(&key.columns).map(|pairs| pairs.flat_map(|(_, new)| new).filter(refers));
-        // A deferred search would miss a row whose own key has changed meanwhile, so such a change counts as a new row.
+        let rows =
+            self.changed(&key.columns).map(|pairs| pairs.flat_map(|(_, new)| new).filter(refers));
+        // A deferred search would miss a row whose own key has changed meanwhile, so such a change
+        // counts as a new row.
         let own_key = &self.table.definition.key;
         let moves = key.is_deferred && self.assigns(own_key);
         let columns = key.columns.iter().chain(own_key).map(|&id| (id, id));
@@ -149,8 +162,9 @@ impl TableChange {
     /// The values that rows of another table may no longer refer to.
     pub(super) fn lost_referents(&self, key: &ForeignKey) -> Option<Bounds> {
         let was_referent = |row: &&Row| self.has_no_null(row, &key.referenced);
-        let rows =
-            self.changed(&key.referenced).map(|pairs| pairs.flat_map(|(old, _)| old).filter(was_referent));
+        let rows = self
+            .changed(&key.referenced)
+            .map(|pairs| pairs.flat_map(|(old, _)| old).filter(was_referent));
         let pairs = key.referenced.iter().copied().zip(key.columns.iter().copied());
         self.bounds(rows, pairs).filter(|_| self.deletes || self.assigns(&key.referenced))
     }
@@ -161,16 +175,20 @@ impl TableChange {
         key: &ForeignKey,
     ) -> impl Iterator<Item = (Event, ReferentialAction)> + use<> {
         let deleted = self.deletes.then_some((Event::Delete, key.on_delete));
-        deleted.into_iter().chain(self.assigns(&key.referenced).then_some((Event::Update, key.on_update)))
+        deleted
+            .into_iter()
+            .chain(self.assigns(&key.referenced).then_some((Event::Update, key.on_update)))
     }
 
-    /// Call it only if the key has [lost referents](TableChange::lost_referents), and an action for that.
+    /// Call it only if the key has [lost referents](TableChange::lost_referents), and an action for
+    /// that.
     pub(super) fn transition(&self, key: &ForeignKey) -> Result<Transition> {
         match &self.rows {
             Some(rows) => Transition::of_rows(&self.table, rows, &key.referenced),
-            None => {
-                self.transition.clone().ok_or_else(|| SqlError::internal("a change kept no transition table"))
-            }
+            None => self
+                .transition
+                .clone()
+                .ok_or_else(|| SqlError::internal("a change kept no transition table")),
         }
     }
 }
