@@ -15,8 +15,8 @@ the chosen option was built, so that no measurement decided it.
   store's four connections.
 - A **dashboard** is a short prepared query, and a **report** is a longer one with joins.
 - The **batch** is the nightly transaction that changes every stock row.
-- `bench day` runs the feed beside the queries, `stampede` does so with no pause between queries, and
-  `night` runs the batch. The profile **`box`** is 16 workers and 100 million rows on 32 cores.
+- `bench day` runs the feed beside the queries, `stampede` does so with no pause between queries,
+  and `night` runs the batch. The profile **`box`** is 16 workers and 100 million rows on 32 cores.
 - The **baseline** is commit `c50fd27`.
 
 ## Transactions and the commit path

@@ -4,10 +4,15 @@
 nightly batch would commit at its first try. An analyst with only `SELECT` on `sales` got the same
 lock from `INSERT INTO totals SELECT .. FROM sales`, and kept it until her transaction ended. With
 such a transaction left open for 4 s, an insert into the source that was sent 1.5 s into it took
-2,560 ms. Dropping the lock is not enough: the source changes all the time, so such a transaction, which we call a *fill*, would always fail its validation. The tests had missed it because all their batches ran as the administrator.
+2,560 ms. Dropping the lock is not enough: the source changes all the time, so such a transaction,
+which we call a *fill*, would always fail its validation. The tests had missed it because all their
+batches ran as the administrator.
 
-**The idea.** The fill read its source as of its snapshot, so that is its only possible place in the serial order. It may commit with that timestamp, which we call *backdating*, unless a transaction that is ordered later has already used the table that it writes. The hard part is knowing that, cheaply and through failures. Only the last of these
-options was built, and the others were ruled out by reasoning.
+**The idea.** The fill read its source as of its snapshot, so that is its only possible place in the
+serial order. It may commit with that timestamp, which we call *backdating*, unless a transaction
+that is ordered later has already used the table that it writes. The hard part is knowing that,
+cheaply and through failures. Only the last of these options was built, and the others were ruled
+out by reasoning.
 
 | where reads are recorded | why not, or why |
 | --- | --- |
@@ -16,7 +21,10 @@ options was built, and the others were ruled out by reasoning.
 | each gateway, asked at commit | It is free for readers, but the death of any of 400 gateways during a long fill would fail it. |
 | a reservation in the council's log, and each gateway only for the time before it | **Chosen.** A reader pays one look-up in memory, unless it wants a reserved table. |
 
-A fill reserves the table that it writes. If it has read nothing yet, it moves its snapshot past that reservation, and then depends on no gateway but its own. If it reserves later, it at once asks the gateways, in the background, whether anybody has used the table. It asks only those to which the leader has given a timestamp since its snapshot.
+A fill reserves the table that it writes. If it has read nothing yet, it moves its snapshot past
+that reservation, and then depends on no gateway but its own. If it reserves later, it at once asks
+the gateways, in the background, whether anybody has used the table. It asks only those to which the
+leader has given a timestamp since its snapshot.
 
 **The late reader.** Consider a reader whose snapshot lies between the fill's snapshot and its
 commit, and who first looks at the target after that commit. It has seen sales that the fill
@@ -26,13 +34,15 @@ storage needed no change. A catalog change has two timestamps: conflicts go by w
 and visibility by the snapshot. A late reader that has planned with the old entry takes the new one,
 and its statement is run again.
 
-**A writer is ordered at its commit.** A transaction that read the target long ago, and commits a change
-to the source now, is ordered now. Every proposal to commit therefore names the tables that the transaction used. One that validated
-its reads at a timestamp which a backdated commit has since passed is refused.
+**A writer is ordered at its commit.** A transaction that read the target long ago, and commits a
+change to the source now, is ordered now. Every proposal to commit therefore names the tables that
+the transaction used. One that validated its reads at a timestamp which a backdated commit has since
+passed is refused.
 
-**Listing the catalog is a use too**, if the fill changes what they show. Leaving them out would keep `\dt` from
-ever failing a fill, but a reader could then see a later sale beside a table that the fill had
-already dropped. `TRUNCATE`, `REFRESH` and plain row changes are not affected by listings.
+**Listing the catalog is a use too**, if the fill changes what they show. Leaving them out would
+keep `\dt` from ever failing a fill, but a reader could then see a later sale beside a table that
+the fill had already dropped. `TRUNCATE`, `REFRESH` and plain row changes are not affected by
+listings.
 
 **What went wrong on the way.**
 
@@ -58,5 +68,5 @@ fails 71, and 26 of those concern the rows. The cost to dashboards was not measu
 - If a gateway dies between a fill's snapshot and a later reservation, the fill gets `40001`.
 - A transaction that changes the catalog and cannot be backdated falls back on forward validation,
   which costs a writer of its source one trip to the council.
-- `CREATE TABLE AS` is still not validated at all. It could reserve the new name, but would then fail
-  whenever somebody listed the catalog.
+- `CREATE TABLE AS` is still not validated at all. It could reserve the new name, but would then
+  fail whenever somebody listed the catalog.

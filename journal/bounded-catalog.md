@@ -26,9 +26,9 @@ Each leaves about 100 bytes until the oldest snapshot has passed it.
 
 Asking the workers for sizes from the gateway would cost a message to each of 3,200 workers, would
 lag behind a fast load, and would miss the user's uncommitted tables in other sessions. Instead the
-high bits of a temporary table's id name its owner. A worker's tablets (one table's rows in one slice) are sorted by id, so one
-user's are a range, and the worker totals that range before it accepts rows. There is no new state
-to replicate or to lose in a failover.
+high bits of a temporary table's id name its owner. A worker's tablets (one table's rows in one
+slice) are sorted by id, so one user's are a range, and the worker totals that range before it
+accepts rows. There is no new state to replicate or to lose in a failover.
 
 ## What thousands of tables cost
 
@@ -44,8 +44,8 @@ a `serial` key and one row.
 | Each slice cloned and examined every tablet for compaction ten times a second: 18% of a core, when idle, on the worker that held all 10,000. | Only tablets that have changed are examined: 3%. |
 
 The first version of the quota added up all of a user's tablets for every batch, under the slices'
-locks. With 1,500 sessions of one user making 300 scratch tables a second, that was 36% of a worker's
-processor time. Each copy now keeps running totals.
+locks. With 1,500 sessions of one user making 300 scratch tables a second, that was 36% of a
+worker's processor time. Each copy now keeps running totals.
 
-The last three in the table were not suspected beforehand. They showed only in the processor time of the council
-and of an idle worker.
+The last three in the table were not suspected beforehand. They showed only in the processor time of
+the council and of an idle worker.

@@ -7,15 +7,16 @@ on loopback, each set to 512 MiB, in a development build. A watchdog killed any 
 
 ## What held
 
-- **The original cases.** They were repeated, and each was refused, stopped or harmless. Not repeated
-  were the salts of two gateways, and the slowing of guesses.
-- **Reading another's rows.** Nothing leaked in some 150 attempts: subqueries in every kind of stored
-  expression, `COPY`, cursors, `LIKE`, foreign keys, sequences, other sessions' temporary tables, plans
-  cached for the administrator, `EXPLAIN`, `pg_stat_activity`, and failing casts over eight kinds of view.
+- **The original cases.** They were repeated, and each was refused, stopped or harmless. Not
+  repeated were the salts of two gateways, and the slowing of guesses.
+- **Reading another's rows.** Nothing leaked in some 150 attempts: subqueries in every kind of
+  stored expression, `COPY`, cursors, `LIKE`, foreign keys, sequences, other sessions' temporary
+  tables, plans cached for the administrator, `EXPLAIN`, `pg_stat_activity`, and failing casts over
+  eight kinds of view.
 - **Delaying a writer.** None of 27 open transactions of a reader delayed a keyed or a bulk update.
-- **Queues.** Another user's join and updates were answered beside 600 sleeping sessions, 60 that never
-  read their results, and 40 open cursors. Beside 40 sessions that kept leasing sequences the join
-  once took 3 s, and once no time.
+- **Queues.** Another user's join and updates were answered beside 600 sleeping sessions, 60 that
+  never read their results, and 40 open cursors. Beside 40 sessions that kept leasing sequences the
+  join once took 3 s, and once no time.
 - **Before login.** The administrator and the console answered beside 10,010 silent sockets, 5,000
   stalled logins and 3,000 stalled requests. Malformed greetings caused no panic. TLS was not tried.
 - **Stacks.** No statement overflowed one.
@@ -43,8 +44,8 @@ missed it because their wide values were all computed, and none was stored.
 
 Seen:
 
-- **Many large fetches by key at once.** 200 sessions that each kept fetching just under 8 MiB took a
-  worker to 2,094 MiB. The bound now falls to 128 KiB while the worker's heap is full, which gave
+- **Many large fetches by key at once.** 200 sessions that each kept fetching just under 8 MiB took
+  a worker to 2,094 MiB. The bound now falls to 128 KiB while the worker's heap is full, which gave
   857 MiB. That is still past the 640 MiB that is promised. Closing it needs a count of the answers
   that are in flight, with room kept for the feed.
 - **`setval` in a loop under a held snapshot** grows the catalog, because old versions of a counter
@@ -54,13 +55,14 @@ Seen:
   pattern gives `XX000`. Constant patterns must stay as they are for the optimizer to prune by them.
 - **A transaction that has listed the catalog** gets `40001` if anybody creates a table, even a
   temporary one, and it then updates a row that has changed since it began.
-- **One user can take all of `max_connections`,** unless given a `CONNECTION LIMIT`, as in PostgreSQL.
-  Only superusers can then log in. Those 10,000 idle sessions took the gateway to 599 MiB.
+- **One user can take all of `max_connections`,** unless given a `CONNECTION LIMIT`, as in
+  PostgreSQL. Only superusers can then log in. Those 10,000 idle sessions took the gateway to 599
+  MiB.
 
 From reading, and not tried:
 
 - A gateway gathers a fetch from every slice at once, each with its own bound. A range lock reads,
   without any bound, the rows that others have locked.
-- A user who may create permanent tables has no quota on them, and can still slow everybody's listing
-  of the catalog with long definitions.
+- A user who may create permanent tables has no quota on them, and can still slow everybody's
+  listing of the catalog with long definitions.
 - A client that leaves more unsent than the sockets' buffers hold is noticed only when TCP gives up.

@@ -2,8 +2,8 @@
 
 **The problem.** The binder copied a subplan wherever its rows were needed twice, and assumed that
 both copies gave the same rows. Workers answer in any order, so they need not. A correlated subquery
-over `array_agg` found 0 of 100 groups. A statement that deleted and archived the rows of one
-`WITH .. LIMIT 100` deleted some rows and archived others. The only guard was a refusal of `random()`.
+over `array_agg` found 0 of 100 groups. A statement that deleted and archived the rows of one `WITH
+.. LIMIT 100` deleted some rows and archived others. The only guard was a refusal of `random()`.
 
 **Why the tests missed it.** The differential fuzzer wrote only queries with one right answer, and
 so none over ties, limits or floats, although a query over those can have one right answer too. The
@@ -38,8 +38,9 @@ Only the last was built.
    would need a writing transaction, log entries and syncs, and would fail on a full disk. It is
    used only between the parts of a statement with changes in `WITH`. There one part may already
    have acted on the rows, so they cannot be computed again.
-3. *An exchange with several readers.* It would have to be built twice, for stages and for the [multi-hop shuffle](wide-systems.md),
-   and a reader that waits for another makes it a spool anyway.
+3. *An exchange with several readers.* It would have to be built twice, for stages and for the
+   [multi-hop shuffle](wide-systems.md), and a reader that waits for another makes it a spool
+   anyway.
 4. *Spools on the workers that computed the rows, only where a whitelist cannot prove the subplan
    repeatable.* Chosen. Tying each spool to a slice makes its reader an ordinary scan, so routing,
    hedging and both exchanges needed no change.
@@ -103,4 +104,5 @@ semi-join of the distinct outer values.
 Past 32 workers, a task whose top fragment had ended threw away the rows of every exchange that had
 not been opened. A join with an empty side ends at once, before a fragment beneath it has opened its
 own exchange. Now each fragment, when it ends, discards only the exchanges that it reads itself.
-Running the `sqllogictest` files on 33 workers, with and without forced exchanges, found nothing more.
+Running the `sqllogictest` files on 33 workers, with and without forced exchanges, found nothing
+more.

@@ -1,11 +1,14 @@
 # A million statements beside PostgreSQL
 
-**The problem.** 8,000 random statements and all of TPC-H and TPC-DS agreed with their references. But the fuzzer's tables have at most
-30 rows, so its plans gathered nearly everything at the gateway, and what large tables go through was never compared.
+**The problem.** 8,000 random statements and all of TPC-H and TPC-DS agreed with their references.
+But the fuzzer's tables have at most 30 rows, so its plans gathered nearly everything at the
+gateway, and what large tables go through was never compared.
 
-**Options.** Large tables would make every statement slow, and PostgreSQL's nested loops endless. Instead a session can
-`SET force_plan_shape` to `sifting` (runtime filters) or `exchanging`, which lowers the planner's thresholds to zero. Three rounds in five do so.
-Without it, 100,000 statements showed four differences. With it, the next 150,000 showed 98, of which 96 were in rounds that exchanged.
+**Options.** Large tables would make every statement slow, and PostgreSQL's nested loops endless.
+Instead a session can `SET force_plan_shape` to `sifting` (runtime filters) or `exchanging`, which
+lowers the planner's thresholds to zero. Three rounds in five do so. Without it, 100,000 statements
+showed four differences. With it, the next 150,000 showed 98, of which 96 were in rounds that
+exchanged.
 
 **What was wrong.** Each has a case in `tests/sql` or in the tests of `crates/query`.
 
@@ -21,25 +24,32 @@ Without it, 100,000 statements showed four differences. With it, the next 150,00
 | an internal error from `PARTITION BY` an expression | its order was not recognised | DataFusion |
 | no answer, and a gateway that grew past 15 GB | three levels of correlated `NOT IN` multiply the plan; such plans now get `0A000` | ours |
 
-Reading the rule behind the third showed that DataFusion also mistakes the strictest of two comparisons when a constant is null or on the left.
-[The dialect's note](../docs/design/dialect.md) says how each is avoided.
+Reading the rule behind the third showed that DataFusion also mistakes the strictest of two
+comparisons when a constant is null or on the left. [The dialect's note](../docs/design/dialect.md)
+says how each is avoided.
 
-**The runs.** 1.33 million statements were compared on two late versions, on systems of 2 to 4 workers.
+**The runs.** 1.33 million statements were compared on two late versions, on systems of 2 to 4
+workers.
 
 | version | seeds | statements | differences |
 | --- | --- | --- | --- |
 | the first four rows and `PARTITION BY` corrected | 201, 202, 203 | 560,000 | 7: the running `min`, three of `char(n)`, one of `ROLLUP`, one endless plan, and the open one below |
 | all but `char(n)` and `ROLLUP` corrected | 301, 302, 303 | 770,000 | 9: five of `ROLLUP`, and four in which PostgreSQL is wrong |
 
-Of those 770,000, 729,436 had the same answer and 3,678 the same error. PostgreSQL refused 27,013 and we refused 8,195, with `0A000`; 1,640 differed only in
-trailing zeros or padding, and 29 in an error that one plan did not reach. The rounds of the corrected differences were run again on the corrected version, and agreed.
+Of those 770,000, 729,436 had the same answer and 3,678 the same error. PostgreSQL refused 27,013
+and we refused 8,195, with `0A000`; 1,640 differed only in trailing zeros or padding, and 29 in an
+error that one plan did not reach. The rounds of the corrected differences were run again on the
+corrected version, and agreed.
 
-**Where PostgreSQL 15.18 is wrong.** It stops a window early by a condition on an outer row, and then reuses those rows for the next outer row (seed 301 round 237,
-seed 303 round 1024, and by its shape round 377). Made to plan the first two otherwise, it gives our answer. It also leaves a column that `WHERE` has fixed out of an `ORDER BY`,
-although `CUBE` has put nulls in it (seed 302 round 713).
+**Where PostgreSQL 15.18 is wrong.** It stops a window early by a condition on an outer row, and
+then reuses those rows for the next outer row (seed 301 round 237, seed 303 round 1024, and by its
+shape round 377). Made to plan the first two otherwise, it gives our answer. It also leaves a column
+that `WHERE` has fixed out of an `ORDER BY`, although `CUBE` has put nulls in it (seed 302 round
+713).
 
-**One version.** Seeds 501 and 502 were then given 500,000 statements each on `cfb28eb`, with four workers in one cluster and in two.
-They sent 999,744, and seed 503 another 1,000. PostgreSQL did not support 3.5% of them, and we did not support 1.1%. There were nine differences:
+**One version.** Seeds 501 and 502 were then given 500,000 statements each on `cfb28eb`, with four
+workers in one cluster and in two. They sent 999,744, and seed 503 another 1,000. PostgreSQL did not
+support 3.5% of them, and we did not support 1.1%. There were nine differences:
 
 | seed and round | what | whose |
 | --- | --- | --- |

@@ -7,9 +7,11 @@ branch of a union only some of the workers.
 
 **Options.**
 
-1. *Let the library plan, and correct it through its hooks.* Each fault needs its own correction, and one that is missed
-   returns too few rows without any error.
-2. *Split the plan into fragments ourselves, and hand the library finished stages.* An operator that our planner does not know then runs at the gateway over all its input, which is slow but never wrong.
+1. *Let the library plan, and correct it through its hooks.* Each fault needs its own correction,
+   and one that is missed returns too few rows without any error.
+2. *Split the plan into fragments ourselves, and hand the library finished stages.* An operator that
+   our planner does not know then runs at the gateway over all its input, which is slow but never
+   wrong.
 
 We took the second. Every operator has one partition, so DataFusion's physical optimizer has nothing
 to do and is not run. The library still partitions shuffled rows by its own hash. To send a row to

@@ -1,7 +1,9 @@
 # Benchmarks from before the council decided commits
 
-These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. The baseline is commit `c50fd27`. [Later runs](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
-for PostgreSQL with the whole history, and the run with a sales promotion. Waits are p50 / p99 in milliseconds.
+These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. The baseline is
+commit `c50fd27`. [Later runs](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
+for PostgreSQL with the whole history, and the run with a sales promotion. Waits are p50 / p99 in
+milliseconds.
 
 ## Alternately with the baseline
 
@@ -14,13 +16,15 @@ for PostgreSQL with the whole history, and the run with a sales promotion. Waits
 | `e1a3978` | 7.9 / 40 | 45 / 1,322 | 413 / 4,090 | 35 / 15,805 | 45 / 197 | 49,213 | 0 |
 | `c50fd27` | 10 / 59 | 43 / 531 | 321 / 4,358 | 59 / 47,573 | 72 / 490 | 47,207 | 5,181 |
 
-The dashboards are no faster than the baseline's, within the noise. The feed was a little better in each pair. **Reports are slower**, by
-2.5 to 4.6 times at p99, and ad hoc queries in two pairs of three. Both commits kept 25 to 26 cores busy, the bench included.
-One [likely cause](threads.md#what-it-all-came-to) has since been removed, and the runs have not been repeated.
+The dashboards are no faster than the baseline's, within the noise. The feed was a little better in
+each pair. **Reports are slower**, by 2.5 to 4.6 times at p99, and ad hoc queries in two pairs of
+three. Both commits kept 25 to 26 cores busy, the bench included. One [likely
+cause](threads.md#what-it-all-came-to) has since been removed, and the runs have not been repeated.
 
 ## Other loads
 
-Each load was run once, and only the last had failed requests. The runs lasted 30 s, except the first, and short runs look better than long ones.
+Each load was run once, and only the last had failed requests. The runs lasted 30 s, except the
+first, and short runs look better than long ones.
 
 | option | dashboard | report | ad hoc | basket | upload | queries/s | changes/s | never sent |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -34,12 +38,14 @@ Each load was run once, and only the last had failed requests. The runs lasted 3
 | `--skew 1.5`, a promotion | 6.3 / 28 | 29 / 433 | 246 / 2,019 | 587 / 25,256 | 32 / 123 | 303 | 42,905 | 7,660 |
 | `--set worker_memory=64MiB` | 235 / 7,077 | 5,438 / 60,001 | 15,106 / 60,002 | 25,205 / 39,711 | 10,021 / 38,396 | 254 | 14,315 | 41,702 |
 
-With 64 MiB, 279 requests failed with `53200`, 743 with `58030` ([both since fixed](little-memory.md)), and 25 ran out their timeout of 60 s.
-The page cache was not limited. The stampede used at most 36 GB of the machine's memory.
+With 64 MiB, 279 requests failed with `53200`, 743 with `58030` ([both since
+fixed](little-memory.md)), and 25 ran out their timeout of 60 s. The page cache was not limited. The
+stampede used at most 36 GB of the machine's memory.
 
 ## Through a failure
 
-Each fault was run once, for 30 s, with a worker away for 10. No client saw an error. The feed made about 49,000 changes a second.
+Each fault was run once, for 30 s, with a worker away for 10. No client saw an error. The feed made
+about 49,000 changes a second.
 
 | dashboard p50 / p99 | healthy | failure | degraded | catching up | recovered | worst 10 s p99 | worst | caught up in |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -47,8 +53,8 @@ Each fault was run once, for 30 s, with a worker away for 10. No client saw an e
 | `--fault pause` | 6.8 / 31 | 8.1 / 638 | 7.1 / 29 | 5.5 / 19 | 8.6 / 35 | 84 | 1,402 | 0.63 s |
 | `--fault empty-disk` | 7.1 / 34 | 8.6 / 39 | 6.7 / 37 | 4.7 / 18 | 7.2 / 32 | 41 | 89 | 0.29 s |
 
-The pause stalled baskets for 0.8 s and uploads for 1.5 s. [Later runs](catch-up.md#at-box) confirmed
-the time from an empty disk. This plot is of a kill at `small`, on a shared machine:
+The pause stalled baskets for 0.8 s and uploads for 1.5 s. [Later runs](catch-up.md#at-box)
+confirmed the time from an empty disk. This plot is of a kill at `small`, on a shared machine:
 
 ![Waits through a worker's death and return, at small](../docs/day-small-kill.svg)
 
@@ -60,12 +66,14 @@ the time from an empty disk. This plot is of a kill at `small`, on a shared mach
 | 20 million lines | 91 / 21,305 | 622 / 26,394 | 20,659 / 68,540 | 14,890 / 60,586 | 656 / 32,797 | 294 | 31,890 | 40,517 |
 | 60 queries a second | 5.4 / 1,118 | 737 / 5,275 | 7,176 / 27,879 | 12 / 4,693 | 22 / 156 | 60 | 50,011 | 0 |
 
-The first two used every core, and the third 28. In the first, the 28 GB of free disk ran out and 43 requests failed. Nothing limited how
-many of the 1,500 connections ran at once; a pooler might spare PostgreSQL the worst of this, and was not tried.
+The first two used every core, and the third 28. In the first, the 28 GB of free disk ran out and 43
+requests failed. Nothing limited how many of the 1,500 connections ran at once; a pooler might spare
+PostgreSQL the worst of this, and was not tried.
 
 ## `pgbench`
 
-Each figure is from one run of 15 s at scale 64, with 64 clients and `-M prepared --max-tries 100`. Both were serializable, and PostgreSQL had its standby.
+Each figure is from one run of 15 s at scale 64, with 64 clients and `-M prepared --max-tries 100`.
+Both were serializable, and PostgreSQL had its standby.
 
 | transactions a second | Understudy, 16 workers | PostgreSQL |
 | --- | --- | --- |
@@ -80,5 +88,5 @@ Each figure is from one run of 15 s at scale 64, with 64 clients and `-M prepare
 | `5eac77b`, `--tls` | 12 / 67 | 49 / 616 | 86 / 52,974 | 46,700 |
 | `83d8db7`, 90 s with a kill, on a very busy host | 47 / 748 | 1,090 / 9,060 | 42,530 / 97,290 | 31,049 |
 
-TLS cost nothing beyond the noise, except that loading took 14 s instead of 11. Ten more runs compared
-[ways to schedule threads](threads.md).
+TLS cost nothing beyond the noise, except that loading took 14 s instead of 11. Ten more runs
+compared [ways to schedule threads](threads.md).

@@ -8,7 +8,8 @@ in five of its baskets share a row with the one before. A row stayed locked from
 lock, through the client's `COMMIT`, a durable prepare, a timestamp and a durable decision, until
 the outcome reached the slice. That took 5 to 9 ms on a loaded machine.
 
-**Options.** Only the last was built. The others were judged by counting the steps during which the lock would still be held.
+**Options.** Only the last was built. The others were judged by counting the steps during which the
+lock would still be held.
 
 | way | steps under the lock | why not |
 | --- | --- | --- |
@@ -28,25 +29,33 @@ coordinator's part of the commit is therefore unchanged, and the borrower gets t
 
 Three choices kept it small.
 
-- **A dependency is checked by value.** The first design had the slice mark every transaction that depended on an aborted lender. But the dependency is not logged, and after a failover the new primary may never have heard of the lender's prepare. Now the borrower's prepare carries the
-  rows that it was given, and is refused unless they are still the newest.
-- **Only a statement that returns no values may borrow:** an `UPDATE` by key with no `RETURNING`, of rows that exist with or without
-  the lenders. Reading the row back, or an error that might quote it, first waits for the lenders. No client sees an uncommitted value.
-- **Storage hardly changed.** A transaction's undo journal already said which row versions it had created and replaced. A chain of uncommitted versions is simply several such journals, provided that they commit in order.
+- **A dependency is checked by value.** The first design had the slice mark every transaction that
+  depended on an aborted lender. But the dependency is not logged, and after a failover the new
+  primary may never have heard of the lender's prepare. Now the borrower's prepare carries the rows
+  that it was given, and is refused unless they are still the newest.
+- **Only a statement that returns no values may borrow:** an `UPDATE` by key with no `RETURNING`, of
+  rows that exist with or without the lenders. Reading the row back, or an error that might quote
+  it, first waits for the lenders. No client sees an uncommitted value.
+- **Storage hardly changed.** A transaction's undo journal already said which row versions it had
+  created and replaced. A chain of uncommitted versions is simply several such journals, provided
+  that they commit in order.
 
-**What failed.** At first any transaction could borrow from any other. An existing fault test then failed: a paused gateway's
-transaction was aborted, and took with it a borrower on a healthy gateway. One gateway's trouble must not reach another's clients,
-so rows are lent only within a gateway. Writers of one hot row should therefore share a gateway. A borrower still gets `40001` if
+**What failed.** At first any transaction could borrow from any other. An existing fault test then
+failed: a paused gateway's transaction was aborted, and took with it a borrower on a healthy
+gateway. One gateway's trouble must not reach another's clients, so rows are lent only within a
+gateway. Writers of one hot row should therefore share a gateway. A borrower still gets `40001` if
 its lender fails in the prepare, by `lock_timeout` or as a deadlock's victim.
 
-An independent review then found two wrong answers that 1,500 simulated seeds had not. Borrowed rows were compared with `==`, so an aborted lender's `-0`
-passed for the committed `0` and was written back; they are now compared bit for bit. And `SET note = set_config('x', amount::text, false)` carried a
-borrowed value out to the client; a statement with a volatile function no longer borrows. The simulator has no floats and no SQL.
+An independent review then found two wrong answers that 1,500 simulated seeds had not. Borrowed rows
+were compared with `==`, so an aborted lender's `-0` passed for the committed `0` and was written
+back; they are now compared bit for bit. And `SET note = set_config('x', amount::text, false)`
+carried a borrowed value out to the client; a statement with a volatile function no longer borrows.
+The simulator has no floats and no SQL.
 
-**An aborted value was still acted on.** The rule had been that an *error* must wait for the lenders.
-But success is an answer too: with a balance of 0 and `CHECK (balance >= 0)`, a lender set 1000 and
-aborted, and its borrower's `balance - 900` had answered `UPDATE 1`. The simulator's statements could
-not fail on a value, so it never saw this. Three rules were considered.
+**An aborted value was still acted on.** The rule had been that an *error* must wait for the
+lenders. But success is an answer too: with a balance of 0 and `CHECK (balance >= 0)`, a lender set
+1000 and aborted, and its borrower's `balance - 900` had answered `UPDATE 1`. The simulator's
+statements could not fail on a value, so it never saw this. Three rules were considered.
 
 | rule | verdict |
 | --- | --- |
@@ -54,12 +63,12 @@ not fail on a value, so it never saw this. Three rules were considered.
 | Try the statement on the committed row too | Wrong with two lenders: the first may commit and the second abort, and leave a third value. |
 | **Try it on every version that the row may turn out to have** | Built (`a7587f1`). There are nine at most, and they are evaluated as one batch. |
 
-If the statement fails on any of those versions, it waits for the lenders and runs on the committed row, so it no longer gets
-`40001` for an error that an aborted value caused. A statement that sets a `UNIQUE` or foreign-key
-column does not borrow, since whether its constraint is searched at all depends on the old value.
-Eight clients of one row in the simulated host made 291 to 301 commits a second before, and 288 to 306
-after, over eight seeds each. The simulator now has an `UPDATE` under a `CHECK`, and catches the old rule
-when it is planted (`TrustLenders`, in 21 of 200 seeds).
+If the statement fails on any of those versions, it waits for the lenders and runs on the committed
+row, so it no longer gets `40001` for an error that an aborted value caused. A statement that sets a
+`UNIQUE` or foreign-key column does not borrow, since whether its constraint is searched at all
+depends on the old value. Eight clients of one row in the simulated host made 291 to 301 commits a
+second before, and 288 to 306 after, over eight seeds each. The simulator now has an `UPDATE` under
+a `CHECK`, and catches the old rule when it is planted (`TrustLenders`, in 21 of 200 seeds).
 
 **Measured.** `bench day --profile box`, 20 s, on a shared 32-core machine, a few minutes apart:
 

@@ -1,17 +1,22 @@
 # Real clients under real faults
 
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
-[the promises](../docs/promises.md). There were three audits, each made independently. In the first's 3.0 million transactions
-no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed. [The second audit](#the-second-audit) followed [early lock release](early-lock-release.md), in which a *borrower* uses a *lender's* uncommitted row. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
-hand gave two wrong answers, since fixed. So is the one breach of the third promise that it left open.
-[The third](#the-third-audit) followed the move of commits to the council, and found no loss or wrong answer in 3.8 million.
+[the promises](../docs/promises.md). There were three audits, each made independently. In the
+first's 3.0 million transactions no acknowledged commit was lost and no answer was wrong, and [two
+bugs of availability](#what-was-found) were fixed. [The second audit](#the-second-audit) followed
+[early lock release](early-lock-release.md), in which a *borrower* uses a *lender's* uncommitted
+row. Its 2.8 million transactions had no loss or wrong answer either, but cases written by hand gave
+two wrong answers, since fixed. So is the one breach of the third promise that it left open. [The
+third](#the-third-audit) followed the move of commits to the council, and found no loss or wrong
+answer in 3.8 million.
 
 ## On separate machines
 
-Killing a process does not test `fsync`, so five virtual machines of 6 cores had their power cut, which drops unsynced writes.
-The clients ran on a sixth. Each fault struck two systems at once, both with TLS: 8 workers in clusters of 4 with a council
-of 5, and 4 workers in clusters of 2 with a council of 3. The faults were listed for the checker, so that it excused only what
-each allows, and `understudy check` found the copies equal after every round.
+Killing a process does not test `fsync`, so five virtual machines of 6 cores had their power cut,
+which drops unsynced writes. The clients ran on a sixth. Each fault struck two systems at once, both
+with TLS: 8 workers in clusters of 4 with a council of 5, and 4 workers in clusters of 2 with a
+council of 3. The faults were listed for the checker, so that it excused only what each allows, and
+`understudy check` found the copies equal after every round.
 
 | round | code | faults | transactions | verdict |
 | --- | --- | --- | --- | --- |
@@ -20,11 +25,11 @@ each allows, and `understudy check` found the copies equal after every round.
 | disks | `4eb3171` | 4 clock jumps and back, of 30 s to 15 months; 1 slow and 2 stalled disks; all disks slow; 1 nearly full and 2 full disks; a machine destroyed and replaced | 635,594 | kept; long stalls (3) |
 | overlapping | `1dd6849` | 5 cuts of all during a partition or a stalled disk, with that machine back empty; 1 served without a machine; 2 cuts again just after starting; 2 back empty; 3 partitions; a pause; two down | 424,661 | kept |
 
-**Would it notice?** With `fsync` replaced by a function that does nothing, one power cut gave 183 and 1,283 breaches of the
-first promise in the two systems.
+**Would it notice?** With `fsync` replaced by a function that does nothing, one power cut gave 183
+and 1,283 breaches of the first promise in the two systems.
 
-The longest wait of a one-row read or write, through a gateway that was not itself struck. A machine holds a council member
-too, at times the leader. The machines' network is slower than a real one.
+The longest wait of a one-row read or write, through a gateway that was not itself struck. A machine
+holds a council member too, at times the leader. The machines' network is slower than a real one.
 
 | fault | longest wait | |
 | --- | --- | --- |
@@ -40,8 +45,8 @@ After a power cut of all, every node that had been started served again within 5
 
 ## On one machine
 
-Each run injects all 22 kinds of fault once. The machine was badly overloaded by other work, with up to 20 threads waiting for
-each core.
+Each run injects all 22 kinds of fault once. The machine was badly overloaded by other work, with up
+to 20 threads waiting for each core.
 
 | seeds | code | system | transactions | verdict |
 | --- | --- | --- | --- | --- |
@@ -66,7 +71,8 @@ each core.
 | 5 | The checker did not record failures to connect, so a gateway that let nobody in would have passed. It also called the fourth promise kept on other machines, where it cannot see the nodes. | Fixed. |
 | 6 | The checker wanted a refusal to name two workers when the client's gateway was cut off with them, and rightly named the council. | Fixed: it must still be `58000`, within 10 s. |
 
-Fixed earlier, while the checker was being built. No record of those runs was kept, so this is from the commits.
+Fixed earlier, while the checker was being built. No record of those runs was kept, so this is from
+the commits.
 
 | commit | bug |
 | --- | --- |
@@ -84,7 +90,8 @@ Fixed earlier, while the checker was being built. No record of those runs was ke
 | 3. One down | Any error that the fault does not excuse. With two down, that one-row requests are refused exactly where they should be, soon and by name. | Stalls, which are only reported. With two down, any refusal of a larger transaction is excused. So is a writer that always conflicts. |
 | 4. Catch-up | Every node serves again, the copies agree, and no read is stale. | Clients cannot choose a copy, so a stale one shows only if a gateway asks it. The simulator asks them all the time. |
 
-Its data is small, so it says nothing of how long catch-up takes. Backups, roles and planned work are not run under these faults.
+Its data is small, so it says nothing of how long catch-up takes. Backups, roles and planned work
+are not run under these faults.
 
 ## Changes to fault tests, checked by someone who did not make them
 
@@ -100,17 +107,21 @@ Its data is small, so it says nothing of how long catch-up takes. Backups, roles
 | The test of three machines (`1dd6849`) | Stricter, except that it no longer updates a whole table while a machine is down. |
 | The simulator's power cut of all, and the test of replacing a witness (`9193903`) | The first is stricter: more disks are lost, and it strikes again in recovery. The second is as strict, on a cluster of four since pairs now have no worker as witness. |
 
-The simulator's replay has always let a transaction that writes only a table of its own making read at its snapshot. A reader can
-therefore see a later change to the source, and not yet the table. PostgreSQL allows the same history; it is now a stated limit.
+The simulator's replay has always let a transaction that writes only a table of its own making read
+at its snapshot. A reader can therefore see a later change to the source, and not yet the table.
+PostgreSQL allows the same history; it is now a stated limit.
 
 ## The second audit
 
-It began on `e1a3978`. `2b6136b` has the fixes for what it found, and `0682c48` adds one check of the catalog (12). Only the
-runs marked so were made on that last version. The round of disks and clocks, and the control without `fsync`, were not repeated.
+It began on `e1a3978`. `2b6136b` has the fixes for what it found, and `0682c48` adds one check of
+the catalog (12). Only the runs marked so were made on that last version. The round of disks and
+clocks, and the control without `fsync`, were not repeated.
 
-The machines, systems and rounds were as above. The bench does not aim at [early lock release](early-lock-release.md), so four more clients a gateway ran beside
-it, updating a few rows by key, with savepoints, lock timeouts and a `CHECK` that often failed. Their totals had to match the
-acknowledged commits, and every value that they were shown, in a row or in an error's text, had to come from a committed transaction.
+The machines, systems and rounds were as above. The bench does not aim at [early lock
+release](early-lock-release.md), so four more clients a gateway ran beside it, updating a few rows
+by key, with savepoints, lock timeouts and a `CHECK` that often failed. Their totals had to match
+the acknowledged commits, and every value that they were shown, in a row or in an error's text, had
+to come from a committed transaction.
 
 | round | code | transactions | and on hot rows | verdict |
 | --- | --- | --- | --- | --- |
@@ -120,9 +131,10 @@ acknowledged commits, and every value that they were shown, in a row or in an er
 | network | `2b6136b` | 492,620 | 90,910 | kept; one stall of 3.7 s |
 | leader | `0682c48` | 231,521 | 43,388 | kept |
 
-The copies agreed after every round. The longest waits were 1.2 s for a power cut (2.8 s if the machine had fallen silent first),
-1.3 s for a paused leader, 2.0 s for a paused machine, and 8.2 s to be refused with two down. Partitions cost up to 3.0 s, and once
-3.7 s, when a machine that held two workers and the council's leader could send but not hear.
+The copies agreed after every round. The longest waits were 1.2 s for a power cut (2.8 s if the
+machine had fallen silent first), 1.3 s for a paused leader, 2.0 s for a paused machine, and 8.2 s
+to be refused with two down. Partitions cost up to 3.0 s, and once 3.7 s, when a machine that held
+two workers and the council's leader could send but not hear.
 
 On one machine, again badly overloaded:
 
@@ -138,11 +150,13 @@ On one machine, again badly overloaded:
 | 25 | `2b6136b` | the same, 8 workers, 2 million rows | 111,290 | **failed** once (10) |
 | 21, 22 | `0682c48` | clusters of 4; of 3; all kinds | 275,030 | kept |
 
-The fix for 9 makes queries wait longer, and the bench times only one-row refusals. So a scan, a join, an `INSERT … SELECT` and an
-`UPDATE` of every row were timed by hand with two workers killed, and with two paused. All were refused within 8.7 s.
+The fix for 9 makes queries wait longer, and the bench times only one-row refusals. So a scan, a
+join, an `INSERT … SELECT` and an `UPDATE` of every row were timed by hand with two workers killed,
+and with two paused. All were refused within 8.7 s.
 
-Faults seldom catch a lender failing, so 21 cases were written that hold one in its prepare, let a borrower try to learn or keep its value,
-and abort it. Two succeeded on `e1a3978`, and none on either later version.
+Faults seldom catch a lender failing, so 21 cases were written that hold one in its prepare, let a
+borrower try to learn or keep its value, and abort it. Two succeeded on `e1a3978`, and none on
+either later version.
 
 | | what | state |
 | --- | --- | --- |
@@ -157,11 +171,14 @@ and abort it. Two succeeded on `e1a3978`, and none on either later version.
 
 Those made between `5642441` and `e1a3978` are no weaker. One made afterwards is.
 
-**The simulator now excuses a borrower's `40001`, which is weaker.** Under tolerated faults it used to accept that error from nobody, until in
-seed 4490 a lender lost a deadlock in its prepare. The test was changed and the system was not. Answers, durability and stalls are judged as before, and
-the new rule is within the promises, since a writer of contended rows could always get `40001`. But it could hide a borrower that fails needlessly.
+**The simulator now excuses a borrower's `40001`, which is weaker.** Under tolerated faults it used
+to accept that error from nobody, until in seed 4490 a lender lost a deadlock in its prepare. The
+test was changed and the system was not. Answers, durability and stalls are judged as before, and
+the new rule is within the promises, since a writer of contended rows could always get `40001`. But
+it could hide a borrower that fails needlessly.
 
-To see how much, seeds 4,000 to 4,999 were asked which of their 2,822 possible borrowers would have been excused had they failed. One did fail so.
+To see how much, seeds 4,000 to 4,999 were asked which of their 2,822 possible borrowers would have
+been excused had they failed. One did fail so.
 
 | a contended transaction is excused if | would be excused |
 | --- | --- |
@@ -169,12 +186,14 @@ To see how much, seeds 4,000 to 4,999 were asked which of their 2,822 possible b
 | it overlapped a commit on its gateway that failed for a fair reason (`2b6136b`) | 833 |
 | and it borrowed a key that the other had read by key (`0682c48`, after this count) | 123 |
 
-The last rule is narrow enough to accept. It is still looser than it need be: a plain read counts as a lock, and a commit whose client
-never heard its end counts as under way for ever, which accounts for 29 of the 123.
+The last rule is narrow enough to accept. It is still looser than it need be: a plain read counts as
+a lock, and a commit whose client never heard its end counts as under way for ever, which accounts
+for 29 of the 123.
 
 ## After commits moved to the council
 
-These runs were made by the code's authors, on one machine with a load of 100 to 220 on its 32 cores.
+These runs were made by the code's authors, on one machine with a load of 100 to 220 on its 32
+cores.
 
 | seed | code | system and faults | transactions | verdict |
 | --- | --- | --- | --- | --- |
@@ -182,14 +201,17 @@ These runs were made by the code's authors, on one machine with a load of 100 to
 | 31 | about `ea1242c` | clusters of 4; all kinds | 98,130 | kept |
 | 4 | the same | clusters of 2; all kinds | 131,850 | kept |
 
-In the last two, a one-row write waited at most 0.3 s for a killed worker and 1.8 s for a paused one. With seed 31 a killed leader cost 1.2 s, and two down
-were refused within 4.4 s. One write there took 2.9 s while another gateway was being killed, which was not explained. With seed 25 one took 1.02 s.
+In the last two, a one-row write waited at most 0.3 s for a killed worker and 1.8 s for a paused
+one. With seed 31 a killed leader cost 1.2 s, and two down were refused within 4.4 s. One write
+there took 2.9 s while another gateway was being killed, which was not explained. With seed 25 one
+took 1.02 s.
 
 ## The third audit
 
-It ran on `fe84dc5`, with the same rounds on machines of 8 cores. Beside the bench and the clients of hot rows, new clients drew from
-sequences, raced on `UNIQUE` and foreign keys, and read small tables that another gateway was changing. They also had a third
-system to themselves, of 36 workers, which is wide enough for gateways to validate their cached tables with the council.
+It ran on `fe84dc5`, with the same rounds on machines of 8 cores. Beside the bench and the clients
+of hot rows, new clients drew from sequences, raced on `UNIQUE` and foreign keys, and read small
+tables that another gateway was changing. They also had a third system to themselves, of 36 workers,
+which is wide enough for gateways to validate their cached tables with the council.
 
 | round | transactions | on hot rows | of the new clients | verdict |
 | --- | --- | --- | --- | --- |
@@ -199,8 +221,9 @@ system to themselves, of 36 workers, which is wide enough for gateways to valida
 | overlapping | 460,750 | 71,276 | 157,412 | kept |
 | disks | 649,462 | 146,787 | 264,956 | kept; a stalled disk and a full one cost what the limits say |
 
-Each round was run once, and the copies agreed after it. With `fsync` doing nothing, one power cut gave 60 and 1,093 breaches of the
-first promise. In the one system that could then be read back, the other two kinds of client reported losses too.
+Each round was run once, and the copies agreed after it. With `fsync` doing nothing, one power cut
+gave 60 and 1,093 breaches of the first promise. In the one system that could then be read back, the
+other two kinds of client reported losses too.
 
 | fault | longest wait of a one-row read | of a write |
 | --- | --- | --- |
@@ -211,10 +234,11 @@ first promise. In the one system that could then be read back, the other two kin
 | a disk does 10 operations a second | 0.5 s | 4.5 s |
 | two down in a cluster, until `58000` | 4.3 s | 4.3 s; both took 8.0 s when the gateway was cut off too |
 
-The two in bold are over the 1 s and 3 s that are promised for a worker, though a whole machine was struck each time.
-So readers can wait for a failover. On one starved machine, all 22 kinds of fault were kept through 13,088 transactions (seed 41),
-with waits of up to 10.4 s, and of 6 s with no fault. None of 28 borrowers, 7 of them new, learned or kept an aborted value.
-Reading the new commit protocol found no wrong answer.
+The two in bold are over the 1 s and 3 s that are promised for a worker, though a whole machine was
+struck each time. So readers can wait for a failover. On one starved machine, all 22 kinds of fault
+were kept through 13,088 transactions (seed 41), with waits of up to 10.4 s, and of 6 s with no
+fault. None of 28 borrowers, 7 of them new, learned or kept an aborted value. Reading the new commit
+protocol found no wrong answer.
 
 ### Changes to fault tests since the second audit
 
@@ -228,7 +252,8 @@ Reading the new commit protocol found no wrong answer.
 
 ## A lossy machine that then dies
 
-These runs were made by the author of [the change that they test](failure-detection.md#a-lossy-machine).
+These runs were made by the author of [the change that they
+test](failure-detection.md#a-lossy-machine).
 
 Eight virtual machines of 2 cores each had two workers and a gateway, and the first five a council
 member, all with TLS and clusters of 4. The bench ran on a ninth, through all eight gateways, and
@@ -236,7 +261,8 @@ kept the machines' processors about 90% busy. In each trial one machine lost a s
 that it sent. Then it was cut off and lost power for 12 s, or was destroyed and about 45 s later
 replaced by an empty one. One history covers each round of trials.
 
-    understudy bench faults --url … --clients 8 --batch-rows 20000 --duration 390s --history run.jsonl
+    understudy bench faults --url … --clients 8 --batch-rows 20000 --duration 390s --history
+    run.jsonl
 
 **The control**, on `c883f58`, was four trials with a power cut after 15 s.
 
@@ -284,19 +310,20 @@ only errors besides ordinary conflicts were broken connections to the gateway of
 One more trial, of machine 6 at 30% and then destroyed, began just after the clients of round 2 had
 stopped. It is not counted. The machine was quarantined and rebuilt like the others.
 
-In the first five trials the machine was quarantined 2 to 5 s after its loss began. A one-row request
-through a healthy gateway waited about 3 s at most, against 7.3 s in the control. Through the lossy
-machine's own gateway, one that succeeded took up to 14.3 s.
+In the first five trials the machine was quarantined 2 to 5 s after its loss began. A one-row
+request through a healthy gateway waited about 3 s at most, against 7.3 s in the control. Through
+the lossy machine's own gateway, one that succeeded took up to 14.3 s.
 
 No healthy worker was evicted or quarantined in any log that was read, but a machine's logs were
 destroyed with it. So these trials show that wrong evictions have become rare. They did not exercise
 the takeover that makes one harmless, which is left to the simulator. Packets were lost in one
 direction only; the simulator loses them in both.
 
-**A full disk.** On the same system and under the same clients, the disk of one machine, which held a
-council member, was filled to its last bytes for 23 s. None of 28,496 transactions got an error other
-than a conflict, and the longest one-row write took 0.40 s. Its two workers were evicted and its
-council member halted. Within 20 s of the space being freed all served again, and the copies agreed.
+**A full disk.** On the same system and under the same clients, the disk of one machine, which held
+a council member, was filled to its last bytes for 23 s. None of 28,496 transactions got an error
+other than a conflict, and the longest one-row write took 0.40 s. Its two workers were evicted and
+its council member halted. Within 20 s of the space being freed all served again, and the copies
+agreed.
 
 ### Changes to fault tests
 

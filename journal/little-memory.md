@@ -1,7 +1,8 @@
 # Workers with little memory
 
-**The problem.** With `worker_memory` at 64 MiB, `bench day` at `box` failed 1,047 requests, and a batch took a worker to 78 MiB. Everything below
-was measured on a shared machine, unless it says otherwise.
+**The problem.** With `worker_memory` at 64 MiB, `bench day` at `box` failed 1,047 requests, and a
+batch took a worker to 78 MiB. Everything below was measured on a shared machine, unless it says
+otherwise.
 
 | symptom | cause | change |
 | --- | --- | --- |
@@ -16,8 +17,13 @@ was measured on a shared machine, unless it says otherwise.
 | `bench night` on 16 workers, with 10 million lines | 71 MiB | 54 MiB |
 | 20 million rows on 2 workers, 280 MB each | 78 MiB | 49 MiB |
 
-By default the C library keeps raising the size above which a buffer gets its own `mmap`, and then cannot return buffers below that size to the kernel. After an overload a worker
-kept 124 MiB; with that size fixed at 256 KiB it kept 68, for about a fifth more time in the kernel. mimalloc stays the default, for its speed.
+By default the C library keeps raising the size above which a buffer gets its own `mmap`, and then
+cannot return buffers below that size to the kernel. After an overload a worker kept 124 MiB; with
+that size fixed at 256 KiB it kept 68, for about a fifth more time in the kernel. mimalloc stays the
+default, for its speed.
 
-**What remains.** The budget holds for a batch, and for dashboards beside it. It does not hold beside the reports and ad hoc queries of `box`, because not all of a running task's memory is counted. Workers reached 70 and 89 MiB, and on an overloaded machine, where admission slots expire after 20 s, up to 340. And at 64 MiB the cache
-is only 4 MiB, so nearly every read decodes its blocks again, which is why [the day's load is not held](../docs/benchmarks.md#little-memory).
+**What remains.** The budget holds for a batch, and for dashboards beside it. It does not hold
+beside the reports and ad hoc queries of `box`, because not all of a running task's memory is
+counted. Workers reached 70 and 89 MiB, and on an overloaded machine, where admission slots expire
+after 20 s, up to 340. And at 64 MiB the cache is only 4 MiB, so nearly every read decodes its
+blocks again, which is why [the day's load is not held](../docs/benchmarks.md#little-memory).

@@ -31,9 +31,10 @@ lock holds nothing while it waits. It leaves a *barrier* on each slice, which bl
 transactions, so that it does not starve. A call for key locks that meets a range lock also holds
 nothing while it waits, and so does not pass the batch's delay on to the rest of the feed.
 
-**Measured** with `cargo run --release -p understudy-worker --example feed`: 16 workers and a council of 3 in one process on an
-otherwise idle 32-core machine, real sockets and fsync, no SQL. 1,000 stores and 20,000 products, both Zipf with exponent 1.
-Baskets are started on a schedule for 8 s, however many are waiting. Medians of three runs, alternated; none had an error.
+**Measured** with `cargo run --release -p understudy-worker --example feed`: 16 workers and a
+council of 3 in one process on an otherwise idle 32-core machine, real sockets and fsync, no SQL.
+1,000 stores and 20,000 products, both Zipf with exponent 1. Baskets are started on a schedule for 8
+s, however many are waiting. Medians of three runs, alternated; none had an error.
 
 | baskets/s | gateways | a waiter reports | basket p50 | basket p99 | read of all slices, p99 |
 | --- | --- | --- | --- | --- | --- |

@@ -32,12 +32,12 @@ the catalog at each use.
 ## Evidence
 
 In a trial by hand, one client committed a row together with a `TRUNCATE`, a swap by renaming, an
-`ALTER TYPE`, a new default, a comment and a view, all holding one generation number. Six others on two
-gateways read them in random ways for a minute. On `c883f58`, 68 of about 750 transactions saw two
-generations. After the change, none of about 700 did.
+`ALTER TYPE`, a new default, a comment and a view, all holding one generation number. Six others on
+two gateways read them in random ways for a minute. On `c883f58`, 68 of about 750 transactions saw
+two generations. After the change, none of about 700 did.
 
-The simulator's new clients find wrong answers [in the old code](committing-ddl.md#evidence), and the
-old behaviour is kept as a planted bug (`KeepOldCatalog`, caught in 15 of 200 seeds).
+The simulator's new clients find wrong answers [in the old code](committing-ddl.md#evidence), and
+the old behaviour is kept as a planted bug (`KeepOldCatalog`, caught in 15 of 200 seeds).
 
 ## What is not validated
 
@@ -53,7 +53,7 @@ A: COMMIT;                             -- succeeds
 
 PostgreSQL 15 commits both at `SERIALIZABLE` too. Once B has been answered, one of three things
 would have to give. B could wait for A, but no reader may wait for DDL. B's update could wait, but
-reading must not stop the feed. Or A could fail, and then any tool that lists tables, run by any user,
-would fail every copy of a table that is being fed. Each is worse than the anomaly, so it stays, and
-[the promises](../docs/promises.md#2-transactions-are-serializable) say so. For the same reason a
-listing is not validated when its own transaction commits.
+reading must not stop the feed. Or A could fail, and then any tool that lists tables, run by any
+user, would fail every copy of a table that is being fed. Each is worse than the anomaly, so it
+stays, and [the promises](../docs/promises.md#2-transactions-are-serializable) say so. For the same
+reason a listing is not validated when its own transaction commits.

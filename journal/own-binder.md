@@ -27,10 +27,10 @@ unconstrained `numeric`.
 
 `sqlparser` still parses queries, and DataFusion still optimizes and executes them.
 
-**What it gave.** [All 99 TPC-DS and 22 TPC-H queries](standard-queries.md) were right at their first
-run. [999,744 random statements](differential-fuzzer.md) on one version showed nine differences from
-PostgreSQL, of which one was clearly ours. The same binder types the
-[keyed path](two-write-paths.md), so a statement means the same with or without a plan.
+**What it gave.** [All 99 TPC-DS and 22 TPC-H queries](standard-queries.md) were right at their
+first run. [999,744 random statements](differential-fuzzer.md) on one version showed nine
+differences from PostgreSQL, of which one was clearly ours. The same binder types the [keyed
+path](two-write-paths.md), so a statement means the same with or without a plan.
 
 **What it costs.** At `c684326` the binder was 8,070 lines. Its mistakes are our own: it
 [copied subplans that must be computed once](computing-once.md), for example. It also rules out

@@ -3,9 +3,9 @@
 *This entry was written after the fact, from the code, the history and the libraries' source. Speed
 was not compared.*
 
-**The problem.** `date`, `timestamp` and `interval` must behave as in PostgreSQL: the same range, the
-same infinities, the same arithmetic, and the same text in both directions. The values are held in
-Arrow arrays, as plain integers.
+**The problem.** `date`, `timestamp` and `interval` must behave as in PostgreSQL: the same range,
+the same infinities, the same arithmetic, and the same text in both directions. The values are held
+in Arrow arrays, as plain integers.
 
 | | last date | `infinity` | PostgreSQL's input forms and templates |
 | --- | --- | --- | --- |
@@ -27,4 +27,5 @@ statements, and `tz-rs` on 9.
 
 **Would a library do as well?** `chrono` would do as well for those 25 lines, for any date that a
 warehouse is likely to hold, and it is a dependency already. Using it would refuse dates that
-PostgreSQL accepts and that we accept today, so the 25 lines stay. No library would replace the rest.
+PostgreSQL accepts and that we accept today, so the 25 lines stay. No library would replace the
+rest.

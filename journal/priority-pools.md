@@ -6,16 +6,20 @@ which queries are which.
 
 **Options.**
 
-1. *Classify by estimate.* Estimates are worst exactly where it matters. "Today" is the one day whose size history does not tell, and a
-   cached aggregate over millions of rows takes a millisecond.
-2. *A scheduler of our own inside each worker.* It cannot see the other workers on the machine, with whom it shares the cores.
-3. *Demote by processor time used, to threads of lower priority.* The kernel then arbitrates between all the workers of a machine.
+1. *Classify by estimate.* Estimates are worst exactly where it matters. "Today" is the one day
+   whose size history does not tell, and a cached aggregate over millions of rows takes a
+   millisecond.
+2. *A scheduler of our own inside each worker.* It cannot see the other workers on the machine, with
+   whom it shares the cores.
+3. *Demote by processor time used, to threads of lower priority.* The kernel then arbitrates between
+   all the workers of a machine.
 
-We took the third, which is a multilevel feedback queue. Queries run in three pools of threads, in order of falling priority: *quick*, *steady* and *heavy*. A task starts in the quick pool and moves down as
-it uses processor time. That is possible because a task is one future that spawns no others, so it
-can be moved to another runtime between two polls. We count the thread's processor time and not
-elapsed time, since otherwise a busy machine would demote everything. Scans yield their thread every
-half millisecond.
+We took the third, which is a multilevel feedback queue. Queries run in three pools of threads, in
+order of falling priority: *quick*, *steady* and *heavy*. A task starts in the quick pool and moves
+down as it uses processor time. That is possible because a task is one future that spawns no others,
+so it can be moved to another runtime between two polls. We count the thread's processor time and
+not elapsed time, since otherwise a busy machine would demote everything. Scans yield their thread
+every half millisecond.
 
 Estimates are still used in two places. `datafusion-distributed` spawns tasks for its stages, and
 these stay in the pool where they start, so a plan with exchanges is assigned a pool by its expected

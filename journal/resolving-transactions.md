@@ -17,8 +17,9 @@ also vanish and leave them in any state.
 | ask the home slice | it cannot know whether a commit timestamp has been issued, so it could only abort the writer, or log a lower bound on that timestamp for each reader |
 | wait a moment, then ask the gateway | **chosen**: if the gateway has not yet asked for a commit timestamp, the commit must come after the reader's snapshot |
 
-A prepare also carries the newest timestamp that its gateway had seen, and a reader whose snapshot is no later than that need not ask at all. With 1,000
-baskets a second, a filtered read of all 48 slices took 2.7 ms at the median and 7.1 ms at p99 (in [the runs on locks](locks.md)).
+A prepare also carries the newest timestamp that its gateway had seen, and a reader whose snapshot
+is no later than that need not ask at all. With 1,000 baskets a second, a filtered read of all 48
+slices took 2.7 ms at the median and 7.1 ms at p99 (in [the runs on locks](locks.md)).
 
 **Orphans** are transactions whose gateway has gone. Leases would find them, but would make idle
 transactions cost messages, and would abort those of a gateway that is merely slow. Instead, a slice
@@ -37,5 +38,6 @@ transactions alone exceed the budget, or when it holds more than half of the spa
 the horizon, which is the oldest snapshot that can still be read, advances past the oldest snapshots
 a step at a time. It never passes one that is less than 5 s old.
 
-**What failed.** To test the simulator's checks, we plant a bug that skips an undo. It first chose its victim at random, and on one seed of 150 a later rollback to the same
-savepoint repaired the damage. It now always strikes the same slices.
+**What failed.** To test the simulator's checks, we plant a bug that skips an undo. It first chose
+its victim at random, and on one seed of 150 a later rollback to the same savepoint repaired the
+damage. It now always strikes the same slices.

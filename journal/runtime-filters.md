@@ -19,8 +19,9 @@ Five other changes were made at the same time. The planner infers equalities fro
 pushes `IN` down to its table, and prefers join orders that move no rows. Text is compared through
 Arrow's string views, and `LIKE '%a%b%'` runs without a regular expression.
 
-**Measured** as the workers' processor time for one warm run, in seconds, with 8 workers at scale 10. The machine was overloaded by
-other work, so elapsed time meant nothing, and these figures vary by about a fifth. The [elapsed times](../docs/benchmarks.md#tpc-h) are from another machine.
+**Measured** as the workers' processor time for one warm run, in seconds, with 8 workers at
+scale 10. The machine was overloaded by other work, so elapsed time meant nothing, and these figures
+vary by about a fifth. The [elapsed times](../docs/benchmarks.md#tpc-h) are from another machine.
 
 | | Q2 | Q7 | Q9 | Q10 | Q13 | Q16 | Q17 | Q18 | Q19 | Q20 | Q21 | geometric mean of 22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -28,18 +29,23 @@ other work, so elapsed time meant nothing, and these figures vary by about a fif
 | runtime filters, inferred equalities, `IN` pushed down | 0.10 | 0.66 | 4.00 | 2.96 | 5.02 | 0.94 | 0.79 | 4.36 | 2.21 | 2.35 | 1.40 | 0.89 |
 | and the rest, with several threads for a task | 0.17 | 0.47 | 4.08 | 1.57 | 3.41 | 1.05 | 0.68 | 4.29 | 0.98 | 0.32 | 1.61 | 0.80 |
 
-Q16 rose because its grouping moved to the workers from the gateway, whose own time fell from 0.28 s to 0.02 s. Several threads for a task save no processor
-time, and add a little. They are there because 8 workers have 24 slices, and so had 24 threads for 32 cores; their gain was not measured alone.
+Q16 rose because its grouping moved to the workers from the gateway, whose own time fell from 0.28 s
+to 0.02 s. Several threads for a task save no processor time, and add a little. They are there
+because 8 workers have 24 slices, and so had 24 threads for 32 cores; their gain was not measured
+alone.
 
-**What the segments give.** A copy of the eight tables, with its key indexes, takes 3.8 GB. Because lines and orders are sorted by date, a range of
-dates is found from the blocks' zone maps, and its rows are never copied. Writing `l_shipdate + 0` hides that from storage, and also costs an addition for each row:
+**What the segments give.** A copy of the eight tables, with its key indexes, takes 3.8 GB. Because
+lines and orders are sorted by date, a range of dates is found from the blocks' zone maps, and its
+rows are never copied. Writing `l_shipdate + 0` hides that from storage, and also costs an addition
+for each row:
 
 | processor seconds | Q3 | Q4 | Q5 | Q6 | Q7 | Q10 | Q14 | Q15 | Q20 | geometric mean |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | as written | 0.47 | 0.54 | 1.03 | 0.12 | 0.48 | 1.76 | 0.48 | 1.32 | 0.32 | 0.56 |
 | dates hidden | 1.11 | 0.77 | 1.55 | 1.06 | 1.40 | 2.15 | 1.09 | 2.43 | 0.57 | 1.23 |
 
-**What the cache gives.** The first run after a restart finds the files in the kernel's cache, decodes their Parquet, and touches fresh memory:
+**What the cache gives.** The first run after a restart finds the files in the kernel's cache,
+decodes their Parquet, and touches fresh memory:
 
 | processor seconds | Q1 | Q3 | Q6 | Q13 | Q19 |
 | --- | --- | --- | --- | --- | --- |

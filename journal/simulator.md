@@ -1,25 +1,30 @@
 # The simulator, and what it found
 
-How it works is in [the design note](../docs/design/simulator.md). This is the record of its choices and its results.
+How it works is in [the design note](../docs/design/simulator.md). This is the record of its choices
+and its results.
 
 ## One checker for every workload
 
-A search for dependency cycles needs data that spells out its own history, as lists do. Predicates, deletes, bulk
-statements and savepoints do not. Instead of an invariant for each workload, the commits are replayed on a plain map in
-the order of their timestamps, and every read must be explained. The timestamps are only a hint, since any order that explains the reads and agrees with real time proves strict serializability. A workload of random statements could therefore be added with no new checker. The search for
-cycles stays, because it relies on nothing that the system reports about itself.
+A search for dependency cycles needs data that spells out its own history, as lists do. Predicates,
+deletes, bulk statements and savepoints do not. Instead of an invariant for each workload, the
+commits are replayed on a plain map in the order of their timestamps, and every read must be
+explained. The timestamps are only a hint, since any order that explains the reads and agrees with
+real time proves strict serializability. A workload of random statements could therefore be added
+with no new checker. The search for cycles stays, because it relies on nothing that the system
+reports about itself.
 
 ## Cheap seeds
 
-In simulation, waiting costs almost nothing but work costs real time, so clients run flat out only around each fault. A seed is then
-about 22 simulated seconds and 0.2 s of one core (80 seeds in 14.9 s, release build, on a busy machine). The profile is
-flat: no function has 5%.
+In simulation, waiting costs almost nothing but work costs real time, so clients run flat out only
+around each fault. A seed is then about 22 simulated seconds and 0.2 s of one core (80 seeds in 14.9
+s, release build, on a busy machine). The profile is flat: no function has 5%.
 
 ## Bugs
 
 Seeds name runs of the code as it was then. Most of these are also set up by hand, in
-`crates/worker/tests/transactions/regressions.rs` or beside the fix; the tests of bugs 1, 2 and 6 to 11 were seen to fail without their fixes.
-The seeds of 14 and 18 passed with only their fix added. Bugs 16 to 19 have no hand-written test.
+`crates/worker/tests/transactions/regressions.rs` or beside the fix; the tests of bugs 1, 2 and 6 to
+11 were seen to fail without their fixes. The seeds of 14 and 18 passed with only their fix added.
+Bugs 16 to 19 have no hand-written test.
 
 | | seeds | symptom | cause | fix |
 | --- | --- | --- | --- | --- |
@@ -45,7 +50,8 @@ The seeds of 14 and 18 passed with only their fix added. Bugs 16 to 19 have no h
 | 20 | 86001 | With two down, `58000` took 10.1 s. | As in 10 and 12, a wait for a catalog change came before the request's own 8 s. | A request is refused after [4 s without heartbeats](failure-detection.md#slow-is-not-down). |
 | 21 | 1000184, 1002498 | `40001` blamed a silent gateway for what was a conflict. | The council's decision was lost with its leader, and the repeated proposal found only an abort. | The reason is worked out again. |
 
-The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
+The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time
+it was traced.
 
 ## Lost locks, without a clock
 
@@ -62,27 +68,35 @@ so the common case sends nothing.
 
 ## Where the simulator was changed instead
 
-- **Seed 94.** A bulk insert succeeded and was rolled back to a savepoint; another transaction inserted one of its keys and
-  committed first. Strictly, the insert had read that the key was vacant. Keeping that would mean a lock for every row, or a
-  conflict with any write to the table. It is now a documented limit, and the replay forgets such reads at the rollback.
-- **Seed 971.** A last copy restarted after its witness had lost its disk. Nothing can tell that from an old disk, so the
-  simulator now vouches, as an operator would, after 30 s, and only for a last copy witnessed by the disk that it destroyed.
-- **Seed 1140.** A 3 s sync from one round was still under way in the next, which expected healthy disks. Rounds now wait
-  for slow syncs and messages to end.
-- **Seeds 7, 14, 17.** Replacing a table that others can read may conflict. The client had wrongly expected it never to.
-- **Seed 4490.** A transaction got `40001` because the one from which it had [borrowed a row](early-lock-release.md) lost a deadlock in its commit.
-  It cannot commit a row computed from one that never was, so the test was wrong to allow no such failure. The first excuses, by overlap in time and keys,
-  were [too loose](fault-tests.md#changes-to-fault-tests). Now a slice must have lent to this very transaction, from one whose commit did fail,
-  for a reason that is itself allowed. That happened to 21 transactions in 20,000 seeds.
+- **Seed 94.** A bulk insert succeeded and was rolled back to a savepoint; another transaction
+  inserted one of its keys and committed first. Strictly, the insert had read that the key was
+  vacant. Keeping that would mean a lock for every row, or a conflict with any write to the table.
+  It is now a documented limit, and the replay forgets such reads at the rollback.
+- **Seed 971.** A last copy restarted after its witness had lost its disk. Nothing can tell that
+  from an old disk, so the simulator now vouches, as an operator would, after 30 s, and only for a
+  last copy witnessed by the disk that it destroyed.
+- **Seed 1140.** A 3 s sync from one round was still under way in the next, which expected healthy
+  disks. Rounds now wait for slow syncs and messages to end.
+- **Seeds 7, 14, 17.** Replacing a table that others can read may conflict. The client had wrongly
+  expected it never to.
+- **Seed 4490.** A transaction got `40001` because the one from which it had [borrowed a
+  row](early-lock-release.md) lost a deadlock in its commit. It cannot commit a row computed from
+  one that never was, so the test was wrong to allow no such failure. The first excuses, by overlap
+  in time and keys, were [too loose](fault-tests.md#changes-to-fault-tests). Now a slice must have
+  lent to this very transaction, from one whose commit did fail, for a reason that is itself
+  allowed. That happened to 21 transactions in 20,000 seeds.
 
 ## Does it notice?
 
-The planted early acknowledgement was first caught in 2 seeds of 300. It still waited until the standby had received the entry, and that reply nearly always comes after the sync. When it waits for nobody, it is caught in 9 of 100. The other planted bugs gave wrong answers or cycles this often: serving before catch-up,
-22 of 300 (most seeds trip an assertion first); skipping the read check, 159 of 200; skipping an undo, 184 of 200; accepting an old epoch,
-5 of 300.
+The planted early acknowledgement was first caught in 2 seeds of 300. It still waited until the
+standby had received the entry, and that reply nearly always comes after the sync. When it waits for
+nobody, it is caught in 9 of 100. The other planted bugs gave wrong answers or cycles this often:
+serving before catch-up, 22 of 300 (most seeds trip an assertion first); skipping the read check,
+159 of 200; skipping an undo, 184 of 200; accepting an old epoch, 5 of 300.
 
-Seventeen more rules were then switched off, one at a time, for up to 400 seeds each. Ten were caught. A scenario was added for a
-deposed leader that issues timestamps, which made eleven. These six were not, so 400 seeds say nothing about them:
+Seventeen more rules were then switched off, one at a time, for up to 400 seeds each. Ten were
+caught. A scenario was added for a deposed leader that issues timestamps, which made eleven. These
+six were not, so 400 seeds say nothing about them:
 
 - confirming that a copy is still the primary before it resolves an orphan as aborted;
 - refreshing the map before a transaction reads its own writes;
@@ -114,7 +128,10 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 | after 21, with `unchanged`, from 1,010,000 | 20,000 | 0 |
 | `f4fda95`, from 2,000,000 | 12,000 | 0 |
 
-The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The 100,000 took 12 minutes on 32 cores, for 616 simulated hours.
-They had no wrong answer and no lost write; their one failure was bug 20. The three failures after them all looked like bug 21. **The present commit protocol has had
-only the last three rows.** One more sweep on it was stopped uncounted, with no failure, when it had grown to 20 GB: the simulator keeps some
-memory from every run, so sweep in batches of a few thousand. The experiment of switching rules off has been repeated only in [the model](model.md).
+The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The 100,000
+took 12 minutes on 32 cores, for 616 simulated hours. They had no wrong answer and no lost write;
+their one failure was bug 20. The three failures after them all looked like bug 21. **The present
+commit protocol has had only the last three rows.** One more sweep on it was stopped uncounted, with
+no failure, when it had grown to 20 GB: the simulator keeps some memory from every run, so sweep in
+batches of a few thousand. The experiment of switching rules off has been repeated only in [the
+model](model.md).

@@ -61,7 +61,8 @@ A checkpoint stops a statement, but one that nobody stops would still keep its t
 - *Run statements as coroutines,* so that a checkpoint can yield. They would have to move between
   threads, which thread-local state makes unsound.
 - **Move the other tasks instead.** Tokio can hand a worker's queue to a new thread. Short work pays
-  nothing. The quick [priority pool](priority-pools.md)'s runtimes had to become multi-threaded ones of one thread.
+  nothing. The quick [priority pool](priority-pools.md)'s runtimes had to become multi-threaded ones
+  of one thread.
 
 Only the last was built. Lowering the old thread's priority would be simpler than throttling it,
 but it could never be raised again, and Tokio reuses threads.

@@ -12,10 +12,10 @@ The tests missed both because each defined and used an object in one session, wi
 
 **Options for what to store.** None but the last was built.
 
-1. *The bound expression or plan,* as PostgreSQL does. DataFusion's plans hold functions that close over
-   a session, and their encoding changes between releases, which would tie every backup to one.
-2. *The syntax tree.* That ties backups to a release of `sqlparser`, and still needs a faithful printer
-   for dumps, which is the part that had failed.
+1. *The bound expression or plan,* as PostgreSQL does. DataFusion's plans hold functions that close
+   over a session, and their encoding changes between releases, which would tie every backup to one.
+2. *The syntax tree.* That ties backups to a release of `sqlparser`, and still needs a faithful
+   printer for dumps, which is the part that had failed.
 3. *The text, with the zone and time of its definition.* The meaning is right, but what
    `pg_get_viewdef` shows would define something else in another zone.
 4. *Text that depends on no setting.* Chosen. The planner binds it once and reports which string

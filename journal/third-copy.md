@@ -1,9 +1,9 @@
 # A third worker stores the missed-change record
 
-**Problem.** On eight machines, one with 40% packet loss sometimes evicted its healthy peers and went
-on committing alone. When it then lost power, rows were refused in 5 trials of 10. When it was
-destroyed, a slice was gone for good. Better detection makes that rarer, but cannot rule it out, so a
-wrong eviction had to become harmless.
+**Problem.** On eight machines, one with 40% packet loss sometimes evicted its healthy peers and
+went on committing alone. When it then lost power, rows were refused in 5 trials of 10. When it was
+destroyed, a slice was gone for good. Better detection makes that rarer, but cannot rule it out, so
+a wrong eviction had to become harmless.
 
 The tests had missed it because they assumed it. The simulator destroyed only disks that the council
 called spare, and the model excused an evicted copy from having to carry on.
@@ -14,14 +14,15 @@ Only the last was built. The others were rejected on paper.
 
 1. **A full third copy while degraded.** Making it takes as long as a catch-up from nothing, and the
    danger is greatest in the first seconds.
-2. **A snapshot on the third worker, and the entries after it.** The evicted copy's diverged tail then
-   does not matter, since it installs the snapshot. But the first commit after every failover waits
-   for a slice's whole memory to be encoded, sent and synced, and a kill may stall clients for 1 s.
-3. **A service of its own for the record.** It would need its own appointment, fencing and message for
-   each commit, all of which the witness has.
+2. **A snapshot on the third worker, and the entries after it.** The evicted copy's diverged tail
+   then does not matter, since it installs the snapshot. But the first commit after every failover
+   waits for a slice's whole memory to be encoded, sent and synced, and a kill may stall clients for
+   1 s.
+3. **A service of its own for the record.** It would need its own appointment, fencing and message
+   for each commit, all of which the witness has.
 4. **The witness keeps the entries that it already receives, and fetches their files.** The evicted
-   copy deals with its own tail, by rebuilding its state machine from its checkpoint. The price is that a
-   checkpoint must wait until its entries cannot be overwritten.
+   copy deals with its own tail, by rebuilding its state machine from its checkpoint. The price is
+   that a checkpoint must wait until its entries cannot be overwritten.
 
 What decided it is that option 4 does not change the rule by which a last copy becomes current. Its
 log must reach the *floor*, a position that the council records with the slice's roles, and must
@@ -30,9 +31,10 @@ there.
 
 ## Cost
 
-`commit_latency DIRECTORY degraded`, at `c883f58` and now: one cluster of four with a worker stopped,
-entries of 400 bytes, development profile. Three alternating runs, and the median of each figure. The
-machine had a load of 70 to 90 on 32 cores, and runs of one binary differed by up to a factor of two.
+`commit_latency DIRECTORY degraded`, at `c883f58` and now: one cluster of four with a worker
+stopped, entries of 400 bytes, development profile. Three alternating runs, and the median of each
+figure. The machine had a load of 70 to 90 on 32 cores, and runs of one binary differed by up to a
+factor of two.
 
 | awaited | writers | before: entries/s | p50 µs | now: entries/s | p50 µs |
 | --- | --- | --- | --- | --- | --- |
@@ -41,32 +43,36 @@ machine had a load of 70 to 90 on 32 cores, and runs of one binary differed by u
 | a commit | 192 | 26,645 | 6,021 | 26,362 | 5,628 |
 
 A degraded commit shows no cost, as expected, since it has the same messages and syncs. A degraded
-**lock** does: the survivor used to grant it alone, and now it takes a round trip and a sync. Without
-that, an open transaction fails when the evicted copy takes over. Having the third worker answer for
-locks from memory, as a standby does, would save the sync. That was not built.
+**lock** does: the survivor used to grant it alone, and now it takes a round trip and a sync.
+Without that, an open transaction fails when the evicted copy takes over. Having the third worker
+answer for locks from memory, as a standby does, would save the sync. That was not built.
 
 With four processes and one killed, an `UPDATE` of 4 million rows took 1.5 s and left 281 MiB on the
-three third workers. With a budget of 1 MiB, and so no third copy, it took 2.0 s, so the cost was below
-the noise of those single runs. A third worker was then killed, and the next write to one of its slices
-took 0.17 s. A survivor was then destroyed and the evicted worker started, and a read took 0.17 s.
+three third workers. With a budget of 1 MiB, and so no third copy, it took 2.0 s, so the cost was
+below the noise of those single runs. A third worker was then killed, and the next write to one of
+its slices took 0.17 s. A survivor was then destroyed and the evicted worker started, and a read
+took 0.17 s.
 
 ## What failed
 
-- **One bad disk lost committed rows** (seed 2404 at the time, and about 1 in 3,000). Everything lost
-  power, and the third worker came back on an old disk. Its record and its last position agreed with
-  the evicted copy, which took over although the survivor was back with a good disk. The old rule that
-  two disks must be old together had quietly become one, because an evicted copy is old by definition.
-  The model had no old disk for the witness. It has now, and finds this in 9 steps. The price of the fix
-  is that a restarted third worker is not believed while the survivor stays away.
+- **One bad disk lost committed rows** (seed 2404 at the time, and about 1 in 3,000). Everything
+  lost power, and the third worker came back on an old disk. Its record and its last position agreed
+  with the evicted copy, which took over although the survivor was back with a good disk. The old
+  rule that two disks must be old together had quietly become one, because an evicted copy is old by
+  definition. The model had no old disk for the witness. It has now, and finds this in 9 steps. The
+  price of the fix is that a restarted third worker is not believed while the survivor stays away.
 - **Locks that were waiting at the eviction** were all granted at that moment, without the third
-  worker (seed 372). We had thought the window tiny, but they pile up for the whole second of silence.
-- **The floor rose over entries that had never been committed**, when a restarted copy began to serve alone.
-  The evicted copy could then never reach it. This came up in writing the model's new promise.
-- **Logging each entry twice**, once for the witness and once for the missed-change record, made the log outgrow a small budget
-  within two seconds. One log record now serves both.
-- **The third worker's consent was not enough** to fence a survivor. Relying on it saved the council's ping, 750 ms
-  when the survivor is silent. But a lossy worker with a witness on its own machine took its slices
-  back from healthy peers, in 10 of 400 seeds with a lossy machine. The council now checks as well.
+  worker (seed 372). We had thought the window tiny, but they pile up for the whole second of
+  silence.
+- **The floor rose over entries that had never been committed**, when a restarted copy began to
+  serve alone. The evicted copy could then never reach it. This came up in writing the model's new
+  promise.
+- **Logging each entry twice**, once for the witness and once for the missed-change record, made the
+  log outgrow a small budget within two seconds. One log record now serves both.
+- **The third worker's consent was not enough** to fence a survivor. Relying on it saved the
+  council's ping, 750 ms when the survivor is silent. But a lossy worker with a witness on its own
+  machine took its slices back from healthy peers, in 10 of 400 seeds with a lossy machine. The
+  council now checks as well.
 
 ## Evidence
 
@@ -75,10 +81,10 @@ took 0.17 s. A survivor was then destroyed and the evicted worker started, and a
   always carry on. Each of five new rules is shown to be needed. It has no files and no budget, and
   truncation is one step.
 - 5,000 ordinary seeds, and 500 with wrong evictions, passed. The latter destroyed 1,013 survivors,
-  and truncated 1,674 tails. With `AcknowledgeBeforeThirdCopy` planted, 14 of 24 failed, 6 of them with
-  a wrong answer.
+  and truncated 1,674 tails. With `AcknowledgeBeforeThirdCopy` planted, 14 of 24 failed, 6 of them
+  with a wrong answer.
 
 ## Left undone
 
-Writes wait while a new third worker copies the record, which at a full budget is 1 GiB. A record that
-was abandoned is not begun again until the slice has had two copies.
+Writes wait while a new third worker copies the record, which at a full budget is 1 GiB. A record
+that was abandoned is not begun again until the slice has had two copies.

@@ -1,9 +1,12 @@
 # Where the processor time goes under mixed load, and how threads are scheduled
 
-**Problem.** At `box` the baseline (`c50fd27`) kept 25 of 32 cores busy. A dashboard needs about 3 ms of processor time along its longest path,
-and had a p99 of 70 to 100 ms. A basket took 20 ms or more without waiting for any lock.
+**Problem.** At `box` the baseline (`c50fd27`) kept 25 of 32 cores busy. A dashboard needs about 3
+ms of processor time along its longest path, and had a p99 of 70 to 100 ms. A basket took 20 ms or
+more without waiting for any lock.
 
-**How we knew.** The kernel counts each thread's time running and time queued (`/proc/*/task/*/schedstat`). *Protocol* threads run locks, replication and commits, and queries run in the quick, steady and heavy [priority pools](priority-pools.md). In one run:
+**How we knew.** The kernel counts each thread's time running and time queued
+(`/proc/*/task/*/schedstat`). *Protocol* threads run locks, replication and commits, and queries run
+in the quick, steady and heavy [priority pools](priority-pools.md). In one run:
 
 | threads | running, in cores | queued | wake-ups a second |
 | --- | --- | --- | --- |
@@ -19,9 +22,11 @@ fifths of it is system calls. At half the rate the feed still took 85% of the pr
 because fewer messages then share each wake-up. So the cost is in waking threads, which is expensive
 in a virtual machine. Most of a request's time goes on its dozen waits for a core.
 
-**Method.** The machine was shared with other work, and its speed changed twofold from minute to minute: one binary gave a dashboard p99 of 21 ms and then of 49. So
-whatever could be switched in a running system was switched every 0.6 s within one run, while a probe timed sample requests. Builds were compared by running
-them side by side. Candidates were then run alternately on a machine that ran nothing else, though its host was busy too.
+**Method.** The machine was shared with other work, and its speed changed twofold from minute to
+minute: one binary gave a dashboard p99 of 21 ms and then of 49. So whatever could be switched in a
+running system was switched every 0.6 s within one run, while a probe timed sample requests. Builds
+were compared by running them side by side. Candidates were then run alternately on a machine that
+ran nothing else, though its host was busy too.
 
 ## Tried
 
@@ -68,22 +73,28 @@ We then made whole runs of 30 s, alternately, twice each (p99 in ms):
 | divided, pinned | 339, 264 | 5,274, 7,392 | 33,118, 37,964 |
 | divided, pinned, idle | 133, 80 | 28,708, 20,227 | 42,844, 45,728 |
 
-The virtual machine's host was taking cores away during these, most of all in the first run. Our reading is that a pinned thread cannot leave a core that
-has been taken, and a divided one has nobody to take over its work. The probe had also hidden what the idle class does to reports. Nothing
+The virtual machine's host was taking cores away during these, most of all in the first run. Our
+reading is that a pinned thread cannot leave a core that has been taken, and a divided one has
+nobody to take over its work. The probe had also hidden what the idle class does to reports. Nothing
 beat the plain arrangement by more than the noise, so the simplest stays.
 
 ## What it all came to
 
-The changes together gave less than their separate results had promised. [Alternately with the baseline](earlier-benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
-40 to 66 ms against 56 to 78, which is within the noise. It applied a little more of the feed, but still not all of it. Its reports were 2.5 to 4.6 times
-slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick pool, and also gave up their core every half millisecond.
-The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. That was not measured alone.
+The changes together gave less than their separate results had promised. [Alternately with the
+baseline](earlier-benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of 40
+to 66 ms against 56 to 78, which is within the noise. It applied a little more of the feed, but
+still not all of it. Its reports were 2.5 to 4.6 times slower at p99, and the machine was just as
+busy. Reports had lost their first 5 ms in the quick pool, and also gave up their core every half
+millisecond. The yielding has since been removed, because runs without it had a report p99 of 1.1 to
+2.0 s, against 1.3 to 3.2 s. That was not measured alone.
 
 ## A second attempt, after the real cause was found
 
-The dashboards had been [waiting for commits](deciding-commits.md), not for processors. With that fixed, the feed's processor time still limits baskets. Commit `ab332c0` has six
-ideas behind environment variables, and `216b910` has tidier forms of four. Each row below ran once in each of three rounds, on a machine that ran nothing
-else. The feed is all baskets, and no variant kept up with it, so a basket's p50 measures the backlog as well.
+The dashboards had been [waiting for commits](deciding-commits.md), not for processors. With that
+fixed, the feed's processor time still limits baskets. Commit `ab332c0` has six ideas behind
+environment variables, and `216b910` has tidier forms of four. Each row below ran once in each of
+three rounds, on a machine that ran nothing else. The feed is all baskets, and no variant kept up
+with it, so a basket's p50 measures the backlog as well.
 
 | | cores busy | dashboard p50, ms | its p99 | basket p50 | thousand changes/s |
 | --- | --- | --- | --- | --- | --- |
@@ -96,7 +107,8 @@ else. The feed is all baskets, and no variant kept up with it, so a basket's p50
 | A, and one thread for commits, one for queries (B) | 23.6, 23.7, 23.0 | 8.6, 8.1, 7.9 | 37, 33, 36 | 82, 72, 83 | 42, 43, 42 |
 | B, polling every 400 µs, and less often while busy | 22.6, 22.2, 23.0 | 7.8, 7.5, 8.4 | 37, 35, 41 | 43, 47, 57 | 45, 44, 44 |
 
-The last looked best, so the next three rounds removed its parts one at a time, under the mixed feed. That machine's host was short of cores, taking up to 1.3 away on average.
+The last looked best, so the next three rounds removed its parts one at a time, under the mixed
+feed. That machine's host was short of cores, taking up to 1.3 away on average.
 
 | | dashboard p99, ms | report p99 | basket p50 |
 | --- | --- | --- | --- |
@@ -109,22 +121,33 @@ The last looked best, so the next three rounds removed its parts one at a time, 
 | reports at niceness 19 | 31, 46, 42 | 423, 1,082, 286 | 31, 48, 26 |
 | reports in the idle class | 35, 34, 28 | 3,882, 4,607, 1,718 | 35, 45, 24 |
 
-The first row always ran first, which may count against it. Still, taking any of the three away cost nothing that we could see, and each is code to
-maintain. **Only the division of threads stayed** (`f4fda95` removed the rest): it alone lowered the dashboards' wait and the processor time in every round. It separates commits from queries, whereas the division that failed above separated a worker's two roles in one commit.
+The first row always ran first, which may count against it. Still, taking any of the three away cost
+nothing that we could see, and each is code to maintain. **Only the division of threads stayed**
+(`f4fda95` removed the rest): it alone lowered the dashboards' wait and the processor time in every
+round. It separates commits from queries, whereas the division that failed above separated a
+worker's two roles in one commit.
 
-Neither trial included an overload, and that was a mistake. In [a later stampede](../docs/benchmarks.md#other-loads) the feed made 25,000 changes a second, where it had made 46,000.
-The division is the first suspect, and should be run against two shared threads under that load.
+Neither trial included an overload, and that was a mistake. In [a later
+stampede](../docs/benchmarks.md#other-loads) the feed made 25,000 changes a second, where it had
+made 46,000. The division is the first suspect, and should be run against two shared threads under
+that load.
 
-Two guesses were wrong. Batching the acknowledgements of outcomes gained nothing, since one sync already releases them together with that of the next prepare. And a
-Unix socket saves the network stack but wakes the sender whenever its bytes are read.
+Two guesses were wrong. Batching the acknowledgements of outcomes gained nothing, since one sync
+already releases them together with that of the next prepare. And a Unix socket saves the network
+stack but wakes the sender whenever its bytes are read.
 
 ## What is left
 
-A basket still makes about 35 hops between threads, one after another, and each takes 0.2 to 1 ms on a busy virtual machine. Only fewer messages will change that. Two ways have not been built:
+A basket still makes about 35 hops between threads, one after another, and each takes 0.2 to 1 ms on
+a busy virtual machine. Only fewer messages will change that. Two ways have not been built:
 
-- **No witness for a prepare.** The council is now on every commit's path, and could record each slice's position in the same entry. That would
-  save a fifth of the messages and a third of the log's writes, at the price of a second way to prove that a disk is current.
-- **Key locks that are not logged** would save a sixth of the messages and a round trip in each statement. But a new primary would have to collect the locks from every gateway before granting any.
+- **No witness for a prepare.** The council is now on every commit's path, and could record each
+  slice's position in the same entry. That would save a fifth of the messages and a third of the
+  log's writes, at the price of a second way to prove that a disk is current.
+- **Key locks that are not logged** would save a sixth of the messages and a round trip in each
+  statement. But a new primary would have to collect the locks from every gateway before granting
+  any.
 
-A user can do more with one clause. Stock that is `DISTRIBUTED BY (store_id)` puts a basket on two slices instead of ten. In adjacent runs
-on the shared machine (`--stock-by-store`, before the council decided commits), basket p50 and p99 fell from 35 ms and 9.4 s to 13 and 126 ms.
+A user can do more with one clause. Stock that is `DISTRIBUTED BY (store_id)` puts a basket on two
+slices instead of ten. In adjacent runs on the shared machine (`--stock-by-store`, before the
+council decided commits), basket p50 and p99 fell from 35 ms and 9.4 s to 13 and 126 ms.

@@ -33,8 +33,10 @@ the noise of that machine, since most of the wait is for the gateway's own threa
 
 ## The ceiling
 
-[`examples/ceiling.rs`](../crates/council/examples/ceiling.rs) runs three members with one thread each and their logs on one disk, over loopback TCP. Each commit takes a
-timestamp first. These figures are from one run of a debug build, with 3 s for each row, on a 32-core machine that other work kept full.
+[`examples/ceiling.rs`](../crates/council/examples/ceiling.rs) runs three members with one thread
+each and their logs on one disk, over loopback TCP. Each commit takes a timestamp first. These
+figures are from one run of a debug build, with 3 s for each row, on a 32-core machine that other
+work kept full.
 
 | gateways | callers on each | timestamps/s | median, p99 in ms | commits/s | median, p99 in ms |
 | --- | --- | --- | --- | --- | --- |
@@ -44,6 +46,7 @@ timestamp first. These figures are from one run of a debug build, with 3 s for e
 | 400 | 4 | 216,046 | 6.2, 27 | 23,447 | 63, 130 |
 | 400 | 16 | 420,539 | 14, 43 | 52,518 | 110, 434 |
 
-A busier leader gets larger batches, so overload adds latency and does not lower throughput. The `full` profile needs 1,300 commits and 1,600 timestamps a second,
-an eleventh of what 400 gateways got with one caller each. On real machines that load took 0.6 of the leader's cores. If each of its
+A busier leader gets larger batches, so overload adds latency and does not lower throughput. The
+`full` profile needs 1,300 commits and 1,600 timestamps a second, an eleventh of what 400 gateways
+got with one caller each. On real machines that load took 0.6 of the leader's cores. If each of its
 50,000 changes were a transaction of its own, one leader would only just be enough.

@@ -20,31 +20,40 @@ rows](../crates/query/src/operators/forwarding). A plan with exchanges is theref
 any other, through the [intermediate aggregators](distributing-plans.md). Rows that a statement
 writes to other slices than it read also travel by the ring.
 
-**Broadcasts are [cached](../crates/query/src/transport/broadcast_cache.rs).** A broadcast table is named by
-its hash and kept by the workers. It is sent down through the aggregators only when a worker lacks
-it. The aggregators also carry the check that a cached table is unchanged, which saves a round trip.
+**Broadcasts are [cached](../crates/query/src/transport/broadcast_cache.rs).** A broadcast table is
+named by its hash and kept by the workers. It is sent down through the aggregators only when a
+worker lacks it. The aggregators also carry the check that a cached table is unchanged, which saves
+a round trip.
 
-**Measured** ([in full](../docs/scale.md)). At 400 workers a report that joins 200,000 products takes 130 ms at the median. At
-3,200 a shuffle of 10 million rows takes 2.2 s, once its connections are open.
+**Measured** ([in full](../docs/scale.md)). At 400 workers a report that joins 200,000 products
+takes 130 ms at the median. At 3,200 a shuffle of 10 million rows takes 2.2 s, once its connections
+are open.
 
 **What failed.**
 
-- At first a worker sent to all of a hop's peers at once. Heartbeats went unanswered, healthy workers were evicted, and the load failed within
-  ten seconds. With 64 KB in flight for each hop, and LZ4, it finished.
-- We blamed the network. But in a similar failure at 64 workers its round trips stayed under 90 ms, and the protocol threads were never
-  blocked for long: they were runnable and behind, leaving sockets unread for two seconds. Workers now poll their sockets more often,
-  and keep 6 bulk batches in flight instead of 32. Neither change was measured alone.
-- The ring was first used only past 128 workers. At 64, a report on products stalled for over a minute; we suspect its 64 copies
-  of the table. The threshold is now 32. That case was not run again.
-- 3,200 workers on one busy machine did not start in 130 s: the council kept losing its leader. With its members in scheduling groups of their own, and with subscriptions to the council's state that pause between changes, they start in 22 s.
-- Looking at an idle slice once a second took a worker from 74 wake-ups a second to about 55, and saved no processor time that
-  we could measure. The aim of 4 cores for 3,200 idle workers needs fewer heartbeats.
+- At first a worker sent to all of a hop's peers at once. Heartbeats went unanswered, healthy
+  workers were evicted, and the load failed within ten seconds. With 64 KB in flight for each hop,
+  and LZ4, it finished.
+- We blamed the network. But in a similar failure at 64 workers its round trips stayed under 90 ms,
+  and the protocol threads were never blocked for long: they were runnable and behind, leaving
+  sockets unread for two seconds. Workers now poll their sockets more often, and keep 6 bulk batches
+  in flight instead of 32. Neither change was measured alone.
+- The ring was first used only past 128 workers. At 64, a report on products stalled for over a
+  minute; we suspect its 64 copies of the table. The threshold is now 32. That case was not run
+  again.
+- 3,200 workers on one busy machine did not start in 130 s: the council kept losing its leader. With
+  its members in scheduling groups of their own, and with subscriptions to the council's state that
+  pause between changes, they start in 22 s.
+- Looking at an idle slice once a second took a worker from 74 wake-ups a second to about 55, and
+  saved no processor time that we could measure. The aim of 4 cores for 3,200 idle workers needs
+  fewer heartbeats.
 
 **Since then,** positions on the ring stay fixed when a worker is absent, a message of the shuffle
 may safely be sent twice, and a worker that still answers heartbeats is not given up as lost. Idle
 workers align their timers and wake seldom, which took 3,200 of them from 11.6 cores to 3.8.
 
-**Still wrong.** The ring makes every task depend on every other, so one eviction restarts it. It also needs every slice to have a copy up, even those that it does not read.
+**Still wrong.** The ring makes every task depend on every other, so one eviction restarts it. It
+also needs every slice to have a copy up, even those that it does not read.
 
 ## Small tables
 
@@ -57,12 +66,17 @@ table has changed. A query on 1,000 rows among 3,200 workers went from 125 ms to
 
 ## A storm that fed itself
 
-A cold system of 3,200 workers, given 100 dashboards and 25,000 changes a second, completed almost nothing for over a minute. We found four causes.
+A cold system of 3,200 workers, given 100 dashboards and 25,000 changes a second, completed almost
+nothing for over a minute. We found four causes.
 
-- The council's members spent their time encoding the map, and held up to 3.7 GB. A worker that waited for another asked for all 9,600 slices, to learn about six.
-- Each member's queue of incoming connections had overflowed over 100,000 times in this run and those before it, and a caller that is turned away tries again through proxies.
-- Certificates were P-384, the library's default, whose arithmetic was among the largest entries in a worker's profile.
+- The council's members spent their time encoding the map, and held up to 3.7 GB. A worker that
+  waited for another asked for all 9,600 slices, to learn about six.
+- Each member's queue of incoming connections had overflowed over 100,000 times in this run and
+  those before it, and a caller that is turned away tries again through proxies.
+- Certificates were P-384, the library's default, whose arithmetic was among the largest entries in
+  a worker's profile.
 - 1,748 queries were running at once, most with a task, a timer and probes for every worker.
 
-All four were changed together, so we cannot say which mattered. The same load, on fewer rows, then ran at about nine tenths of its rate, with waits of
-10 s that did not shrink. So it no longer collapses, but eight workers to a core are still too many.
+All four were changed together, so we cannot say which mattered. The same load, on fewer rows, then
+ran at about nine tenths of its rate, with waits of 10 s that did not shrink. So it no longer
+collapses, but eight workers to a core are still too many.

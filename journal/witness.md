@@ -8,11 +8,14 @@ log has reached. The cost matters, since a hot row stayed locked for two such ro
 
 **Options.**
 
-1. Tell the witness the position after both copies have synced. Simple, but a second round trip and a second sync.
-2. Tell it the position at the same time. Then a current disk can be behind the witness, and is wrongly refused.
-3. Send it the entries at the same time, and let it keep those that are not yet known to be on both copies. A disk that is behind
-   by only that tail completes its log from it.
-4. Let the witness answer from memory. But a whole-system power cut is exactly the case in which it is needed.
+1. Tell the witness the position after both copies have synced. Simple, but a second round trip and
+   a second sync.
+2. Tell it the position at the same time. Then a current disk can be behind the witness, and is
+   wrongly refused.
+3. Send it the entries at the same time, and let it keep those that are not yet known to be on both
+   copies. A disk that is behind by only that tail completes its log from it.
+4. Let the witness answer from memory. But a whole-system power cut is exactly the case in which it
+   is needed.
 
 **Measured.** Options 1 and 3 were both built. Commit `c686037` has both, and `SERIAL=1` selects
 option 1 in the `commit_latency` example. The test ran one cluster of four on loopback and one ext4
@@ -26,8 +29,9 @@ three alternating runs.
 | 12 | 9,060 | 1,233 | 2,970 | 15,120 | 772 | 1,467 |
 | 192 | 89,485 | 1,817 | 8,676 | 123,353 | 1,225 | 4,727 |
 
-The third was faster at the median in every run, so it is kept. Its price is that small entries are written three times
-instead of twice. Bulk data travels in files, which the witness never sees. When the council acts as the witness, it still uses option 1.
+The third was faster at the median in every run, so it is kept. Its price is that small entries are
+written three times instead of twice. Bulk data travels in files, which the witness never sees. When
+the council acts as the witness, it still uses option 1.
 
 **What failed**, all found by the seeded fault tests:
 
@@ -59,6 +63,7 @@ are aborted within half a second, and those entries cannot be dropped. Instead t
 current at once. A peer that is still reading its disk is waited for, for up to 10 s. One that has
 not started after 2 s, or whose log has diverged, is still left out.
 
-**Clusters of two, with a disk lost in each.** A pair's witness was a worker of the next cluster, and so could be among the lost.
-Pairs are now witnessed by the council, which uses option 1, and puts an entry in its log for each batch of commits.
-Attempts to measure that cost were lost in the noise of a busy machine. Larger clusters, the default included, are not affected.
+**Clusters of two, with a disk lost in each.** A pair's witness was a worker of the next cluster,
+and so could be among the lost. Pairs are now witnessed by the council, which uses option 1, and
+puts an entry in its log for each batch of commits. Attempts to measure that cost were lost in the
+noise of a busy machine. Larger clusters, the default included, are not affected.
