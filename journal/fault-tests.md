@@ -1,7 +1,7 @@
 # Real clients under real faults
 
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
-[the promises](../docs/promises.md). There were three audits, each made independently. In the
+[the promises](../docs/promises.md). There were four audits, each made independently. In the
 first's 3.0 million transactions no acknowledged commit was lost and no answer was wrong, and [two
 bugs of availability](#what-was-found) were fixed. [The second audit](#the-second-audit) followed
 [early lock release](early-lock-release.md), in which a *borrower* uses a *lender's* uncommitted
@@ -9,6 +9,8 @@ row. Its 2.8 million transactions had no loss or wrong answer either, but cases 
 two wrong answers, since fixed. So is the one breach of the third promise that it left open. [The
 third](#the-third-audit) followed the move of commits to the council, and found no loss or wrong
 answer in 3.8 million.
+[The fourth](#the-fourth-audit) followed the third copy. It found none in 0.6 million, and one
+takeover that was too slow.
 
 ## On separate machines
 
@@ -327,7 +329,7 @@ agreed.
 
 ### Changes to fault tests
 
-They have yet to be checked by somebody who did not make them.
+[The fourth audit](#changes-to-fault-tests-since-the-third-audit) checked these independently.
 
 | change | why |
 | --- | --- |
@@ -335,3 +337,123 @@ They have yet to be checked by somebody who did not make them.
 | The simulator's query waits beyond its timeout, for up to 60 s, while a current copy is not known to be down | The real engine does. With the fixed timeout a lossy gateway's queries failed in the stand-in alone. |
 | The simulator's tolerated faults include a full disk, and in odd seeds each worker has its own machine | Stricter, but they change what a seed does. |
 | With a lossy machine, `40001` is excused at that machine's own gateway for the rest of the run, and stalls are not limited | A gateway that is silent for 2 s may lose its transactions, which is a stated limit. |
+
+## The fourth audit
+
+This audit was made independently, on a development build of `892c18b` with assertions on. The build
+also had a change to the differential fuzzer, which no node runs. **No acknowledged row was lost and
+no answer was wrong.** With no more than one machine down, a healthy gateway refused two requests.
+Both were in one takeover, which needed just over the 7 s that are allowed.
+
+The system was as in the section above, with one more gateway on the clients' machine, which was
+never struck. The servers' processors were nearly 90% busy. Every trial was run once, and all are
+listed. To *erase* a machine is to cut its power and later start it with an empty disk.
+
+The bench recorded 523,526 transactions in four rounds. In the first three, clients written for the
+audit made about 124,000 more. The bench was given no list of faults, so the third promise was
+judged by comparing the time and gateway of each error with the faults.
+
+| what is promised | how it was checked | verdict |
+| --- | --- | --- |
+| An acknowledged commit survives, even a wrong eviction and the loss of the survivor | The bench; a ledger of 63,141 rows, counted 1,861 times, also while machines were down | kept |
+| Transactions are serializable, and a bulk change is all or nothing | The bench; transfers with a constant total; updates of 100,000 rows | kept |
+| Rows and the catalog are one snapshot, and readers never conflict | A table was replaced together with a row 3,274 times, by `TRUNCATE` or a rename | kept |
+| A user who may only read a live table can fill another from it, in order | 1,420 fills with no other user of the target, none of which conflicted; 1,753 that raced 2,365 readers, each of which had to see the fill if it saw a later source | kept |
+| One machine's failure refuses nothing, however it fails | Every error of every client | kept, except at that machine's own gateway |
+| The evicted copy takes over within 7 s | The same | **missed once** |
+| Two down refuse only their rows, by name and within 10 s | The same | kept |
+| A full disk fails over; a flapping machine is kept out; commits on one disk are shown | The same, and `status` about twice a second | kept |
+| A node catches up before it serves, and an old disk is not trusted | No stale read; `understudy check` after each round | kept |
+
+### Forced wrong evictions
+
+A healthy machine was cut off until its copies were evicted, while commits and bulk updates went on.
+It was then let back in, and a machine that held survivors was struck, usually for about 12 s.
+Machines 0 to 3 share two clusters, and so do machines 4 to 7.
+
+| trial | evicted machine | survivors' machine | when it was struck |
+| --- | --- | --- | --- |
+| 1 | 5, for 9 s | 6, cut off and erased | at once |
+| 2 | 0, for 9 s | 2, power cut | at once |
+| 3 | 1, the leader, for 9 s | 3, cut off and erased | at once |
+| 4 | 7, for 9 s | 4, erased | after 1 s, in catch-up |
+| 5 | 4, which could hear but not send | 7, cut off and erased | at once |
+| 6 | 2, the leader, which clients could still reach | 0, the new leader, erased | after 0.5 s |
+| 7 | 6, paused for 9 s | 5, cut off and erased | just before it resumed |
+| 8 | 3, the leader, which also lost power and restarted | 1, cut off and erased | at once |
+| 9 | 5, which came back on a link of 50 Mbit/s | 4, cut off and erased | after 1 s, in catch-up |
+| 10 | 0, then 1, then 0, for 6 s each | 1, cut off and erased | at once |
+| 11 | 7, for 9 s | 6, back at once on an old disk | at once |
+| 12 | 3, for 40 s | 0, cut off and erased | at once |
+| 13 | 5, for 50 s, while 28 million rows were loaded | 6, cut off and erased | at once |
+
+In the first twelve, no healthy gateway gave an error other than an ordinary conflict. A one-row
+insert through the clients' own gateway waited 2.6 s at most.
+
+**In trial 13, two requests through that gateway got `58000`.** The evicted copy had its share of
+the load to fetch. They were refused 7.0 s after the survivor was lost, when each had waited 5.5 s,
+and the copy began to serve at almost the same moment. The timeout is fixed, and takes no account of
+a takeover that is making progress. The promises stated this limit only for an evicted copy that had
+been down, and now state it for one that was cut off too. The load's last statement, which was
+running meanwhile, succeeded. All 30 million rows were right while the survivor was still away.
+
+The gateway of a machine that was cut off gave its own clients `58000` 30 times and `40003` twice,
+often naming healthy workers. That was not a stated limit either, and now is.
+
+### Lossy machines
+
+Twenty more trials lost 30 to 50% of the packets that one machine sent, for 2 to 25 s. Six struck
+the council's leader. None gave `58000` at any gateway, and none lost a row.
+
+| then | machine, loss and duration |
+| --- | --- |
+| power cut | 6, 45%, 3 s; 0, 40%, 8 s; 1, 45%, 5 s; 6, 30%, 25 s; 3, 50%, 10 s; 7, 35%, 18 s; 2, 35%, 10 s |
+| erased | 2, 50%, 15 s; 5, 50%, 20 s; 3, 30%, 12 s; 7, 50%, 2 s; 4, 35%, 15 s; 2, 40%, 4 s; 0, 50%, 6 s; 5, 40%, 3 s; 1, 50%, 15 s; 4, 45%, 7 s; 6, 50%, 12 s; 0, 45%, 20 s |
+| destroyed and replaced | 7, 45%, 9 s |
+
+Each machine was quarantined within about 6 s, except the one that died after 2 s. `status` never
+showed another machine newly quarantined. A one-row insert through a healthy gateway waited 4.0 s at
+most.
+
+### Other faults
+
+| fault | what clients saw, apart from connections to a struck gateway |
+| --- | --- |
+| A machine was cut off five times for 2.5 s. It was quarantined at the third, and a peer was then erased. | no error |
+| One machine lost half its packets for 2.5 s. A peer then did so at once, and was erased. | no error |
+| One machine lost half its packets for 8 s. A peer was erased while it was still quarantined. | no error |
+| The gateway that ran the DDL was paused for 1, 3, 5 and 4 s. | one `40001`, at that gateway |
+| A disk was full for 20 s. Another was full for 10 s, and a peer was erased as it got room. | no error |
+| The leader's machine came back on an old disk. | no error |
+| Two machines of the same clusters lost power for 15 s. | `58000` within 5.9 s, only for the rows on both, naming their workers |
+| A machine was down. Two of its peers then lost power, and one came back empty. | `58000` until `understudy vouch` for the restarted survivors, as the limits say; nothing was lost |
+
+In the last, `status` warned of commits on one disk while a cluster had a single worker up. It was
+not seen to do so at any other time.
+
+**Not tried:** a full missed-change budget, clusters of two, two full disks, carrying out a salvage,
+and a node that cannot start. Apart from trial 13, a worker held only a few megabytes. The audit's own
+clients were not shown to catch a planted bug.
+
+### Changes to fault tests since the third audit
+
+These were read, from `c883f58` to `892c18b`, and not run. `2c1d76d` answered three of the findings,
+and was read too.
+
+| change | was the old test wrong? | verdict |
+| --- | --- | --- |
+| The bench's `stale-return` | Only in clusters of three or more | It was **weaker**: it demanded neither a refusal nor an answer once the stale worker had started. Since `2c1d76d` it demands a refusal in a pair and a takeover otherwise. It does not time the takeover. |
+| The simulator's query waits up to 60 s | Only under packet loss | It was **weaker** in every regime, since scans are not timed. Since `2c1d76d` it applies only to lossy machines. |
+| `40001` is excused at a lossy machine's gateway | It is a new regime | The excuse lasted for the rest of the run. Since `2c1d76d` it lasts until the next round. It is still wider than the stated limit, which covers only transactions that others wait for. Neither new regime limits waits. |
+| A lossy round waits 4 s for the one before | Not by the promises as they stood | **Weaker.** A seed gave `58000` although every node had been serving when the second machine failed, and the test's timing was changed instead of the system. The reason is plausible, and is now a stated limit. Two such trials on real machines gave no error. |
+| `a_last_copy_whose_witness_is_wiped_waits_for_the_operator` has a budget of 0 | Only its last assertion | **Narrower.** Its first assertion should hold with a third copy too, and is no longer made with one. It held on real machines. |
+| `a_copy_that_missed_writes_does_not_serve_when_the_survivor_dies` and `a_last_copy_that_comes_back_empty_is_refused` have a budget of 0 | Yes: the evicted copy must now take over | As strict. No assertion changed, and new scenarios demand the takeover within 3 s. |
+| `a_worker_that_missed_writes_waits_for_the_peer_that_has_them` uses clusters of two | Yes | As strict. Two new tests on real processes cover the takeover and the full budget. |
+| `a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation` | Yes | As strict as the new rule allows. The council now admits a removed copy that reaches what the council has witnessed, so the name says too much. |
+| The council's tests of a waiting reader and of a paused gateway | Yes: a catalog change is no longer prepared | Stricter. A reader may wait 1 s instead of 3 s, and the late commit is still refused. |
+| Two tests of a full disk each became two | Yes | Stricter. One of them now fills every disk, and not only the slice's two. |
+| `is_fair` allows `TargetUsed` and `Overtaken` | The errors are new | Within the promises, since only contended writers may get them. It is looser than it need be: they are excused in runs that have no fill. |
+| The simulator's clients accept a refreshed catalog | The case is new | Answers are judged as before. It is **looser than SQL**, which repeats a statement three times at most, and only if it is a query or nothing was written. So the simulator cannot see a `40001` from there. |
+| `rare_paths.txt` | Yes: the one path that was removed no longer exists | Stricter, with ten new paths. |
+| The model admits a request from an evicted copy, and replaces a witness on an old disk before it checks availability | Yes | Stricter, since an evicted copy must now be able to carry on. |
+| The simulator draws more gateways, workloads and faults | No | Stricter, but every seed is a new run, so `the_seeds_that_once_failed_pass` no longer replays those failures. |
