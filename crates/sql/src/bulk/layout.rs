@@ -276,7 +276,7 @@ pub fn whole_rows(
         Some(index) => Ok(values[index].clone()),
         None if table.row_id() == Some(position) => Ok(new_row_id()),
         None => Ok(compiler
-            .planner
+            .binder
             .expression(&pattern.defaults[position], &[], Some(&table.target(position)))?
             .expr),
     };
@@ -310,7 +310,7 @@ pub fn checked(
         let (condition, named) = table.condition_of(check)?;
         let boolean = ResultColumn { name: check.name.clone(), sql_type: SqlType::Bool };
         let tables = [(&*table.name, &*named)];
-        let bound = compiler.planner.expression(&condition, &tables, Some(&boolean))?;
+        let bound = compiler.binder.expression(&condition, &tables, Some(&boolean))?;
         tests.push((
             by_position(bound.expr, &tables, |at| columns[at].clone())?,
             table.check_violation(check),

@@ -46,7 +46,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             let rows =
                 proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
             let Some(targets::Arbitration { arm, arbiters }) = targets::arbitration(
-                &mut compiler.planner,
+                &mut compiler.binder,
                 (&table, &change.alias),
                 conflict.as_ref(),
             )?
@@ -190,7 +190,7 @@ fn proposed_rows(
         }
     }
     let assigned: Vec<_> = positions.iter().map(|&position| Some(table.target(position))).collect();
-    let planned = compiler.planner.query_into(&source, &assigned)?;
+    let planned = compiler.binder.query_into(&source, &assigned)?;
     let pattern = RowPattern::new(table, columns, planned.columns.len())?;
     match written {
         _ if overrides => {}
@@ -278,7 +278,7 @@ impl Lowering<'_> {
             self.change.with.as_ref(),
             build::select(list.items, self.from, self.condition),
         );
-        let planned = compiler.planner.assignments(self.change.verb(), &query, &list.targets)?;
+        let planned = compiler.binder.assignments(self.change.verb(), &query, &list.targets)?;
         let carried = planned.columns[first_carried..].iter().enumerate();
         let carried: Vec<_> = carried
             .map(|(index, column)| RelationColumn {

@@ -52,12 +52,12 @@ impl ModifyingWith {
                     }
                 }
                 Command::Select { query, .. } if index + 1 < parts.len() => {
-                    let BoundQuery { plan, columns } = compiler.planner.query(query)?;
+                    let BoundQuery { plan, columns } = compiler.binder.query(query)?;
                     let labelled = LogicalPlanBuilder::new(plan).alias(label(index))?.build()?;
                     compiler.scope.provide(&index.to_string(), labelled, described(columns));
                 }
                 Command::Select { query, .. } => {
-                    let planned = compiler.planner.query(query)?;
+                    let planned = compiler.binder.query(query)?;
                     with.count_readers(&planned.plan)?;
                     columns = Some(planned.columns.into());
                 }

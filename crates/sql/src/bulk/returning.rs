@@ -26,7 +26,7 @@ impl Returning {
     ) -> Result<Option<Returning>> {
         let (mut columns, mut exprs) = (Vec::new(), Vec::new());
         for (name, expr) in named_items(items, tables)? {
-            let bound = compiler.planner.expression(&expr, tables, None)?;
+            let bound = compiler.binder.expression(&expr, tables, None)?;
             columns.push(ResultColumn { name, sql_type: bound.sql_type });
             exprs.push(by_position(bound.expr, tables, column_at)?);
         }

@@ -70,7 +70,7 @@ impl Insert {
         let may_wait = scope.notes.lock().uses_sequences;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
         let on_conflict = match targets::arbitration(
-            &mut compiler.planner,
+            &mut compiler.binder,
             (&table, &change.alias),
             conflict.as_ref(),
         )? {

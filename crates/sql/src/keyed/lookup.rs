@@ -201,7 +201,7 @@ impl Lookup {
         let sql_type = if is_array { compared_as.array() } else { compared_as };
         let inferred = ResultColumn { name: self.table.columns[position].name.clone(), sql_type };
         if parameter_index(value).is_some() {
-            compiler.planner.expression(value, &[], Some(&inferred))?;
+            compiler.binder.expression(value, &[], Some(&inferred))?;
         }
         let is_string = matches!(value, Expr::Value(literal)
             if matches!(literal.value, ast::Value::SingleQuotedString(_)));

@@ -28,7 +28,7 @@ impl Source {
             _ if !from.joins.is_empty() => return Ok(None),
             ast::TableFactor::Derived { subquery, alias: Some(alias), sample: None, .. } => {
                 let Some(rows) = build::rows_of_values(subquery) else { return Ok(None) };
-                let columns = compiler.planner.query(subquery)?.columns;
+                let columns = compiler.binder.query(subquery)?.columns;
                 let mut row = |cells: &[ast::Expr]| -> Result<Vec<CompiledExpression>> {
                     let cell = |(cell, column): (_, &ResultColumn)| {
                         compiler.compile(cell, &[], Some(column))

@@ -69,7 +69,7 @@ impl Plan {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
         let keyed = scope.with_waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
-        if keyed.table().has_arrays() || !compiler.planner.pause().is_zero() {
+        if keyed.table().has_arrays() || !compiler.binder.pause().is_zero() {
             return None;
         }
         let columns = keyed.shown().map(|list| list.columns.clone());
@@ -86,15 +86,15 @@ impl Plan {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
         if let Some(values) = values {
-            compiler.planner = compiler.planner.with_values(values);
+            compiler.binder = compiler.binder.with_values(values);
         }
         let is_bound = |compiler: &Compiler| {
-            Ok::<_, SqlError>(values.is_some() || compiler.planner.parameter_types()?.is_empty())
+            Ok::<_, SqlError>(values.is_some() || compiler.binder.parameter_types()?.is_empty())
         };
         let state = scope.services.engine().state();
         let (columns, path) = match command {
             Command::Select { query, .. } => {
-                let planned = compiler.planner.query(query)?;
+                let planned = compiler.binder.query(query)?;
                 let query = is_bound(&compiler)?
                     .then(|| Query::optimize(state, &planned.plan))
                     .transpose()?;
@@ -131,17 +131,17 @@ impl Plan {
         // Constant folding ignores errors, so it may have ignored a cancellation or a timeout.
         understudy_dialect::checkpoint()?;
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
-        dependencies.is_single_use |= compiler.planner.is_momentary();
-        let parameter_types = compiler.planner.parameter_types()?.into();
+        dependencies.is_single_use |= compiler.binder.is_momentary();
+        let parameter_types = compiler.binder.parameter_types()?.into();
         Ok(Plan {
             environment: compiler.scope.environment.clone(),
             dependencies,
             parameter_types,
             columns,
             path,
-            pause: compiler.planner.pause(),
+            pause: compiler.binder.pause(),
             bytes: 0,
-            has_session_literals: compiler.planner.has_session_literals(),
+            has_session_literals: compiler.binder.has_session_literals(),
         })
     }
 

@@ -360,7 +360,7 @@ pub fn read_number(text: &str, template: &str) -> Result<Option<Numeric>> {
             Piece::Text(_) => drop(reader.take(|_| true)),
             Piece::Pattern(name @ ("9" | "0" | "."), _) => reader.read_place(name != "."),
             Piece::Pattern(",", _) if !template.has(&["FM"]) => {
-                drop(reader.take(|next| next == ','))
+                _ = reader.take(|next| next == ',');
             }
             Piece::Pattern("L", _) => reader.skip_decoration(),
             Piece::Pattern("TH", _) if !template.has(&["."]) => {

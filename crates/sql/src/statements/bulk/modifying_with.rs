@@ -134,7 +134,7 @@ async fn bind_query(
         let Command::Select { query, .. } = &*part else {
             unreachable!("the caller found a query")
         };
-        Compiler::new(&scope, &declared).planner.with_values(&values).query(query)
+        Compiler::new(&scope, &declared).binder.with_values(&values).query(query)
     };
     context.services.on_planning_thread(binding).await
 }

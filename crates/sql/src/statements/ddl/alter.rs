@@ -379,7 +379,7 @@ async fn set_type(
     let mut written = using.cloned().unwrap_or_else(|| build::column("altered", name));
     build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
     let converted =
-        Compiler::new(&scope, &[]).planner.expression(&written, &tables, Some(&target))?.expr;
+        Compiler::new(&scope, &[]).binder.expression(&written, &tables, Some(&target))?.expr;
     values[visible.iter().position(|&at| at == position).expect("it was found by its name")] =
         converted;
     let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));

@@ -194,8 +194,8 @@ pub(super) fn compile_stored(
     target: Option<&ResultColumn>,
 ) -> Result<(SqlText, CompiledExpression)> {
     let tree = written.expression()?;
-    let text = scope
-        .fix_literals(written, |planner| planner.expression(&tree, tables, target).map(drop))?;
+    let text =
+        scope.fix_literals(written, |binder| binder.expression(&tree, tables, target).map(drop))?;
     let compiled = Compiler::new(scope, &[]).compile(&text.expression()?, tables, target)?;
     Ok((text, compiled))
 }
