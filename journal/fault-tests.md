@@ -432,8 +432,8 @@ In the last, `status` warned of commits on one disk while a cluster had a single
 not seen to do so at any other time.
 
 **Not tried:** a full missed-change budget, clusters of two, two full disks, carrying out a salvage,
-and a node that cannot start. Apart from trial 13, a worker held only a few megabytes. The audit's own
-clients were not shown to catch a planted bug.
+and a node that cannot start. Apart from trial 13, a worker held only a few megabytes. The audit's
+own clients were not shown to catch a planted bug.
 
 ### Changes to fault tests since the third audit
 
