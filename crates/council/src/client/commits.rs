@@ -20,7 +20,8 @@ use crate::{Commit, CommitDecision, CouncilError, Proposal};
 
 pub(super) struct Commits {
     proposals: Batcher<Proposal, CommitDecision>,
-    /// Each with the watermark of its time. They go with the next proposals.
+    /// The commits that the council may forget, each with the gateway's watermark when it finished.
+    /// They are sent with the next batch of proposals.
     finished: Arc<Mutex<Vec<(TransactionId, Watermark)>>>,
     known: Mutex<KnownCommits>,
 }

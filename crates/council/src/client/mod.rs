@@ -391,9 +391,10 @@ impl Client {
         }
     }
 
-    /// Reports the gateway's oldest snapshot. Timestamps reach this client in order. So whoever got
-    /// one that is older than the one taken two reports ago has had two whole periods in which to
-    /// hold it, however long the process was paused.
+    /// Reports the gateway's oldest snapshot. A caller may have been given a timestamp and not yet
+    /// be holding it, so the report is never later than the timestamp taken two reports ago.
+    /// Timestamps reach this client in order. Whoever got an older one has therefore had two whole
+    /// periods in which to hold it, however long the process was paused.
     async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
         let mut taken = [Timestamp::default(); 2];
         while let Some(stamp) = self.stamps.call(Vec::new()).await {

@@ -15,7 +15,7 @@ use crate::Result;
 
 /// The rows of a batch of this size are each checked against the statement's budget.
 const LARGE_BYTES: usize = 4 << 20;
-/// Bytes are written as two digits, and the buffer may double.
+/// A byte may be encoded as two hexadecimal digits, and the output buffer may double as it grows.
 const MAX_ENCODED_GROWTH: usize = 4;
 
 /// Rows that the client has not had yet.
@@ -95,8 +95,8 @@ impl Connection<'_> {
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
-            // A batch of views may stand for far more than it occupies, but only one row at a time
-            // is written out.
+            // Arrow's view arrays can repeat one long value in many rows, so a batch may encode to
+            // far more than it occupies. Memory is therefore reserved one row at a time.
             let is_large = batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>()
                 > LARGE_BYTES;
             let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))

@@ -56,11 +56,12 @@ pub(crate) struct Job {
     pub fragment: FragmentId,
     pub plan: Bytes,
     pub view: ReadView,
-    /// The slice whose task leads.
+    /// The task that reads this slice also produces the rows that belong to no slice.
     pub leader: SliceId,
     pub page_bytes: usize,
     pub pool: PriorityPool,
-    /// How many there are in all. The more, the longer the slowest usually takes.
+    /// The number of tasks. With more of them the slowest usually takes longer, so hedges are sent
+    /// later.
     pub tasks: usize,
     /// False if the tasks write, or exchange rows.
     pub repeatable: bool,

@@ -135,7 +135,7 @@ impl Engine {
         Engine { gateway: Arc::new(gateway), queueing: Queueing::default(), reuse: Reuse::Allowed }
     }
 
-    /// The same engine, which plans by other sizes.
+    /// The same engine, with other thresholds for the planner's choices.
     pub fn tuned(&self, tuning: Tuning) -> Engine {
         Engine {
             gateway: Arc::new(Gateway { tuning, ..Gateway::clone(&self.gateway) }),

@@ -25,14 +25,16 @@ use super::{Given, Operation, Plan, RunningTask, Scan, nodes_of, relabel, with_l
 use crate::batches::{Batches, compact};
 use crate::node::provided;
 
-/// Fewer rows are scanned faster than a plan can be started for each.
+/// A segment with fewer rows to examine is not cached, because scanning them costs less than
+/// starting a plan for that segment.
 const MIN_ROWS: usize = 2048;
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
-/// Its input merges the states of a partial aggregate over one scan, with nothing between those two
-/// that is volatile or looks at more than one row. The merging is run only if there are several
-/// parts' states to merge.
+/// Caches a partial aggregate for each segment. Its input is an operator that merges partial
+/// states, and below that are the partial aggregate and one scan. No operator between the aggregate
+/// and the scan may be volatile, or look at more than one row. The merging operator is run only if
+/// some segment's states are cached, or are about to be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PerPart {
     /// A hash of the encoded partial aggregate.

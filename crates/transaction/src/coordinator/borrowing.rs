@@ -39,8 +39,8 @@ use crate::{Result, TransactionError};
 /// slice can report.
 const LENDER_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Says whether a statement would succeed on each of these rows. A row comes after the position of
-/// its key among those that the statement locks.
+/// Says whether a statement would succeed on each of these rows. Each row is paired with the
+/// position of its key among those that the statement locks.
 pub type VersionTest<'t> = dyn Fn(&[(usize, Row)]) -> bool + Sync + 't;
 
 /// Lenders that have been proposed to the council, and may not have committed yet.

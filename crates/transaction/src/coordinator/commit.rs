@@ -111,7 +111,8 @@ impl Transaction {
         }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
-        // If nobody can have read what it wrote, its place in the order is at its snapshot.
+        // If nobody else can have read what it wrote, it is serialized at its snapshot, and its
+        // reads need no validation.
         let must_validate = self.wrote_shared && !self.reads.is_empty();
         // It does not release its rows early if it sent some before the commit, since those may be
         // many or may have no key locks.
@@ -185,8 +186,8 @@ impl Transaction {
                 catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
                 catalog_changes,
                 author: self.catalog.author,
-                // An earlier copy of this proposal, still in the network, cannot commit without
-                // them either.
+                // An earlier copy of this proposal, still in the network, also names its lenders,
+                // and so cannot commit before they do.
                 lenders: lenders.uncommitted()?,
                 written: self.written.iter().copied().collect(),
             };

@@ -31,10 +31,11 @@ pub struct Completion {
 
 impl Completion {
     /// Tells the participants. `on_sent` runs once the messages are on their way, so that the next
-    /// transaction in line for a hot row is not kept waiting by the client's answer.
+    /// transaction in line for a hot row does not wait while the client is answered.
     pub async fn notify_participants(self, outcome: Outcome, on_sent: impl FnOnce()) {
         let Completion { ref coordinator, id: transaction, .. } = self;
-        // Drawn at random, so that no pattern in a workload can keep it from some slice.
+        // The choice is random, so that no pattern in a workload can keep the complete list from
+        // reaching some slice.
         let complete = coordinator.host().random().is_multiple_of(COMPLETE_WATERMARK_ONE_IN);
         let watermark = {
             let mut registry = coordinator.registry();

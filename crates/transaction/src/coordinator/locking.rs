@@ -48,9 +48,11 @@ const NO_CALL: RequestNumber = RequestNumber(0);
 #[derive(Default)]
 pub(super) struct LockedRows {
     pub rows: Vec<Option<Row>>,
-    /// The positions whose slices must confirm the rows when the transaction prepares.
+    /// The positions of the keys on slices that lent a row. Those slices must confirm the rows when
+    /// the transaction prepares.
     borrowed: Vec<usize>,
-    /// Every version that an uncommitted row may turn out to have, after its position.
+    /// Every version that an uncommitted row may turn out to have, each paired with the position of
+    /// its key.
     possible_versions: Vec<(usize, Row)>,
 }
 
@@ -192,8 +194,8 @@ impl Transaction {
                 _ => {
                     self.open_call = None;
                     if met_range {
-                        // Its owner may have changed the table's definition, and now a retry costs
-                        // least.
+                        // The range's owner may have changed the table's definition. If so, failing
+                        // now wastes less work than failing at commit.
                         self.check_catalog(self.coordinator.timestamp().await?)?;
                     }
                     return Ok(answers);

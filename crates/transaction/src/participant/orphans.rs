@@ -37,8 +37,8 @@ const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 /// A transaction that blocks nobody is checked only once in this many sweeps.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 
-/// Every worker may be asking one gateway about one transaction, and must not keep it from
-/// finishing.
+/// Every worker may be asking one gateway about the same transaction. The interval grows with their
+/// number, so that the questions do not overload that gateway.
 const CHECK_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 
 /// A gateway that answers nothing, not even pings, for this long loses the transactions that others

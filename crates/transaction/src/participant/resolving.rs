@@ -1,8 +1,8 @@
 //! Logging what became of a transaction.
 //!
 //! The council keeps a commit only until every participant has logged it. So "no commit on record"
-//! means abort only to a copy that is known to be current, and that still has the transaction
-//! prepared.
+//! means abort only to a copy that is known to be the acting primary, and that still has the
+//! transaction prepared.
 
 use std::time::Duration;
 

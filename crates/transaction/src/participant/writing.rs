@@ -1,7 +1,7 @@
 //! Serving small writes, prepares and undos.
 //!
 //! A write replaces rows that its transaction has locked. The one thing that it may still have to
-//! wait for is another's range that a new row would enter.
+//! wait for is another transaction's range lock that would cover one of its new rows.
 
 use std::time::Duration;
 
