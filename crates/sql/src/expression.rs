@@ -50,7 +50,7 @@ pub struct CompiledExpression {
 #[derive(Debug)]
 enum Form {
     Constant(Value),
-    /// With the type that it arrives in.
+    /// A parameter's index, and the type in which the client sends it.
     Parameter(usize, SqlType),
     Column(usize),
     Computed(Box<Computed>),

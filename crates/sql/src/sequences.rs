@@ -167,7 +167,7 @@ impl Counters {
     }
 }
 
-/// Also gives the dead counters that it removed.
+/// Also returns the dead counters that it removed.
 async fn try_change<T>(
     coordinator: &Coordinator,
     sequence: &Sequence,

@@ -250,7 +250,7 @@ pub struct PendingSettings(Arc<Mutex<LastValues>>);
 type LastValues = BTreeMap<(String, bool), String>;
 
 impl PendingSettings {
-    /// Gives the value as `SHOW` will.
+    /// Returns the value as `SHOW` will.
     pub fn add(&self, current: &Variables, name: &str, value: &str, local: bool) -> Result<String> {
         let (name, mut changed) = (name.to_ascii_lowercase(), current.clone());
         changed.set(&name, value)?;

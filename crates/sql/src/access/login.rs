@@ -21,7 +21,7 @@ const ADMINISTRATOR_COUNCIL_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Account {
     pub(crate) role: Role,
     pub actor: Actor,
-    /// In PostgreSQL's format.
+    /// The SCRAM verifier of its password, in PostgreSQL's format.
     pub verifier: Option<String>,
     may_connect: bool,
     /// As in PostgreSQL, a superuser has none.

@@ -41,7 +41,7 @@ struct State {
     idle_status: Option<TransactionStatus>,
     changed: i64,
     transaction_began: Option<i64>,
-    /// The last one, and when it began.
+    /// The text of the latest statement, and when it began.
     statement: Option<(Arc<str>, i64)>,
     timed: Option<(Kind, Instant)>,
     plan: Option<Arc<Plan>>,

@@ -14,7 +14,7 @@ const FIRST_BOUND_MICROS: u64 = 125;
 pub struct LatencyHistograms {
     pub queries: Histogram,
     pub changes: Histogram,
-    /// Of transactions that wrote.
+    /// Only the commits of transactions that wrote are counted.
     pub commits: Histogram,
 }
 

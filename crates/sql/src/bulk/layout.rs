@@ -67,7 +67,7 @@ pub enum RepeatedKey {
     Impossible,
     ChangeOnce,
     InsertOne,
-    /// With the name of the command.
+    /// It is an error, which names this command.
     Fail(&'static str),
 }
 
@@ -77,7 +77,7 @@ pub struct Selected {
     pub arms: Vec<SelectedArm>,
     pub arm_number: Option<usize>,
     pub first_carried: usize,
-    /// Of `ON CONFLICT`.
+    /// Present if the rows of an `ON CONFLICT` must be compared with each other.
     pub conflicts: Option<Conflicts>,
 }
 
@@ -354,7 +354,7 @@ pub(super) fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().columns().into_iter().map(Expr::Column).collect()
 }
 
-/// Gives the positions of what was appended.
+/// Returns the positions of what was appended.
 fn append(columns: &mut Vec<Expr>, more: impl IntoIterator<Item = Expr>) -> Vec<usize> {
     let start = columns.len();
     columns.extend(more);

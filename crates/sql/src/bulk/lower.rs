@@ -235,7 +235,7 @@ struct Lowering<'c> {
     condition: Option<Expr>,
     arms: Vec<Arm>,
     repeated_key: RepeatedKey,
-    /// Those under which the proposed rows must be compared with each other.
+    /// The unique indexes under which the proposed rows must be compared with each other.
     arbiters: Vec<Arbiter>,
     is_source_ordered: bool,
 }

@@ -15,7 +15,7 @@ pub struct Index {
     pub kind: IndexKind,
     pub keys: Vec<IndexKey>,
     pub predicate: Option<SqlText>,
-    /// Those that the keys and the predicate use. Their texts follow a column's change of name.
+    /// The columns that the keys and the predicate use. Renaming one rewrites those texts.
     pub columns: Vec<ColumnId>,
     pub nulls_are_distinct: bool,
 }
@@ -57,7 +57,7 @@ impl Index {
         self.kind != IndexKind::Plain
     }
 
-    /// Its columns, if it holds those of every row and nothing computed.
+    /// Its columns, unless it is a partial index or has an expression as a key.
     pub fn plain_columns(&self) -> Option<Vec<ColumnId>> {
         self.keys
             .iter()

@@ -166,7 +166,7 @@ pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option
     transaction.change_catalog(comment_key(subject), entry);
 }
 
-/// Those of an object and of its columns.
+/// Removes the comments on an object and on its columns.
 pub fn remove_comments(transaction: &mut Transaction, oid: Oid) {
     let prefix = comment_key(Subject::Object(oid));
     let keys: Vec<_> =

@@ -124,7 +124,8 @@ impl Relation {
         }
     }
 
-    /// Of a materialized view too, as are the next two.
+    /// The definition of a table or a materialized view. The next two methods also accept a
+    /// materialized view.
     pub fn table(&self) -> Option<&TableDefinition> {
         if let Body::Table(table) = &self.body { Some(table) } else { None }
     }

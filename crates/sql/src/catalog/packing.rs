@@ -21,7 +21,7 @@ impl Table {
         self.unpack(LogicalPlanBuilder::scan(qualifier, self.source(), None)?.build()?)
     }
 
-    /// Of a plan whose first columns are the table's.
+    /// Unpacks the arrays in a plan whose first columns are the table's.
     pub fn unpack(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
         self.convert(rows, unpacked)
     }

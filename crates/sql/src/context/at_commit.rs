@@ -30,7 +30,8 @@ pub struct ForeignKeyCheck {
     pub child: Oid,
     pub constraint: String,
     pub bounds: Bounds,
-    /// Whether it was the parent that changed.
+    /// Whether the referenced table was the one that changed, which decides how the error is
+    /// worded.
     pub parent_changed: bool,
 }
 

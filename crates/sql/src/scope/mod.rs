@@ -47,7 +47,7 @@ use crate::variables::{PendingSettings, Variables};
 pub struct Identity {
     pub user: Arc<str>,
     pub role: RoleId,
-    /// At login. Checks go by the catalog.
+    /// Whether it was a superuser at login. Privilege checks read the catalog instead.
     pub is_superuser: bool,
     pub database: String,
     pub process_id: i32,
@@ -90,7 +90,7 @@ pub enum Concealment {
     Nothing,
     /// How it ran. Its runtime filters hold values of hidden rows, and its counts include them.
     Execution,
-    /// Its shape too, which follows from the hidden rows' statistics.
+    /// The plan's shape too, which follows from the hidden rows' statistics.
     Everything,
 }
 
@@ -133,7 +133,7 @@ pub struct Notes {
     provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
     /// The statement locks the rows that it reads, which takes more than `SELECT`.
     pub locks_rows: bool,
-    /// Of an internal statement: the only relations that it may use, and how.
+    /// For an internal statement, the only relations that it may use, and its privileges on them.
     pub confinement: Option<Vec<(Oid, Privileges)>>,
     /// What is being compiled will run on a thread that carries commits, and so must not call a
     /// sequence.

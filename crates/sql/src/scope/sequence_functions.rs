@@ -78,7 +78,7 @@ impl Scope {
         }))
     }
 
-    /// By its name or its oid.
+    /// Finds a sequence by its name or its oid.
     pub fn sequence_named(&self, text: &str) -> Result<Relation> {
         let by_oid = text.parse().ok().map(|oid| self.find_oid(Oid(oid))).transpose()?.flatten();
         let relation = by_oid.map_or_else(|| self.require(&parse_name(text)?), Ok)?;

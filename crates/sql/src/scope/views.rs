@@ -18,7 +18,7 @@ use super::{Concealment, Scope, computed};
 use crate::access::RoleId;
 use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
 
-/// Also what stops a view that was replaced by one that selects from itself.
+/// This limit also stops a view that was replaced by one that selects from itself.
 const MAX_VIEW_DEPTH: usize = 24;
 
 impl Scope {

@@ -51,6 +51,7 @@ pub async fn execute(
     }
     let table_change =
         |table: &Arc<Table>, rows| Some(TableChange::of(table.clone(), command.change()?, rows));
+    // The rare branches are boxed, so that the future of a keyed statement stays small.
     let done = match &plan.path {
         ExecutionPath::Keyed(keyed) => {
             let mut result = keyed
@@ -68,12 +69,9 @@ pub async fn execute(
         ExecutionPath::Bulk(write) => {
             Box::pin(lock_for_checks(context, table_change(write.table(), None))).await?;
             let written = Box::pin(run_bulk_write(context, write)).await?;
-            let table_change = table_change(write.table(), None).filter(|_| written.count > 0);
-            Box::pin(enforce_constraints(
-                context,
-                table_change.map(|table_change| table_change.with(written.transition)),
-            ))
-            .await?;
+            let change = table_change(write.table(), None).filter(|_| written.count > 0);
+            let change = change.map(|change| change.with(written.transition));
+            Box::pin(enforce_constraints(context, change)).await?;
             Some((written.count, written.returned))
         }
         ExecutionPath::ModifyingWith(with) => Some(

@@ -7,7 +7,7 @@ use crate::results::Rows;
 
 pub enum Response {
     Rows(Rows),
-    /// With its command tag, such as `UPDATE 3`.
+    /// The statement has finished. This is its command tag, such as `UPDATE 3`.
     Done(String),
     /// Feed it with [`Session::copy_data`](crate::Session::copy_data), and end it with `copy_done`
     /// or `fail`.

@@ -43,7 +43,7 @@ pub enum Definition {
         options: SequenceOptions,
     },
     Access(AccessChange),
-    /// Of a column, if there is no `kind`.
+    /// A comment on an object, or on a column if there is no `kind`.
     Comment {
         kind: Option<Kind>,
         name: Name,

@@ -183,7 +183,7 @@ pub enum Discard {
     Temporary,
 }
 
-/// Gives at least one statement, which may be the empty one.
+/// Returns at least one statement, which may be the empty one.
 pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     let mut reader = Reader::new(sql)?;
     let mut statements = Vec::new();

@@ -29,7 +29,7 @@ use crate::statements::execute::run_query;
 use crate::statements::integrity::{TableChange, enforce_constraints};
 use crate::syntax::Command;
 
-/// Gives the count and the rows of the last part.
+/// Returns the count and the rows of the last part.
 pub async fn run_modifying_with(
     context: &mut StatementContext<'_>,
     with: &ModifyingWith,

@@ -8,7 +8,7 @@ use super::{SIGNATURE, malformed};
 use crate::syntax::{CopyFormat, CopyOptions};
 
 const BLOCK_BYTES: usize = 1 << 20;
-/// Also what stops an unclosed quote from swallowing the gateway's memory.
+/// This limit also stops an unclosed quote from using up the gateway's memory.
 const MAX_ROW_BYTES: usize = 256 << 20;
 
 pub struct BlockSplitter {

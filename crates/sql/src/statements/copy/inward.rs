@@ -120,7 +120,7 @@ impl CopyIn {
         }
     }
 
-    /// Gives the number of rows, once they are all durable.
+    /// Returns the number of rows, once they are all durable.
     pub async fn finish(mut self) -> Result<u64> {
         let last = self.splitter.finish()?;
         self.decode(last).await?;

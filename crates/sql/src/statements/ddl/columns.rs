@@ -79,7 +79,7 @@ impl TableDefinition {
         id
     }
 
-    /// Gives the table its key and its physical arrangement. An empty list asks for the default.
+    /// Returns the table its key and its physical arrangement. An empty list asks for the default.
     pub(super) fn arrange(
         &mut self,
         primary_key: Option<(String, &[String])>,

@@ -24,7 +24,7 @@ use crate::statements::bulk::run_bulk_write;
 use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use crate::targets::RowPattern;
 
-/// Gives the number of rows, if a query filled the table.
+/// Returns the number of rows, if a query filled the table.
 pub(super) async fn create_table(
     context: &mut StatementContext<'_>,
     new: &NewTable,
@@ -126,7 +126,7 @@ pub(super) async fn fill(
     Ok(run_bulk_write(context, &write.await?).await?.count)
 }
 
-/// Also gives the scope, whose notes say what the query named.
+/// Also returns the scope, whose notes say what the query named.
 async fn bind_query(
     context: &mut StatementContext<'_>,
     query: Box<ast::Query>,

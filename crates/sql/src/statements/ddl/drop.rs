@@ -44,7 +44,7 @@ pub(super) async fn drop_objects(
     drop_relations(context, to_drop, cascade).await
 }
 
-/// Gives the relations that were in it.
+/// Returns the relations that were in it.
 fn drop_schema(
     context: &mut StatementContext<'_>,
     schema: &str,

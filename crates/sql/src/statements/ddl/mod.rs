@@ -36,7 +36,7 @@ use crate::context::StatementContext;
 use crate::error::failed;
 use crate::syntax::Definition;
 
-/// Gives the command tag.
+/// Returns the command tag.
 pub async fn define(context: &mut StatementContext<'_>, definition: &Definition) -> Result<String> {
     let user = &context.client.identity;
     context.transaction.charge_catalog_to((!user.is_superuser).then_some(user.role.oid.0));

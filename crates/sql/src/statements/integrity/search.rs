@@ -89,7 +89,7 @@ fn first_row(
     Command::Select { query, lock: None, never_waits: false }
 }
 
-/// Gives the text of one value that the index would hold twice.
+/// Returns the text of one value that the index would hold twice.
 pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Result<Statement> {
     let (keys, predicate) = table.index_expressions(index, CHILD)?;
     let (mut parameters, mut tests) = (Parameters::default(), Vec::from_iter(predicate));
@@ -137,7 +137,7 @@ impl References<'_> {
         )
     }
 
-    /// Gives the text of one reference to a row that does not exist.
+    /// Returns the text of one reference to a row that does not exist.
     pub fn orphans(&self) -> Result<Statement> {
         let (mut parameters, theirs) =
             (Parameters::default(), |id| self.parent.column_with_id(PARENT, id));
