@@ -24,7 +24,7 @@ worker fail.
 one message and one reply for each worker, whereas a stage takes one message to install the plan,
 one to open it and one to close it. These are medians of 201 runs, from the optimized plan to the
 last row, with 16 workers and 2 million rows in one process on a shared 32-core machine
-(`tests/queries/measure.rs`):
+(`crates/query/src/tests/measure.rs`):
 
 | query | direct | as stages |
 | --- | --- | --- |
