@@ -19,8 +19,10 @@ could hold a snapshot and rewrite one comment for ever. Old versions are therefo
 price is that somebody else's long transaction uses up a busy user's quota, at about 1.5 KiB for
 each scratch table made and dropped, so after some 20,000 of them.
 
-Leases of sequences and `setval` are not charged, because the feed must not fail for want of quota.
-Each leaves about 100 bytes until the oldest snapshot has passed it.
+Leases of sequences are not charged, because the feed must not fail for want of quota. Each leaves
+about 100 bytes until the oldest snapshot has passed it. At first `setval` was not charged either,
+but a loop of it under a held snapshot [grew the catalog](break-in-review.md) without bound. It is
+now charged like any other change, which allows a user about 120,000 calls under one snapshot.
 
 ## The quota on temporary rows
 

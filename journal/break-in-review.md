@@ -35,6 +35,9 @@ on loopback, each set to 512 MiB, in a development build. A watchdog killed any 
 | 40 temporary tables with long checks | `pg_class` cost everybody 7 s | Other sessions' temporary definitions are not parsed: 0.05 s. |
 | A disconnect behind 256 KiB of pipelined requests | the statement ran on | The gateway polls the socket. |
 | A large regular expression on a long text; a password of combining marks; casts to huge numbers; `log` | 2 s to over 15 s past the timeout | A scan with checkpoints; 1,024 bytes; checkpoints. |
+| `LIKE` with 6,000 characters and `_`, on a text of 3 MB | over 4 s past the timeout; `XX000` for a much longer pattern | Arrow gets only constant patterns that are plain or at most 128 bytes, by which the optimizer prunes. The rest go to a matcher with checkpoints. |
+| `setval` in a loop under a held snapshot | 13,599 calls took a council member from 13 to 21 MiB | It is [charged to its user](bounded-catalog.md). |
+| One user takes all of `max_connections` | only superusers could log in | The last tenth is kept for users who hold less than a hundredth. |
 
 The first row is the one that matters most. Requests by key share the path that carries commits,
 which has no checkpoints by design, and only the number of their keys was bounded. The earlier tests
@@ -48,19 +51,14 @@ Seen:
   a worker to 2,094 MiB. The bound now falls to 128 KiB while the worker's heap is full, which gave
   857 MiB. That is still past the 640 MiB that is promised. Closing it needs a count of the answers
   that are in flight, with room kept for the feed.
-- **`setval` in a loop under a held snapshot** grows the catalog, because old versions of a counter
-  are not charged. 13,599 calls in 20 s took a council member from 13 to 21 MiB.
-- **`LIKE`** with `_` runs on Arrow's regular expressions, which cannot be interrupted. A pattern of
-  6,000 characters on a text of 3 MB ran on for more than 4 s after its timeout, and a much longer
-  pattern gives `XX000`. Constant patterns must stay as they are for the optimizer to prune by them.
 - **A transaction that has listed the catalog** gets `40001` if anybody creates a table, even a
   temporary one, and it then updates a row that has changed since it began.
-- **One user can take all of `max_connections`,** unless given a `CONNECTION LIMIT`, as in
-  PostgreSQL. Only superusers can then log in. Those 10,000 idle sessions took the gateway to 599
-  MiB.
+- **Idle sessions.** 10,000 of them took the gateway to 599 MiB.
 
 From reading, and not tried:
 
+- Leases of sequences are not charged, so `nextval` in a loop on a tiny `CYCLE` sequence still grows
+  the catalog under a held snapshot.
 - A gateway gathers a fetch from every slice at once, each with its own bound. A range lock reads,
   without any bound, the rows that others have locked.
 - A user who may create permanent tables has no quota on them, and can still slow everybody's

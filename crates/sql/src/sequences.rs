@@ -16,6 +16,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use understudy_council::Author;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::codec;
 use understudy_transaction::{Catalog, CatalogEntry, Coordinator, Transaction};
@@ -114,7 +115,8 @@ impl Counters {
         } else if lease.left == 0 {
             let short_lived = lease.renewed.filter(|(when, _)| when.elapsed() < SHORT_LEASE_TIME);
             let wanted = short_lived.map_or(MIN_LEASE, |(_, last)| MAX_LEASE.min(4 * last));
-            (lease.from, lease.left) = self.change(sequence, move |sequence, stored| {
+            // A lease is charged to nobody, so that no insert fails for want of quota.
+            (lease.from, lease.left) = self.change(sequence, None, move |sequence, stored| {
                 let (first, count) = sequence.run_from(stored.next, wanted)?;
                 stored.next = first + count * step;
                 Ok((Stored { next: first, ..*stored }, count))
@@ -126,14 +128,15 @@ impl Counters {
         Ok(value as i64)
     }
 
-    pub fn set(&self, sequence: &Arc<Sequence>, next: i128) -> Result<()> {
+    /// Each call leaves a version in the catalog, which is charged to `author`.
+    pub fn set(&self, sequence: &Arc<Sequence>, next: i128, author: Author) -> Result<()> {
         let lease = self.lease(sequence);
         let mut lease = lease.lock();
         (lease.from.next, lease.left) = (next, 0);
         if lease.is_private {
             return Ok(());
         }
-        self.change(sequence, move |_, stored| {
+        self.change(sequence, author, move |_, stored| {
             *stored = Stored { next, settings: stored.settings + 1 };
             Ok(())
         })
@@ -143,13 +146,14 @@ impl Counters {
     fn change<T: Send + 'static>(
         &self,
         sequence: &Arc<Sequence>,
+        author: Author,
         change: impl Fn(&Sequence, &mut Stored) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         let (coordinator, sequence) = (self.coordinator.clone(), sequence.clone());
         let (sender, receiver) = std::sync::mpsc::sync_channel(1);
         self.runtime.spawn(async move {
             for conflicts in 0.. {
-                match try_change(&coordinator, &sequence, &change).await {
+                match try_change(&coordinator, &sequence, author, &change).await {
                     Err(error)
                         if error.state == SqlState::SERIALIZATION_FAILURE
                             && conflicts < MAX_CONFLICTS =>
@@ -171,6 +175,7 @@ impl Counters {
 async fn try_change<T>(
     coordinator: &Coordinator,
     sequence: &Sequence,
+    author: Author,
     change: &impl Fn(&Sequence, &mut Stored) -> Result<T>,
 ) -> Result<(T, Vec<Oid>)> {
     let (mut transaction, counter) = (coordinator.begin(), sequence.definition.counter);
@@ -191,6 +196,7 @@ async fn try_change<T>(
     let dead: Vec<_> = all.filter(|other| *other != counter && !live.contains(other)).collect();
     dead.iter().for_each(|&other| transaction.change_catalog(key(other), None));
     store(&mut transaction, counter, stored);
+    transaction.charge_catalog_to(author);
     transaction.commit().await.map(|_| (result, dead)).map_err(failed)
 }
 

@@ -1,12 +1,12 @@
 //! The walk over an expression's syntax, and the logical operators.
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, Like, Operator, lit, not};
+use datafusion::logical_expr::{Expr, Operator, lit, not};
 
 use super::nodes::{self, text};
 use super::{Binder, Typed, literals};
 use crate::ast::{self, BinaryOperator, UnaryOperator};
-use crate::functions::call;
+use crate::functions::{call, like};
 use crate::{Result, SqlError, SqlState, SqlType};
 
 /// Some forms repeat an operand, so nesting them doubles the tree at each level.
@@ -352,28 +352,18 @@ impl Binder<'_> {
         };
         let has_no_escapes =
             escape.is_none() && pattern.text().is_some_and(|text| !text.contains('\\'));
-        // Arrow is as quick with one piece, and the optimiser knows its `LIKE`.
-        let has_pieces = |text: &str| !text.contains('_') && text.trim_matches('%').contains('%');
-        let is_pieces = has_no_escapes && pattern.text().is_some_and(has_pieces);
         let pattern = self.coerce(pattern, SqlType::Text)?.expr;
         let escape = escape.map_or(Ok(text("\\")), |escape| {
             self.coerce(escape, SqlType::Text).map(|it| it.expr)
         })?;
         Ok(match matching {
-            Matching::Like if is_pieces => call(crate::LIKE_PIECES, [operand, pattern]),
             Matching::Like | Matching::LikeInAnyCase => {
                 let pattern = if has_no_escapes {
                     pattern
                 } else {
                     call("like_escape_text_text", [pattern, escape])
                 };
-                Expr::Like(Like::new(
-                    false,
-                    Box::new(operand),
-                    Box::new(pattern),
-                    None,
-                    matching == Matching::LikeInAnyCase,
-                ))
+                like(operand, pattern, matching == Matching::LikeInAnyCase)
             }
             Matching::Similar => call(
                 "regexp_like_text_text",

@@ -10,6 +10,7 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use datafusion::common::{Result as EngineResult, ScalarValue};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
@@ -46,6 +47,7 @@ pub struct Kernel {
     signature: Signature,
     strict: bool,
     run: fn(&Call) -> Result<ArrayRef>,
+    simplify: fn(&[Expr]) -> Option<Expr>,
 }
 
 impl Kernel {
@@ -54,12 +56,17 @@ impl Kernel {
             vec![TypeSignature::VariadicAny, TypeSignature::Nullary],
             Volatility::Immutable,
         );
-        Kernel { name, returns, signature, strict: false, run }
+        Kernel { name, returns, signature, strict: false, run, simplify: |_| None }
     }
 
     /// Tells the optimiser that a null argument gives null.
     pub fn strict(self) -> Kernel {
         Kernel { strict: true, ..self }
+    }
+
+    /// Lets the optimizer replace a call by what `simplify` makes of its arguments, if anything.
+    pub fn simplified_by(self, simplify: fn(&[Expr]) -> Option<Expr>) -> Kernel {
+        Kernel { simplify, ..self }
     }
 
     pub fn volatile(mut self) -> Kernel {
@@ -150,6 +157,17 @@ impl ScalarUDFImpl for Kernel {
 
     fn is_strict(&self) -> bool {
         self.strict
+    }
+
+    fn simplify(
+        &self,
+        arguments: Vec<Expr>,
+        _: &SimplifyContext,
+    ) -> EngineResult<ExprSimplifyResult> {
+        Ok(match (self.simplify)(&arguments) {
+            Some(simpler) => ExprSimplifyResult::Simplified(simpler),
+            None => ExprSimplifyResult::Original(arguments),
+        })
     }
 
     fn return_type(&self, types: &[DataType]) -> EngineResult<DataType> {

@@ -36,6 +36,7 @@ mod fields;
 mod gathering;
 mod json;
 mod kernel;
+mod like;
 mod moments;
 mod numbers;
 mod patterns;
@@ -56,7 +57,7 @@ use columns::{Input, Output};
 pub use fields::Field;
 pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
-pub use patterns::LIKE_PIECES;
+pub use like::{LIKE_FUNCTIONS, like};
 pub use total::{FOLDS, fold};
 pub use with_value::{WITH_VALUE, variable, with_value};
 
@@ -75,6 +76,7 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         decimals::declare,
         fields::declare,
         json::declare,
+        like::declare,
         moments::declare,
         numbers::declare,
         patterns::declare,

@@ -3,15 +3,12 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use arrow::array::ArrayRef;
-use memchr::memmem::Finder;
-
+use super::Library;
 use super::arrays::Texts;
 use super::columns::check_batch;
 use super::text::bounded;
-use super::{Call, Kernel, Library, Returns};
 use crate::regexp::{Groups, Options, Regexp, Search};
-use crate::{Result, SqlError, SqlState, SqlType};
+use crate::{Result, SqlError, SqlState};
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
@@ -104,31 +101,6 @@ pub(super) fn declare(library: &mut Library) {
         "similar_to_escape"(pattern: &str, escape: &str) -> String { similar(pattern, escape)? }
         "like_escape"(pattern: &str, escape: &str) -> String { with_backslashes(pattern, escape)? }
     }
-    library.add(
-        Kernel::new(LIKE_PIECES.to_owned(), Returns::Always(SqlType::Bool), like_pieces).strict(),
-    );
-}
-
-/// `LIKE` with a constant pattern whose only wildcard is `%`, and which has at least one.
-pub const LIKE_PIECES: &str = "like_pieces";
-
-/// Searching for each piece in turn is several times quicker than the regular expression that Arrow
-/// would build.
-fn like_pieces(call: &Call) -> Result<ArrayRef> {
-    let (text, pattern) = (call.argument::<&str>(0)?, call.argument::<&str>(1)?(0));
-    let (start, rest) = pattern.split_once('%').unwrap_or((pattern, ""));
-    let (middle, end) = rest.rsplit_once('%').unwrap_or(("", rest));
-    let pieces: Vec<_> =
-        middle.split('%').filter(|piece| !piece.is_empty()).map(Finder::new).collect();
-    let matches = |text: &str| {
-        let text = if start.is_empty() { text } else { text.strip_prefix(start)? };
-        let text = if end.is_empty() { text } else { text.strip_suffix(end)? };
-        let after = |from: usize, piece: &Finder| {
-            Some(from + piece.find(&text.as_bytes()[from..])? + piece.needle().len())
-        };
-        pieces.iter().try_fold(0, after)
-    };
-    call.rows(|row| Ok(Some(matches(text(row)).is_some())))
 }
 
 /// Compiles the pattern unless it is the one that this thread used last, as it is throughout a

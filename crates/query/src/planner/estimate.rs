@@ -18,7 +18,7 @@ use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
 use parking_lot::Mutex;
-use understudy_dialect::LIKE_PIECES;
+use understudy_dialect::LIKE_FUNCTIONS;
 use understudy_rows::{TableId, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
@@ -249,7 +249,7 @@ fn passes(condition: &Expression, input: &Estimate) -> f64 {
         return if like.negated() { 1.0 - PATTERN_PASSES } else { PATTERN_PASSES };
     } else if condition
         .downcast_ref::<ScalarFunctionExpr>()
-        .is_some_and(|call| call.name() == LIKE_PIECES)
+        .is_some_and(|call| LIKE_FUNCTIONS.contains(&call.name()))
     {
         return PATTERN_PASSES;
     }

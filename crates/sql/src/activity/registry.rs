@@ -66,6 +66,14 @@ impl SessionRegistry {
             if sessions.len() >= self.max_connections + reserved {
                 return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
             }
+            if !account.role.is_superuser
+                && self.is_kept_for_others(sessions.len(), || count_of(&sessions, role))
+            {
+                return Err(SqlState::TOO_MANY_CONNECTIONS.error(format!(
+                    "too many connections for role \"{}\": the rest are kept for other roles",
+                    role.name
+                )));
+            }
             let spare = |limit: u32| (limit as usize).checked_sub(count_of(&sessions, role) + 1);
             let spare = account
                 .connection_limit
@@ -80,6 +88,13 @@ impl SessionRegistry {
             return Err(too_many());
         }
         Ok(())
+    }
+
+    /// The last tenth of `max_connections` is for roles that hold less than a hundredth of it, so
+    /// that one role can have most of the sessions but cannot lock the others out.
+    fn is_kept_for_others(&self, open: usize, held_by_role: impl FnOnce() -> usize) -> bool {
+        let max = self.max_connections;
+        open >= max - max / 10 && held_by_role() >= max.div_ceil(100)
     }
 
     /// How many sessions the role has on this gateway.

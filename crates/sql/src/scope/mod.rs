@@ -55,6 +55,13 @@ pub struct Identity {
     pub temporary_schema: Arc<str>,
 }
 
+impl Identity {
+    /// Who is charged for the session's changes to the catalog. A superuser has no quota.
+    pub fn catalog_author(&self) -> understudy_council::Author {
+        (!self.is_superuser).then_some(self.role.oid.0)
+    }
+}
+
 /// The state of a session that decides what a statement's text means. Sessions that agree on it
 /// share plans.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

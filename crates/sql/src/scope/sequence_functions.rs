@@ -127,7 +127,11 @@ impl Caller {
             return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error(message));
         }
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
-        self.scope.services.counters().set(&sequence, next)?;
+        self.scope.services.counters().set(
+            &sequence,
+            next,
+            self.scope.identity.catalog_author(),
+        )?;
         self.scope
             .identity
             .last_values

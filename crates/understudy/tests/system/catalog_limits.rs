@@ -154,6 +154,27 @@ async fn a_user_is_charged_for_every_version_that_a_snapshot_can_see() {
 }
 
 #[tokio::test]
+async fn setval_is_charged_to_its_user_but_nextval_is_not() {
+    let (system, [ann, _]) = with_two_users(&[]).await;
+    let (root, reader) = (system.connect().await, log_in(&system, "ann").await);
+    rows(&root, "CREATE SEQUENCE s; GRANT ALL ON SEQUENCE s TO ann").await;
+    rows(&reader, "BEGIN; SELECT count(*) FROM pg_class").await;
+    rows(&ann, "CREATE TEMP TABLE t (x text)").await;
+    // This leaves room for a few dozen calls.
+    for bytes in [1_000_000, 100_000, 10_000] {
+        let comment = format!("COMMENT ON TABLE t IS '{}'", "x".repeat(bytes));
+        while ann.simple_query(&comment).await.is_ok() {}
+    }
+    let calls = "SELECT count(setval('s', n)) FROM generate_series(1, 100) n";
+    assert_eq!(refusal(&ann, calls).await.0, "53400");
+
+    assert_eq!(rows(&root, calls).await, ["100"]);
+    assert_eq!(rows(&ann, "SELECT nextval('s')").await, ["101"]);
+    rows(&reader, "COMMIT").await;
+    once_there_is_room(&ann, calls).await;
+}
+
+#[tokio::test]
 async fn sessions_cannot_pass_a_users_quota_together() {
     let (system, _) = with_two_users(&[]).await;
     let text = "x".repeat(1_000_000);

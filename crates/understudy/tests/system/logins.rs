@@ -127,6 +127,22 @@ async fn connections_are_limited_across_gateways_but_never_shut_out_the_administ
     assert_eq!(rows(&system.connect().await, "SELECT 1").await, ["1"]);
 }
 
+#[tokio::test]
+async fn one_user_cannot_take_the_last_tenth_of_the_connections() {
+    let system = System::start(&["--workers=2", "--set=max_connections=20"]);
+    let root = system.connect().await;
+    rows(&root, "CREATE USER ann; CREATE USER bob; CREATE USER eve").await;
+    until(&root, "SELECT count(*) FROM pg_stat_activity", &["1"]).await;
+    let mut sessions = Vec::new();
+    for _ in 0..17 {
+        sessions.push(connect(&url_for(&system, "ann")).await);
+    }
+    assert_eq!(refused_login(&system, "ann").await, "53300");
+    sessions.push(connect(&url_for(&system, "bob")).await);
+    assert_eq!(refused_login(&system, "bob").await, "53300");
+    sessions.push(connect(&url_for(&system, "eve")).await);
+}
+
 struct Secured {
     system: System,
     credentials: TempDir,

@@ -199,6 +199,26 @@ async fn every_other_operator_stops() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn like_with_a_long_pattern_stops() {
+    let (system, client, nodes) = start().await;
+    let statements = [
+        "SELECT repeat(v, 3000000) LIKE '%' || repeat('a_', 30000) || 'b%' FROM kv",
+        "SELECT repeat(v, 3000000) ILIKE '%' || repeat('A', 60000) || 'b%' FROM kv",
+        "SELECT repeat(v, 3000000) LIKE '%' || repeat(v || '_', 30000) || 'b%' FROM kv",
+    ];
+    all_stop(&system, &nodes, "", &statements).await;
+    let huge = "SELECT repeat(v, 1000000) ILIKE repeat('A_', 500000) FROM kv";
+    assert_eq!(rows(&client, huge).await, ["t"]);
+
+    // A parameter is as good as a constant to the optimizer.
+    rows(&client, "PREPARE p(text) AS SELECT count(*) FROM kv WHERE v LIKE $1").await;
+    assert_eq!(rows(&client, "EXECUTE p('_%')").await, ["1"]);
+    let plan = client.query("EXPLAIN SELECT v FROM kv WHERE v LIKE $1", &[&"_%"]).await.unwrap();
+    let plan = Vec::from_iter(plan.iter().map(|line| line.get::<_, String>(0))).join("\n");
+    assert!(plan.contains("LIKE") && !plan.contains("like_any_pattern"), "{plan}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gateways_own_computing_stops() {
     let (system, _client, nodes) = start().await;
     let constant = SLOW.replace("(v,", "('a',");

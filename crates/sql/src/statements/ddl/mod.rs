@@ -38,8 +38,7 @@ use crate::syntax::Definition;
 
 /// Returns the command tag.
 pub async fn define(context: &mut StatementContext<'_>, definition: &Definition) -> Result<String> {
-    let user = &context.client.identity;
-    context.transaction.charge_catalog_to((!user.is_superuser).then_some(user.role.oid.0));
+    context.transaction.charge_catalog_to(context.client.identity.catalog_author());
     let tag = apply_definition(context, definition).await?;
     context.transaction.catalog().check_own_size().map_err(failed)?;
     Ok(tag)
