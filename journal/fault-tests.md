@@ -397,6 +397,9 @@ a takeover that is making progress. The promises stated this limit only for an e
 been down, and now state it for one that was cut off too. The load's last statement, which was
 running meanwhile, succeeded. All 30 million rows were right while the survivor was still away.
 
+Since the audit, requests wait for as long as the takeover makes progress. That is tested in
+simulated time, and the trial has not been repeated on real machines.
+
 The gateway of a machine that was cut off gave its own clients `58000` 30 times and `40003` twice,
 often naming healthy workers. That was not a stated limit either, and now is.
 

@@ -73,6 +73,9 @@ took 0.17 s.
   council's ping, 750 ms when the survivor is silent. But a lossy worker with a witness on its own
   machine took its slices back from healthy peers, in 10 of 400 seeds with a lossy machine. The
   council now checks as well.
+- **A fixed wait of 7 s refused requests during a long takeover**, as [the fourth
+  audit](fault-tests.md#the-fourth-audit) found. A longer one would break the limit of 10 s on
+  refusals, so the evicted worker now reports its progress in the pings that it answers anyway.
 
 ## Evidence
 

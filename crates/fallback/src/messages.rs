@@ -96,7 +96,7 @@ pub enum Request {
     /// witness has lost the survivor too.
     Fence(Roles),
     /// To a third worker. The answer is the `Span` of the missed-change record that it stores, if
-    /// any, once that is durable.
+    /// any, once that is durable, and the last position that it has witnessed.
     ThirdCopy,
     /// To a third worker. Asks which of the files it stores.
     Stored(Vec<FilePath>),

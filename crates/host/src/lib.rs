@@ -28,7 +28,7 @@ use understudy_placement::NodeId;
 
 pub use disk::{Disk, File};
 pub use links::{PING_TIMEOUT, STALL, Unanswered};
-pub use liveness::{DOWN_AFTER, HUNG_AFTER};
+pub use liveness::{DOWN_AFTER, HUNG_AFTER, PingReply, TAKEOVER_TIMEOUT};
 pub use network::{Handler, MachineId, Network, NetworkError, Service};
 pub use testing::{Bug, note_probe};
 

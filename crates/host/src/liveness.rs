@@ -23,8 +23,8 @@ pub const DOWN_AFTER: Duration = Duration::from_secs(4);
 
 /// How long a slice's only current copy may be absent while the evicted copy is up. That copy must
 /// first replay what a third worker has stored, and the council may have lost its leader with the
-/// same machine.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
+/// same machine. Requests wait longer only while the copy has made progress within this time.
+pub const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A node that answers pings and yet does nothing for this long is taken to hang.
 pub const HUNG_AFTER: Duration = Duration::from_secs(120);
@@ -45,7 +45,11 @@ const REMEMBERED: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>);
 
-#[derive(Clone, Copy)]
+/// A worker's answer to a ping: its incarnation, and the slices that it is making progress in
+/// taking over. The incarnation comes first, so that it can be decoded alone.
+pub type PingReply = (Incarnation, Vec<SliceId>);
+
+#[derive(Clone)]
 struct Watch {
     /// Time since the watch began, less any in which the watcher itself did not run or could not
     /// hear.
@@ -54,6 +58,8 @@ struct Watch {
     /// By `clock`: until when that incarnation is known to have lived, and the one before it.
     alive_until: Duration,
     predecessor_alive_until: Duration,
+    /// As of the latest answer.
+    taking_over: Vec<SliceId>,
     asked: Instant,
 }
 
@@ -73,16 +79,28 @@ impl Host {
     }
 
     /// Whether requests for the slice are to be refused, because its current copies have been
-    /// absent for too long.
+    /// absent for too long and no takeover is making progress.
     pub fn is_slice_down(&self, map: &Map, slice: SliceId) -> bool {
         let roles = map.roles(slice);
         let absence = roles.copies().map(|copy| self.absence_of(copy)).min().unwrap_or_default();
-        let evicted =
-            roles.standby.is_none().then(|| map.layout.slice(slice).peer_of(roles.acting.worker));
         // Asked from the first, because silence counts only from then.
-        let may_take_over =
-            evicted.is_some_and(|evicted| self.silence_of(evicted.into()) < DOWN_AFTER / 2);
-        absence >= if may_take_over { TAKEOVER_TIMEOUT } else { DOWN_AFTER }
+        match self.watch_evicted(map, slice) {
+            Some(evicted) => absence >= TAKEOVER_TIMEOUT && !evicted.taking_over.contains(&slice),
+            None => absence >= DOWN_AFTER,
+        }
+    }
+
+    /// Whether the slice's evicted copy is making progress in taking it over.
+    pub fn is_being_taken_over(&self, map: &Map, slice: SliceId) -> bool {
+        self.watch_evicted(map, slice).is_some_and(|evicted| evicted.taking_over.contains(&slice))
+    }
+
+    /// The watch on the slice's evicted copy, if there is such a copy and its worker answers.
+    fn watch_evicted(&self, map: &Map, slice: SliceId) -> Option<Watch> {
+        let roles = map.roles(slice);
+        let evicted = map.layout.slice(slice).peer_of(roles.acting.worker);
+        let watch = roles.standby.is_none().then(|| self.watch(evicted.into()))?;
+        (watch.clock - watch.alive_until < DOWN_AFTER / 2).then_some(watch)
     }
 
     /// Ends once `node` has been silent for `limit`.
@@ -118,11 +136,12 @@ impl Host {
                 incarnation,
                 alive_until: zero,
                 predecessor_alive_until: zero,
+                taking_over: Vec::new(),
                 asked,
             }
         });
         watch.asked = asked;
-        *watch
+        watch.clone()
     }
 
     async fn keep_watch(self, node: NodeId) {
@@ -130,12 +149,14 @@ impl Host {
         loop {
             let answer = self.ping(node).await;
             let rest = least_rest.max(REST_PER_WATCH * self.watches.0.lock().len() as u32);
-            if let Some(incarnation) = answer {
-                self.revise(node, |watch| watch.note_answer(incarnation, rest));
+            // News of a takeover must not be lost between one asking and the next.
+            let is_well = answer.as_ref().is_some_and(|(_, taking_over)| taking_over.is_empty());
+            if let Some(reply) = answer {
+                self.revise(node, |watch| watch.note_answer(reply, rest));
                 sleep(rest).await;
             }
             let mut watches = self.watches.0.lock();
-            if watches[&node].asked.elapsed() >= if answer.is_some() { rest } else { REMEMBERED } {
+            if watches[&node].asked.elapsed() >= if is_well { rest } else { REMEMBERED } {
                 watches.remove(&node);
                 return;
             }
@@ -144,7 +165,7 @@ impl Host {
 
     /// Time is counted in short waits, so that a watcher which was itself paused or starved blames
     /// nobody for it.
-    async fn ping(&self, node: NodeId) -> Option<Incarnation> {
+    async fn ping(&self, node: NodeId) -> Option<PingReply> {
         let (mut reply, sent) =
             (self.network.call(node, Service::Ping, Bytes::new()), Instant::now());
         for _ in 0..WAITS_PER_PING {
@@ -180,7 +201,8 @@ impl Host {
 
 impl Watch {
     /// An answer vouches for the rest that follows it.
-    fn note_answer(&mut self, incarnation: Incarnation, rest: Duration) {
+    fn note_answer(&mut self, (incarnation, taking_over): PingReply, rest: Duration) {
+        self.taking_over = taking_over;
         if incarnation > self.incarnation {
             (self.incarnation, self.predecessor_alive_until) = (incarnation, self.alive_until);
         }

@@ -71,6 +71,8 @@ impl Route {
 struct RetryState {
     damage: Option<TransactionError>,
     was_refused: bool,
+    /// How long the request had waited when it last saw a takeover make progress.
+    waited_for_takeover: Duration,
 }
 
 /// `None` if the message was lost.
@@ -184,6 +186,9 @@ impl Router {
         }
         loop {
             let map = self.council.map();
+            if started.elapsed() >= MIN_OUTAGE_WAIT && self.host.is_being_taken_over(&map, slice) {
+                retry_state.waited_for_takeover = started.elapsed();
+            }
             if let Some(error) =
                 self.reason_to_give_up(&map, slice, started.elapsed(), &retry_state)
             {
@@ -243,7 +248,8 @@ impl Router {
         if !needs_council || waited < MIN_OUTAGE_WAIT {
             return None;
         }
-        let hung = || (waited >= HUNG_AFTER).then(|| self.unavailable(slice));
+        let is_hung = waited >= retry_state.waited_for_takeover + HUNG_AFTER;
+        let hung = || is_hung.then(|| self.unavailable(slice));
         self.council.outage().map(TransactionError::from).or_else(hung)
     }
 

@@ -69,6 +69,7 @@ pub(crate) async fn stay_current<M: Machine>(copy: Arc<SliceCopy<M>>) {
     let (mut role, mut published) = (copy.role(), copy.published.subscribe());
     while role.wait_for(|role| *role == Role::Stale).await.is_ok() {
         copy.progress.lock().restart();
+        copy.node.takeovers.forget(copy.slice.id);
         let (mut delay, mut diverged, mut reported) = (FIRST_RETRY, false, None);
         while *role.borrow() == Role::Stale {
             published.mark_unchanged();

@@ -84,7 +84,7 @@ pub async fn ship<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result
 /// Replaces a damaged or missing file with the other copy's. It must then be opened anew.
 pub async fn repair<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), FileError> {
     let _busy = lock_file(copy, file).await;
-    download_checked(copy, copy.peer, file, false).await?;
+    download_checked(copy, copy.peer, file, false, |_| ()).await?;
     probe!("a file is repaired from the other copy");
     tracing::warn!("repaired {file} from {}", copy.peer);
     Ok(())
@@ -217,17 +217,28 @@ pub(crate) async fn obtain<M: Machine>(
     if copy.files.lock().complete.contains(file) || adopt(copy, file, catching_up).await? {
         return Ok(());
     }
-    download_checked(copy, copy.peer, file, catching_up).await
+    let progress = |length| {
+        if catching_up {
+            copy.progress.lock().advance(length);
+        }
+    };
+    download_checked(copy, copy.peer, file, catching_up, progress).await
 }
 
-/// Fetches the file from a third worker's record, unless it is complete here already.
+/// Fetches the file from a third worker's record, unless it is complete here already. `progress`
+/// is told of each chunk's length.
 pub(crate) async fn obtain_from<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
     file: &str,
+    progress: impl Fn(u64),
 ) -> Result<(), FileError> {
     let _busy = lock_file(copy, file).await;
-    if copy.is_complete(file) { Ok(()) } else { download_checked(copy, third, file, false).await }
+    if copy.is_complete(file) {
+        Ok(())
+    } else {
+        download_checked(copy, third, file, false, progress).await
+    }
 }
 
 /// Keeps a file that is on the disk although the recovered state did not name it, if its checksum
@@ -260,17 +271,13 @@ async fn download_checked<M: Machine>(
     source: WorkerId,
     file: &str,
     catching_up: bool,
+    progress: impl Fn(u64),
 ) -> Result<(), FileError> {
     if !owns(copy, file) {
         return Err(source_error(source, file, "it is not in the slice's directory"));
     }
     let partial = partial_path(file);
     let _pinned = copy.pin(vec![partial.clone()]);
-    let progress = |length| {
-        if catching_up {
-            copy.progress.lock().advance(length);
-        }
-    };
     download(&copy.node, source, copy.slice.id, file, &partial, progress).await?;
     if !is_intact(copy, &partial).await {
         probe!("a file arrives damaged");

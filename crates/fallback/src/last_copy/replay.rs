@@ -1,5 +1,8 @@
 //! Replays the missed-change record from a third worker into a copy that cannot reach the survivor.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use understudy_host::probe;
@@ -11,6 +14,7 @@ use crate::error::FileError;
 use crate::files::transfer;
 use crate::machine::{FilePath, Machine, Role};
 use crate::messages::Request;
+use crate::node::health::Fault;
 use crate::recovery::truncation;
 use crate::replication::receiving;
 use crate::witness::third_copy::Span;
@@ -51,7 +55,16 @@ async fn follow_third_copy<M: Machine>(
     let (node, slice) = (&copy.node, copy.slice.id);
     let asked =
         timeout(node.settings.heartbeat_timeout, node.ask(third, slice, Request::ThirdCopy)).await;
-    let span: Option<Span> = asked.ok()?.ok()?;
+    let (span, witnessed): (Option<Span>, Position) = asked.ok()?.ok()?;
+    let (roles, own) = {
+        let state = copy.state.lock();
+        (state.roles, state.last)
+    };
+    if matches!(roles.witness, Witness::Worker(witness) if witness.worker == third) {
+        // A former third worker's record reaches the floor.
+        let stored = span.as_ref().map(Span::last).unwrap_or_default().max(roles.floor);
+        node.takeovers.set_record_abandoned(slice, witnessed > stored.max(own));
+    }
     let span = span?;
     // From here on its silence is noticed, and ends any wait for it.
     node.watch(third);
@@ -59,6 +72,7 @@ async fn follow_third_copy<M: Machine>(
         let last = stop_following(copy, epoch)?;
         if let Some(common) = span.divergence(last) {
             truncation::truncate(copy, common).await?;
+            note_progress(copy);
             continue;
         }
         if last < span.after {
@@ -76,7 +90,18 @@ async fn follow_third_copy<M: Machine>(
         if copy.state.lock().last == last {
             return None;
         }
+        note_progress(copy);
         probe!("an evicted copy follows the record on a third worker");
+    }
+}
+
+/// Keeps the slice's requests waiting, unless the witness is lost or has restarted. The copy could
+/// not count on taking over then, however much it fetched.
+fn note_progress<M: Machine>(copy: &SliceCopy<M>) {
+    let Witness::Worker(witness) = copy.state.lock().roles.witness else { return };
+    let fault = copy.node.health.borrow().fault(witness);
+    if !matches!(fault, Some(Fault::Restarted | Fault::Dead | Fault::Silent)) {
+        copy.node.takeovers.note_progress(copy.slice.id);
     }
 }
 
@@ -99,6 +124,7 @@ async fn adopt_named_files<M: Machine>(copy: &SliceCopy<M>) -> bool {
             && transfer::sync_files(copy, std::slice::from_ref(&file)).await.is_ok()
         {
             copy.files.lock().complete.insert(file);
+            note_progress(copy);
         }
     }
     transfer::lacking_files(copy).is_empty()
@@ -116,7 +142,16 @@ async fn fetch_stored<M: Machine>(
     }
     let stored: Vec<FilePath> =
         copy.node.ask(third, copy.slice.id, Request::Stored(lacking)).await.ok()?;
-    let fetch = |file: FilePath| async move { transfer::obtain_from(copy, third, &file).await };
+    let fetch = |file: FilePath| async move {
+        let fetched_bytes = AtomicU64::new(0);
+        let progress = |length| {
+            let bytes = fetched_bytes.fetch_add(length, Relaxed) + length;
+            if copy.node.takeovers.note_download(copy.slice.id, &file, bytes) {
+                note_progress(copy);
+            }
+        };
+        transfer::obtain_from(copy, third, &file, progress).await
+    };
     let fetched: Result<(), FileError> = stream::iter(stored)
         .map(fetch)
         .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)

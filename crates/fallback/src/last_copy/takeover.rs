@@ -39,6 +39,10 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
             let asked = node.ask(witness.worker, copy.slice.id, Request::Fence(roles));
             let report: Option<WitnessLogReport> =
                 timeout(node.settings.heartbeat_timeout, asked).await.ok()?.ok()?;
+            if report.is_none() {
+                // The survivor lives, so following its record leads to no takeover.
+                node.takeovers.forget(copy.slice.id);
+            }
             // The witness may share this worker's bad network, so the council must see for itself.
             (report?, fault.needs_corroboration().then_some(copy.peer))
         }

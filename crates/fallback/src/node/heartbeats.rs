@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::timeout;
-use understudy_host::{NetworkError, Service, codec};
+use understudy_host::{NetworkError, PingReply, Service, codec};
 use understudy_placement::{Member, WorkerId};
 
 use crate::messages::{DiskSpace, Heartbeat, HeartbeatReply};
@@ -179,7 +179,8 @@ impl Node {
                     // evict such a worker sooner, so this matters only for a last copy, which has
                     // no peer to do so.
                     let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
-                    return (!hangs).then(|| codec::encode(&node.me.incarnation));
+                    let reply: PingReply = (node.me.incarnation, node.takeovers.progressing());
+                    return (!hangs).then(|| codec::encode(&reply));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);

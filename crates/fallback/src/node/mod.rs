@@ -5,6 +5,7 @@ pub mod disk_space;
 pub mod health;
 pub mod heartbeats;
 pub mod stall_detector;
+pub mod takeovers;
 pub mod timers;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use crate::missed_changes::Budget;
 use crate::node::disk_space::DiskMeasurements;
 use crate::node::health::Health;
 use crate::node::stall_detector::StallDetector;
+use crate::node::takeovers::Takeovers;
 use crate::node::timers::AlignedTimers;
 use crate::settings::Settings;
 use crate::witness::WitnessState;
@@ -46,6 +48,7 @@ pub struct Node {
     pub missed_change_budget: Budget,
     pub started: Instant,
     pub stall_detector: StallDetector,
+    pub takeovers: Takeovers,
     pub timers: AlignedTimers,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,

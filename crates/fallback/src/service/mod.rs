@@ -79,6 +79,7 @@ impl<M: Machine> Fallback<M> {
             missed_change_budget: Budget::new(settings.missed_change_budget, missed),
             started: Instant::now(),
             stall_detector: StallDetector::of_ticks_every(settings.tick()),
+            takeovers: Default::default(),
             timers: AlignedTimers::starting_now(),
             host,
             me,

@@ -33,9 +33,10 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         }
         Request::Fence(roles) => encode(&fence(&local, slice, roles)),
         Request::ThirdCopy => {
+            let witnessed = local.node.witness_state.lock().last_of(slice);
             let span = local.node.third_copies.lock().span(slice).cloned();
             local.node.log.sync_all().await;
-            encode(&span)
+            encode(&(span, witnessed))
         }
         Request::Stored(mut files) => {
             let copies = local.node.third_copies.lock();

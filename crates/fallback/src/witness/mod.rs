@@ -121,6 +121,11 @@ impl WitnessState {
             && self.logs.get(&slice).is_none_or(|log| epoch >= log.epoch)
     }
 
+    /// How far the slice's log reaches for now. Unlike a report, this fences nothing.
+    pub fn last_of(&self, slice: SliceId) -> Position {
+        self.logs.get(&slice).map(WitnessedLog::last).unwrap_or_default()
+    }
+
     /// Adds the note to the slice's log. Returns false if an earlier note is missing.
     pub fn take(&mut self, note: &Note, taken_by: Incarnation) -> bool {
         let log = self.logs.entry(note.slice).or_default();

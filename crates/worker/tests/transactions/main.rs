@@ -10,3 +10,4 @@ mod limits;
 mod locking;
 mod regressions;
 mod system;
+mod takeover;

@@ -108,6 +108,16 @@ impl System {
         self.workers.lock().unwrap().insert(id, worker);
     }
 
+    /// Restarts one worker with a missed-change budget of its own.
+    pub async fn restart_with_budget(&self, id: WorkerId, missed_change_budget: u64) {
+        let mut system = self.clone();
+        system.settings.fallback.missed_change_budget = missed_change_budget;
+        self.world.kill(id);
+        system.start_worker(id).await;
+        sleep(Duration::from_secs(5)).await;
+        self.await_serving().await;
+    }
+
     pub async fn start_gateway(&self, id: u32) {
         let host = self.world.boot(GatewayId(id));
         let council = Client::new(&host, self.settings.council.clone());

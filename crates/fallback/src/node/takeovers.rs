@@ -1,0 +1,57 @@
+//! Which of this worker's evicted copies are making progress in taking over. The answer to a ping
+//! names them, and requests wait for those slices instead of being refused.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use understudy_host::TAKEOVER_TIMEOUT;
+use understudy_placement::SliceId;
+
+use crate::machine::FilePath;
+
+/// The progress of each evicted copy through a third worker's record.
+#[derive(Default)]
+pub struct Takeovers(Mutex<BTreeMap<SliceId, Takeover>>);
+
+#[derive(Default)]
+struct Takeover {
+    last_progress: Option<Instant>,
+    /// The record ends before the log does, so replaying it cannot lead to a takeover.
+    is_record_abandoned: bool,
+    /// The most bytes of each file that any one download has fetched.
+    fetched_bytes: BTreeMap<FilePath, u64>,
+}
+
+impl Takeovers {
+    pub fn note_progress(&self, slice: SliceId) {
+        self.0.lock().entry(slice).or_default().last_progress = Some(Instant::now());
+    }
+
+    /// Records that a download has reached `bytes`, and returns whether no earlier one got so far.
+    /// A damaged file is fetched again and again, and that must not keep requests waiting.
+    pub fn note_download(&self, slice: SliceId, file: &str, bytes: u64) -> bool {
+        let takeovers = &mut *self.0.lock();
+        let fetched_bytes = &mut takeovers.entry(slice).or_default().fetched_bytes;
+        let most = fetched_bytes.entry(file.to_owned()).or_default();
+        std::mem::replace(most, bytes.max(*most)) < bytes
+    }
+
+    pub fn set_record_abandoned(&self, slice: SliceId, is_abandoned: bool) {
+        self.0.lock().entry(slice).or_default().is_record_abandoned = is_abandoned;
+    }
+
+    pub fn forget(&self, slice: SliceId) {
+        self.0.lock().remove(&slice);
+    }
+
+    /// The slices that can be taken over, and have made progress within [`TAKEOVER_TIMEOUT`].
+    pub fn progressing(&self) -> Vec<SliceId> {
+        let is_recent = |at: Instant| at.elapsed() < TAKEOVER_TIMEOUT;
+        let takeovers = self.0.lock();
+        let recent = takeovers
+            .iter()
+            .filter(|(_, it)| !it.is_record_abandoned && it.last_progress.is_some_and(is_recent));
+        recent.map(|(slice, _)| *slice).collect()
+    }
+}
