@@ -13,7 +13,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::arrow::array::{ArrayRef, BooleanArray, RecordBatch};
+use datafusion::arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::arrow::row::{OwnedRow, RowConverter, SortField};
@@ -30,6 +30,7 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::StreamExt;
+use understudy_dialect::checkpoint;
 
 use super::{Expression, Operation, Plan, with_like_inputs};
 use crate::batches::Batches;
@@ -45,6 +46,9 @@ const MEMORY_SHARE: usize = 32;
 
 /// About what the least and the greatest value of one key take.
 const EXTREMES_BYTES: usize = 128;
+
+/// The most rows that are looked at between two checkpoints. Each may cost several allocations.
+const CHUNK_ROWS: usize = 8192;
 
 /// For a plan that is about to be run.
 pub(super) fn before_semi_joins(plan: &Plan) -> Result<Plan> {
@@ -174,6 +178,18 @@ impl SeenKeys {
     }
 }
 
+/// The rows of `batch` in chunks, with a checkpoint before each. A gateway's broadcast arrives as
+/// one batch, which may have millions of rows and take seconds to go through.
+///
+/// The chunks must not be passed on as batches, because a join that keeps them would be charged for
+/// the whole batch's buffers with each.
+fn chunks(batch: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+    (0..batch.num_rows()).step_by(CHUNK_ROWS).map(|start| {
+        checkpoint()?;
+        Ok(batch.slice(start, CHUNK_ROWS.min(batch.num_rows() - start)))
+    })
+}
+
 fn column(expression: &Expression, batch: &RecordBatch) -> Result<ArrayRef> {
     expression.evaluate(batch)?.into_array(batch.num_rows())
 }
@@ -198,8 +214,8 @@ impl Operation for DetectDuplicates {
             (SeenKeys::new(&self.keys, &schema, &context)?, Vec::<u8>::new());
         let watch = move |batch: Result<RecordBatch>| {
             let batch = batch?;
-            if !self.found.load(Relaxed) {
-                seen.add(&batch)?;
+            for chunk in chunks(&batch).take_while(|_| !self.found.load(Relaxed)) {
+                seen.add(&chunk?)?;
                 counts.resize(seen.values.len(), 0);
                 let is_common = |&key: &usize| {
                     counts[key] += 1;
@@ -238,16 +254,22 @@ impl Operation for Deduplicate {
             if !self.is_needed.load(Relaxed) {
                 return Ok(batch);
             }
-            let known = seen.values.len();
-            seen.add(&batch)?;
-            let passing = match &self.compared {
-                None => first_of_each(&seen, known),
-                Some(compared) => new_extremes(&seen, &column(compared, &batch)?, &mut extremes)?,
-            };
-            if seen.forget_if_full(if self.compared.is_some() { EXTREMES_BYTES } else { 0 }) {
-                extremes = Vec::new();
+            let mut passing = BooleanBufferBuilder::new(batch.num_rows());
+            for chunk in chunks(&batch) {
+                let (chunk, known) = (chunk?, seen.values.len());
+                seen.add(&chunk)?;
+                let verdicts = match &self.compared {
+                    None => first_of_each(&seen, known),
+                    Some(compared) => {
+                        new_extremes(&seen, &column(compared, &chunk)?, &mut extremes)?
+                    }
+                };
+                passing.append_buffer(verdicts.values());
+                if seen.forget_if_full(if self.compared.is_some() { EXTREMES_BYTES } else { 0 }) {
+                    extremes = Vec::new();
+                }
             }
-            Ok(filter_record_batch(&batch, &passing)?)
+            Ok(filter_record_batch(&batch, &passing.finish().into())?)
         };
         Ok(inputs[0].execute(0, context)?.map(drop_duplicates).boxed())
     }
@@ -305,5 +327,27 @@ impl fmt::Display for DetectDuplicates {
 impl fmt::Display for Deduplicate {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(Self::NAME)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::Int32Array;
+    use understudy_budget::Budget;
+
+    use super::*;
+
+    #[test]
+    fn a_large_batch_is_left_between_two_chunks_once_its_statement_has_stopped() {
+        let values = Int32Array::from_iter_values(0..2 * CHUNK_ROWS as i32 + 1);
+        let batch = RecordBatch::try_from_iter([("i", Arc::new(values) as ArrayRef)]).unwrap();
+        let sizes = Vec::from_iter(chunks(&batch).map(|chunk| chunk.unwrap().num_rows()));
+        assert_eq!(sizes, [CHUNK_ROWS, CHUNK_ROWS, 1]);
+
+        let statement = Budget::until_dropped();
+        let (budget, mut chunks) = (statement.budget(), chunks(&batch));
+        assert!(budget.run(|| chunks.next()).unwrap().is_ok());
+        drop(statement);
+        assert!(budget.run(|| chunks.next()).unwrap().is_err());
     }
 }
