@@ -43,14 +43,24 @@ The first row is the one that matters most. Requests by key share the path that 
 which has no checkpoints by design, and only the number of their keys was bounded. The earlier tests
 missed it because their wide values were all computed, and none was stored.
 
+## Many large fetches by key at once
+
+200 sessions that each kept fetching just under 8 MiB took a worker to 2,094 MiB, against the
+promised 640. Lowering the bound to 128 KiB once the heap was full gave 857 to 947 MiB. That acts
+too late, probably because the answers that fill the heap have yet to be encoded. The bound is now a
+share of the memory that is free, and never less than 128 KiB. Each share was tried with 200
+sessions for 8 s at each of several sizes, since the worst size is one that the bound still allows.
+
+| share of free memory | the highest peak of a worker | at a fetch of |
+| --- | --- | --- |
+| 1/32 | 752 MiB | 3.5 MB |
+| 1/64 | 570 MiB | 3.5 MB |
+| **1/128** | 391 MiB | 1.5 MB |
+
 ## What remains
 
 Seen:
 
-- **Many large fetches by key at once.** 200 sessions that each kept fetching just under 8 MiB took
-  a worker to 2,094 MiB. The bound now falls to 128 KiB while the worker's heap is full, which gave
-  857 MiB. That is still past the 640 MiB that is promised. Closing it needs a count of the answers
-  that are in flight, with room kept for the feed.
 - **A transaction that has listed the catalog** gets `40001` if anybody creates a table, even a
   temporary one, and it then updates a row that has changed since it began.
 - **Idle sessions.** 10,000 of them took the gateway to 599 MiB.
@@ -59,6 +69,8 @@ From reading, and not tried:
 
 - Leases of sequences are not charged, so `nextval` in a loop on a tiny `CYCLE` sequence still grows
   the catalog under a held snapshot.
+- Answers in flight are not counted as such, so thousands of sessions that all fetch a few hundred
+  kilobytes by key may still take a worker past its promise.
 - A gateway gathers a fetch from every slice at once, each with its own bound. A range lock reads,
   without any bound, the rows that others have locked.
 - A user who may create permanent tables has no quota on them, and can still slow everybody's

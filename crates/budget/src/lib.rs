@@ -38,7 +38,9 @@ use std::time::Duration;
 
 use allocator::Account;
 pub use allocator::{Counting, heap_bytes};
-pub use memory::{Charge, KeptBytes, MemoryLimit, OutOfMemory, is_memory_full, set_memory_limit};
+pub use memory::{
+    Charge, KeptBytes, MemoryLimit, OutOfMemory, free_memory_bytes, set_memory_limit,
+};
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 
 /// A waiting budget of this size is compared with its share at this interval.

@@ -66,12 +66,11 @@ pub fn set_memory_limit(limit: MemoryLimit) {
     LIMIT.get_or_init(|| limit);
 }
 
-/// Whether the heap has reached the limit. This is for work outside any budget that can do with
-/// less.
-pub fn is_memory_full() -> bool {
-    LIMIT.get().is_some_and(|limit| {
+/// How much more the heap may hold. This is for work outside any budget that can do with less.
+pub fn free_memory_bytes() -> usize {
+    LIMIT.get().map_or(usize::MAX, |limit| {
         limit.trim_now_and_then(0);
-        heap_bytes() >= limit.bytes
+        limit.bytes.saturating_sub(heap_bytes())
     })
 }
 

@@ -8,14 +8,17 @@ use crate::Value;
 
 /// The most text and binary data that one request fetches, apart from its last row.
 pub const MAX_FETCHED_BYTES: usize = 8 << 20;
-/// The same while the node's memory is full, as many large fetches at once can make it.
-const MAX_FETCHED_BYTES_WHEN_FULL: usize = 128 << 10;
+/// Nor may it fetch more than this fraction of the node's free memory. Answers that are in flight
+/// use up that memory, so the bound falls as they pile up and leaves room to encode them.
+const FREE_MEMORY_SHARE: usize = 128;
+/// This much is allowed however little is free, so that the feed goes on.
+const ALWAYS_ALLOWED_BYTES: usize = 128 << 10;
 
 /// The rows are too large to be fetched by key. A query can still read them, in batches.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
     "rows that are fetched by key may hold at most {MAX_FETCHED_BYTES} bytes, or less if memory \
-     is full"
+     is short"
 )]
 pub struct FetchTooLarge;
 
@@ -26,8 +29,9 @@ pub struct FetchedBytes(usize);
 impl FetchedBytes {
     /// Fails if the earlier rows have passed the limit, so a single row of any size is allowed.
     pub fn add(&mut self, row: &[Value]) -> Result<(), FetchTooLarge> {
-        if self.0 > MAX_FETCHED_BYTES_WHEN_FULL
-            && (self.0 > MAX_FETCHED_BYTES || understudy_budget::is_memory_full())
+        if self.0 > ALWAYS_ALLOWED_BYTES
+            && (self.0 > MAX_FETCHED_BYTES
+                || self.0 > understudy_budget::free_memory_bytes() / FREE_MEMORY_SHARE)
         {
             return Err(FetchTooLarge);
         }
