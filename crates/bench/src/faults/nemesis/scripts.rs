@@ -156,7 +156,10 @@ impl Nemesis<'_> {
             // one missed, so it must take over, and from then on only one worker is down.
             let cluster = self.among(pair).next().and_then(|node| node.cluster);
             if self.nodes.iter().filter(|node| node.cluster == cluster).count() > 2 {
-                self.until_serving(last).await?;
+                // The bench's data is small, so a takeover gets no longer than a refusal would.
+                let limit = std::time::Duration::from_secs(10);
+                let late = |_| BenchError::Fault(format!("{returning:?} did not take over"));
+                tokio::time::timeout(limit, self.until_serving(last)).await.map_err(late)??;
                 self.begin("taken-over", Tolerated, last);
             }
         }
