@@ -76,6 +76,14 @@ took 0.17 s.
 - **A fixed wait of 7 s refused requests during a long takeover**, as [the fourth
   audit](fault-tests.md#the-fourth-audit) found. A longer one would break the limit of 10 s on
   refusals, so the evicted worker now reports its progress in the pings that it answers anyway.
+- **A refused takeover was granted two seconds later** (seed 104421, one of 10,000). The evicted
+  copy's first request was delayed, and its second was refused. It took the refusal as final, and
+  replaced its state by the survivor's snapshot. The first request then made it the only current
+  copy, without one of its files. The other copy repaired the file, so no answer was wrong, and only
+  the rule against unexplained damage showed it. Promotions had been guarded against this from the
+  start. Now a copy that has asked for the slice says so when it joins, and the survivor ends the
+  epoch first. The model missed it because it has no files. Catch-up asserts the rule, and the
+  suite's seeds must reach it.
 
 ## Evidence
 

@@ -26,6 +26,9 @@ const ALLOWED_LICENCES: &[&str] = &[
     "MPL-2.0+",
 ];
 
+/// These give a licence file in place of a licence's name. We have read it.
+const LICENCE_FILES: &[(&str, &str)] = &[("postgresql-cst-parser", "MIT")];
+
 /// Two versions of one of these would not share their types, or would double the build.
 const ONE_VERSION_ONLY: &[&str] =
     &["arrow", "datafusion", "parquet", "rustls", "sqlparser", "tokio"];
@@ -69,7 +72,9 @@ fn every_library_is_a_published_release_under_an_allowed_licence() {
     let packages = packages();
     let libraries = packages.iter().filter(|package| !package["source"].is_null());
     let is_fine = |library: &&Value| {
-        text(library, "source").starts_with("registry+") && is_allowed(text(library, "license"))
+        let in_file = LICENCE_FILES.iter().find(|(name, _)| *name == text(library, "name"));
+        let licence = in_file.map_or(text(library, "license"), |(_, licence)| licence);
+        text(library, "source").starts_with("registry+") && is_allowed(licence)
     };
     let refused = libraries.filter(|library| !is_fine(library));
     let refused: Vec<_> = refused.map(|it| (text(it, "name"), text(it, "license"))).collect();
@@ -96,7 +101,8 @@ fn every_declared_dependency_is_used_and_takes_its_version_from_the_workspace() 
             let library = text(dependency, "name");
             let lines =
                 manifest.lines().filter(|line| line.split([' ', '.']).next() == Some(library));
-            if ["_", ""].iter().all(|joint| !source.contains(&library.replace('-', joint))) {
+            let stem = library.trim_end_matches("-rs");
+            if ["_", ""].iter().all(|joint| !source.contains(&stem.replace('-', joint))) {
                 complaints.push(format!("{name} does not use {library}"));
             } else if !lines.into_iter().all(|line| line.contains("workspace = true")) {
                 complaints.push(format!("{name} chooses its own version of {library}"));

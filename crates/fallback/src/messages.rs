@@ -106,8 +106,9 @@ pub enum Request {
     /// epoch.
     Retained { epoch: Epoch, files: Vec<FilePath> },
     /// Asks to catch up. The answer is an optional [`Admission`]. Without a `last` position, the
-    /// backlog is a snapshot.
-    Join { from: Member, last: Option<Position> },
+    /// backlog is a snapshot. `claimed_in` is the last epoch in which the sender asked the council
+    /// for the slice.
+    Join { from: Member, last: Option<Position>, claimed_in: Option<Epoch> },
     /// Asks for the next entries of the missed-change record.
     Replay { after: Position, upto: u64 },
     /// Reports progress in catching up. The answer is whether the session is still open.

@@ -1,7 +1,7 @@
 //! The acting primary's side of catch-up: it admits a returning copy, and hands out what that copy
 //! missed.
 
-use understudy_host::Disk;
+use understudy_host::{Disk, probe};
 use understudy_placement::{Epoch, Member, Position, SliceId};
 
 use crate::copy::SliceCopy;
@@ -14,12 +14,13 @@ use crate::messages::{Admission, Backlog, Retained, Session};
 use crate::missed_changes::MissedChanges;
 use crate::node::Node;
 
-/// Opens a catch-up session. It refuses while a promotion may be on its way, because an admitted
-/// copy may discard its state, and the promotion would then name an empty copy.
+/// Opens a catch-up session. It refuses while a promotion or a takeover may be on its way, because
+/// an admitted copy may discard its state, and the new roles would then name a copy without files.
 pub(crate) async fn admit<M: Machine>(
     copy: &SliceCopy<M>,
     joiner: Member,
     last: Option<Position>,
+    claimed_in: Option<Epoch>,
 ) -> Option<Admission> {
     let (node, slice) = (&copy.node, copy.slice.id);
     node.heard_of(joiner);
@@ -34,6 +35,13 @@ pub(crate) async fn admit<M: Machine>(
         let primary =
             state.primary.as_mut().filter(|it| it.phase == Phase::Normal && it.is_established())?;
         if state.roles.standby.is_some() || node.health.borrow().fault(joiner).is_some() {
+            return None;
+        }
+        if claimed_in >= Some(state.roles.epoch) {
+            // Only the end of the epoch makes the joiner's request void.
+            probe!("an epoch is ended to void a takeover");
+            primary.phase = Phase::AwaitingEpoch;
+            node.review_roles.notify_one();
             return None;
         }
         if let (Some(last), MissedChanges::Kept { after, bytes }) = (last, state.missed)

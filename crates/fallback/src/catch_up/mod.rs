@@ -14,6 +14,7 @@
 //! - The copy stays stale, and so answers nothing, until the council has promoted it.
 //! - The primary asks for that only once the copy has every file and has synced every entry that is
 //!   replicated. It commits nothing more until it hears the answer.
+//! - No copy is admitted in an epoch in which the council may yet make it current.
 //! - The primary hands out only entries and snapshots that are durable on its own disk.
 //!
 //! Any failure starts the process over, and whatever was logged or fetched by then is kept. If
@@ -112,15 +113,15 @@ async fn catch_up<M: Machine>(
     if node.is_disk_full() || node.log.sync_latency() > node.settings.stall_timeout() {
         return Err(CatchUpError::Unfit);
     }
-    let last = {
+    let (last, claimed_in) = {
         let mut state = copy.state.lock();
         if state.roles != roles {
             return Ok(());
         }
         state.following = None;
-        state.last
+        (state.last, state.claimed_in)
     };
-    let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged) };
+    let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged), claimed_in };
     let mut health = node.health.subscribe();
     let has_stalled = |health: &Health| health.fault(roles.acting) == Some(Fault::SlowDisk);
     let admission: Option<Admission> = tokio::select! {
@@ -130,6 +131,7 @@ async fn catch_up<M: Machine>(
     };
     let Admission { session, roles, joined_at, backlog } =
         admission.ok_or(CatchUpError::NotAdmitted)?;
+    assert!(claimed_in < Some(roles.epoch), "admitted while its takeover may yet be granted");
     copy.adopt_roles(roles);
     match backlog {
         _ if node.host.planted(Bug::ServeBeforeCatchUp) => copy.state.lock().last = joined_at,

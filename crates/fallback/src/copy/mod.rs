@@ -86,6 +86,9 @@ pub struct State<M: Machine> {
     pub primary: Option<PrimaryState>,
     /// Present while a stale copy is receiving the live log in order to catch up.
     pub following: Option<Following>,
+    /// The last epoch in which this copy asked the council for the slice while it was stale. A
+    /// refusal does not settle that, because an earlier attempt may still be on its way.
+    pub claimed_in: Option<Epoch>,
     pub saved_snapshots: VecDeque<SavedSnapshot<M>>,
     last_published: PublishedState,
 }
@@ -151,6 +154,7 @@ impl<M: Machine> SliceCopy<M> {
             missed,
             primary: None,
             following: None,
+            claimed_in: None,
             saved_snapshots: VecDeque::new(),
             last_published: PublishedState::default(),
         };

@@ -141,6 +141,7 @@ pub(crate) async fn serve_alone<M: Machine>(
         if state.roles.epoch != roles.epoch {
             return;
         }
+        state.claimed_in = Some(roles.epoch);
         let known = state.missed.base().filter(|base| *base <= state.last).unwrap_or_default();
         state.missed.clear(known.max(on_peer).min(state.last), &node.missed_change_budget);
     }

@@ -53,7 +53,9 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         Request::Equalize { from, roles, upto } => {
             encode(&equalize::equalize_with(copy?, from, roles, upto).await)
         }
-        Request::Join { from, last } => encode(&backlog::admit(copy?, from, last).await),
+        Request::Join { from, last, claimed_in } => {
+            encode(&backlog::admit(copy?, from, last, claimed_in).await)
+        }
         Request::Replay { after, upto } => {
             encode(&backlog::missed_changes(&local.node, slice, after, upto).await)
         }
