@@ -82,8 +82,14 @@ took 0.17 s.
   copy, without one of its files. The other copy repaired the file, so no answer was wrong, and only
   the rule against unexplained damage showed it. Promotions had been guarded against this from the
   start. Now a copy that has asked for the slice says so when it joins, and the survivor ends the
-  epoch first. The model missed it because it has no files. Catch-up asserts the rule, and the
-  suite's seeds must reach it.
+  epoch first. The model missed it because it has no files. Catch-up asserts the rule, and that
+  seed is in the suite. No scenario sets it up by hand.
+- **A slice stayed down although no disk was lost** (seed 217256, one of the next 11,800). A primary
+  never heard that its peer had been promoted, and went on giving the witness entries whose files
+  the peer lacked. The peer took over, and everything lost power. The peer could not take the
+  witness's entries without the files, and the old primary rightly did not believe a restarted
+  witness. The peer now fetches those files from it. If the old primary stays away too, the slice
+  waits for `salvage`.
 
 ## Evidence
 
