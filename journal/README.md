@@ -102,6 +102,7 @@ the chosen option was built, so that no measurement decided it.
 | [How does a view hide rows?](views-that-hide-rows.md) | By a barrier in the plan that no optimizer rule knows | 56 of 98 probing queries had met a hidden row | Yes |
 | [What can a stranger do before login?](before-login.md) | Pending connections displace each other, and guesses are slowed | Reasoned: 16 guesses a second | Yes |
 | [Can a user without grants read or harm others?](break-in-review.md) | An independent attack, and a fix for each of ten kinds of harm | No row leaked in some 150 attempts | Yes; it lists the holes that remain |
+| [Does the day hold beside a hostile user?](hostile-user.md) | A record, and not a decision | Nothing failed, but dashboard p99 was 2.1 to 3.0 times as long in four of five pairs | The aim of twice is missed |
 | [What bounds the catalog?](bounded-catalog.md) | A quota for each user, checked by the council at commit | One default of 200 MB had taken the council to 3.9 GB | Yes |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
