@@ -43,10 +43,11 @@ Baskets waited longer in two of three pairs. With that user, the dashboards' p99
 2.8 times as long, and the feed made 1.2 to 2.6% fewer changes.
 
 Those ratios compare 45 seconds with 20, and the queue of baskets grows with time even when nobody
-attacks. So a second machine ran pairs of equal length, with a slightly later revision of the same
-code and a client that printed when each attack began. There was time for two pairs. During the
-first, the machine's processors waited 124 s in all for the host, against 12 s during the second, so
-the first pair says little. Where requests were never sent, the waits are lower bounds.
+attacks. So a second machine ran pairs of equal length, with the code as it was after the
+rearrangement and a few later fixes, and with a client that printed when each attack began. There
+was time for two pairs. During the first, the machine's processors waited 124 s in all for the host,
+against 12 s during the second, so the first pair says little. Where requests were never sent, the
+waits are lower bounds.
 
 | run, 45 s | seed | dashboard p50 / p99 / worst | report | basket | upload | changes/s | never sent |
 | --- | --- | --- | --- | --- | --- | --- | --- |
