@@ -72,7 +72,7 @@ pub use copy::file_set::Pinned;
 pub use error::{
     CompareError, DiskFull, DrainError, FileError, NotCurrent, NotPrimary, SalvageError, StartError,
 };
-pub use failover::full_disk::fail_over_from;
+pub use failover::full_disk::{fail_over_from, note_full_disk};
 pub use files::compare::{Comparison, compare};
 pub use files::sweep::unswept_files;
 pub use files::transfer::{repair, room_for, ship};

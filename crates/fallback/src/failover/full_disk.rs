@@ -13,6 +13,12 @@ use crate::messages::{DiskSpace, Request};
 
 const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
 
+/// For a write of the machine's own that this worker's disk has just refused. The disk may have room
+/// again by the time of [`fail_over_from`], which must know that it was full.
+pub fn note_full_disk<M: Machine>(copy: &SliceCopy<M>) {
+    copy.node.measure_disk();
+}
+
 /// For a write that a disk has refused. If the slice is failing over from that disk, this waits
 /// until it has, or until the disk has room again, and returns `Ok`: the write can be sent again.
 pub async fn fail_over_from<M: Machine>(

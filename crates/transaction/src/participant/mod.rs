@@ -136,6 +136,9 @@ impl Participant {
             StorageError::Unwritable { source, .. }
                 if source.kind() == std::io::ErrorKind::StorageFull =>
             {
+                if let Some(copy) = self.0.fallback.copy(slice) {
+                    understudy_fallback::note_full_disk(copy);
+                }
                 TransactionError::DiskFull(worker)
             }
             StorageError::Damaged { ref path, .. } => {
