@@ -84,12 +84,13 @@ took 0.17 s.
   start. Now a copy that has asked for the slice says so when it joins, and the survivor ends the
   epoch first. The model missed it because it has no files. Catch-up asserts the rule, and that
   seed is in the suite. No scenario sets it up by hand.
-- **A slice stayed down although no disk was lost** (seed 217256, one of the next 11,800). A primary
-  never heard that its peer had been promoted, and went on giving the witness entries whose files
-  the peer lacked. The peer took over, and everything lost power. The peer could not take the
-  witness's entries without the files, and the old primary rightly did not believe a restarted
-  witness. The peer now fetches those files from it. If the old primary stays away too, the slice
-  waits for `salvage`.
+- **A slice stayed down although it had a good copy** (seeds 217256 and 404775). A primary never
+  heard that its peer had been promoted, and went on giving the witness entries whose files the peer
+  lacked. After a power cut, the peer could not complete its log from the witness, and took its own
+  disk for an old one. The first repair (`0093723`) fetched those files from the old primary, and
+  the second seed had given that one an old disk. So the repair is gone, and the rule for standbys
+  now covers a copy whose promotion has been asked for: the witness gets no entry before that copy
+  has its files.
 
 ## Evidence
 

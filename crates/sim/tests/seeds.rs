@@ -27,7 +27,7 @@ fn every_seed_keeps_every_promise_and_the_rare_paths_run() {
 fn the_seeds_that_once_failed_pass() {
     for seed in [
         159, 204, 319, 467, 507, 600, 903, 931, 1_437, 1_465, 2_375, 2_804, 3_053, 4_490, 27_288,
-        34_853, 42_737, 54_520, 86_001, 104_421, 217_256, 305_147, 1_000_184, 1_002_498,
+        34_853, 42_737, 54_520, 86_001, 104_421, 217_256, 305_147, 404_775, 1_000_184, 1_002_498,
     ] {
         assert_eq!(simulate(seed, None).verdict, Ok(()), "seed {seed}");
     }

@@ -338,6 +338,14 @@ impl PrimaryState {
             && (self.standby().is_none() || self.received.index >= self.files_named_at)
     }
 
+    /// The same holds for a returning copy, which is the standby from the moment that the council
+    /// promotes it, whether or not this primary ever hears of that.
+    pub fn joiner_may_lack_files(&self) -> bool {
+        self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
+            matches!(joining, Some((_, Stage::Ready(_)))) && stream.received < self.files_named_at
+        })
+    }
+
     fn owes_witness(&self, witness: Witness) -> bool {
         let stream = &self.witness;
         let may_send = match self.may_send_entries_to(witness) {
@@ -348,6 +356,7 @@ impl PrimaryState {
             && self.is_established()
             && stream.sent < self.sync_upto
             && self.redundancy != Redundancy::Awaited
+            && !(self.phase == Phase::AwaitingEpoch && self.joiner_may_lack_files())
     }
 
     pub fn has_messages(&self, roles: &Roles) -> bool {
@@ -476,6 +485,28 @@ mod tests {
         assert!(primary.next_note(slice, &roles).is_none_or(|(note, ..)| note.entries.is_empty()));
         primary.take_ack(naming_files, Ok(()));
         primary.advance(1);
+        assert_eq!(primary.next_note(slice, &roles).unwrap().0.entries.len(), 1);
+    }
+
+    #[test]
+    fn nor_one_whose_files_a_copy_may_lack_that_is_being_promoted() {
+        let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
+        let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
+        let roles =
+            Roles { epoch: Epoch(1), acting: member(0), standby: None, witness, floor: start };
+        let mut primary = PrimaryState::begin(&roles, start, start, start);
+        primary.redundancy = Redundancy::None;
+        primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
+        primary.advance(1);
+        primary.admit(member(1), Session(7), 1);
+        primary.follower.as_mut().unwrap().joining = Some((Session(7), Stage::Ready(1)));
+        primary.phase = Phase::AwaitingEpoch;
+
+        primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
+        (primary.sync_upto, primary.files_named_at) = (2, 2);
+        assert!(primary.next_note(slice, &roles).is_none());
+        let naming_files = primary.next_append(slice, roles).unwrap().2;
+        primary.take_ack(naming_files, Ok(()));
         assert_eq!(primary.next_note(slice, &roles).unwrap().0.entries.len(), 1);
     }
 }

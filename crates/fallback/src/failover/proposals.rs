@@ -142,7 +142,8 @@ impl LocalView<'_> {
         if joiner.stream.durable < ready_at {
             return None;
         }
-        let passed = joiner.stream.durable >= primary.received.index.max(primary.replicated.index);
+        let passed = joiner.stream.durable >= primary.received.index.max(primary.replicated.index)
+            && !primary.joiner_may_lack_files();
         primary.phase = if passed { Phase::AwaitingEpoch } else { Phase::Promoting };
         let roles = Roles { standby: Some(joiner.member), floor: primary.replicated, ..self.roles };
         passed.then_some(Proposal { roles, reason: Reason::Promote(joiner.member.worker) })

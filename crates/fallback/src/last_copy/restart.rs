@@ -13,13 +13,10 @@ use understudy_host::{NetworkError, Service, probe};
 use understudy_placement::{Epoch, Member, Position, Roles, Slice, Witness};
 
 use crate::copy::SliceCopy;
-use crate::entry::Entry;
 use crate::failover::reconfiguration;
-use crate::files::transfer;
 use crate::last_copy::{equalize, evidence, replay};
 use crate::machine::Machine;
 use crate::messages::{CopyReport, PeerLogReport, Request, WitnessLogReport};
-use crate::witness::WitnessedLog;
 
 /// After a cold start, the other workers are given this many heartbeat timeouts to come up. The
 /// longer wait is for a peer that is seen to be starting, and for a new system, in which thousands
@@ -110,9 +107,6 @@ pub(crate) async fn recover_last_copy<M: Machine>(
             replay::follow_third_copies(copy, &roles, Some(witness.log.last())).await;
         }
         evidence::complete_from(copy, &witness.log, roles.epoch).await;
-        if !peer_is_named && fetch_files_of_tail(copy, &witness.log).await {
-            evidence::complete_from(copy, &witness.log, roles.epoch).await;
-        }
     }
     let Some(own) = evidence::copy_report(copy, &roles) else { return Ok(()) };
     let committed =
@@ -157,24 +151,6 @@ pub(crate) async fn recover_last_copy<M: Machine>(
     };
     let proposed = Roles { acting, standby, witness: appointed, floor, ..roles };
     evidence::submit(copy, proposed, (peer_is_named && peer.is_none()).then_some(copy.peer)).await
-}
-
-/// Fetches from the peer the files that keep this copy from taking the witness's last entries, and
-/// says whether it got any. A primary that never heard of this copy's promotion has gone on sending
-/// entries to the witness without shipping their files here.
-async fn fetch_files_of_tail<M: Machine>(copy: &SliceCopy<M>, log: &WitnessedLog) -> bool {
-    let last = copy.state.lock().last;
-    let wanted = log.tail.iter().filter(|entry| last >= log.replicated && entry.position > last);
-    let lacking = copy.files.lock().lacking(wanted.flat_map(Entry::files::<M>).collect());
-    let mut has_fetched = false;
-    for file in lacking {
-        if transfer::obtain(copy, &file, false).await.is_err() {
-            break;
-        }
-        probe!("a restarted copy fetches a file from the peer that it evicted");
-        has_fetched = true;
-    }
-    has_fetched
 }
 
 /// A peer that is still reading its disk is worth waiting for, or the slice would begin with one
