@@ -60,3 +60,30 @@ support 3.5% of them, and we did not support 1.1%. There were nine differences:
 | 501 2131, 501 2180, 502 2346 | no reply in two minutes, at idle priority on a machine that had no idle time. Run again, the rounds agreed | probably neither |
 
 The `42701` of seed 203 round 319 came from a join with a constant for a key, and is corrected.
+
+## Why it missed what outsiders found
+
+Queries written by hand outside the project still found wrong answers, after all those statements.
+The fuzzer could not have found them, because it never wrote such SQL, and never ran on more than
+four workers, where some plans change at 32. It now also writes `WITH` queries that are read twice,
+correlated subqueries, window frames, regular expressions, definitions and changes to tables with
+`UNIQUE` columns, and `--workers` sets the size of its system.
+
+The test of a fuzzer is whether it finds known bugs, so it was first run on `c883f58`.
+
+| version | workers | seeds | statements | differences |
+| --- | --- | --- | --- | --- |
+| `c883f58` | 8 | one | 4,019 | 298 |
+| `c883f58` | 40 | 1 | 4,019 | 256, among them an exchange that was read twice |
+| corrected | 8 and 40 | 712 to 719 | 260,818 | 1, which is explained below |
+| `d7d243d`, after the rearrangement | 8 | 800 to 807 | 321,004 | 0 |
+| the same | 40 | 808 to 819 | 120,336 | 0 |
+
+Of the 298, 74 were in `WITH` queries, 54 in correlated subqueries, 38 in definitions, 35 in frames,
+32 in `UNIQUE`, 32 in other clauses, 24 in regular expressions, 7 in changes within `WITH` and 2 in
+operators. In the clean runs, PostgreSQL did not support 2.0% of the statements, and we did not
+support 1.7%.
+
+**One template was narrowed.** `corr`, `regr_slope` and `regr_r2` divide by a variance. Over equal
+values that is nothing but rounding error, which depends on the order of rows that tie. Seed 715
+found this. These three are now generated only over a total order, where the digits must agree.

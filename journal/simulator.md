@@ -127,11 +127,23 @@ six were not, so 400 seeds say nothing about them:
 | after 20, with commits decided by the council, from 1,000,000 | 10,000 | 3 |
 | after 21, with `unchanged`, from 1,010,000 | 20,000 | 0 |
 | `f4fda95`, from 2,000,000 | 12,000 | 0 |
+| with the third copy, after the rearrangement, from 100,000 | 10,000 | 1 |
+| after seed 104421 was fixed, from 201,000 | 11,800 | 1 |
+| after seed 217256, from 303,000 | 18,000 | 1 |
+| after seed 305147, from 403,000 | 18,000 | 1 |
+| after seed 404775 (`98881fb`), from 503,000 and 600,000 | 38,000 | 0 |
 
 The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The 100,000
 took 12 minutes on 32 cores, for 616 simulated hours. They had no wrong answer and no lost write;
 their one failure was bug 20. The three failures after them all looked like bug 21. **The present
-commit protocol has had only the last three rows.** One more sweep on it was stopped uncounted, with
+commit protocol has had only the last eight rows.** One more sweep on it was stopped uncounted, with
 no failure, when it had grown to 20 GB: the simulator keeps some memory from every run, so sweep in
 batches of a few thousand. The experiment of switching rules off has been repeated only in [the
 model](model.md).
+
+The four failures in the last five rows gave no wrong answer and lost no write. Three were races
+around the third copy, and are in [its entry](third-copy.md#what-failed). In seed 305147 a disk was
+full for 106 ms, between two measurements, so a bulk write that it refused was not sent again. A
+refusal now counts as a measurement. The 5,000 seeds that the third copy had passed before were too
+few: each of these showed about once in 15,000. The sweeps from 303,000, 403,000 and 503,000 each had 400 seeds with a
+lossy machine and 400 with wrong evictions beside them, and those all passed.
