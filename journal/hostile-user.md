@@ -82,6 +82,7 @@ before is 0.98, 1.12 and 1.12. The first run of the old code was disturbed: its 
 7.1 s for the host, against 0.7 and 0.4 s in its other runs. The new code's runs, which last twice
 as long, waited 2.1 to 5.4 s, so some of the 12% may be noise too. We did not find the cause. The
 counting allocator and the new release profile are both suspects, and were not measured apart.
+[A later comparison](build-time.md) did not find the profile at fault.
 
 | request | before | after |
 | --- | --- | --- |

@@ -145,5 +145,5 @@ The four failures in the last five rows gave no wrong answer and lost no write. 
 around the third copy, and are in [its entry](third-copy.md#what-failed). In seed 305147 a disk was
 full for 106 ms, between two measurements, so a bulk write that it refused was not sent again. A
 refusal now counts as a measurement. The 5,000 seeds that the third copy had passed before were too
-few: each of these showed about once in 15,000. The sweeps from 303,000, 403,000 and 503,000 each had 400 seeds with a
-lossy machine and 400 with wrong evictions beside them, and those all passed.
+few: each of these showed about once in 15,000. The sweeps from 303,000, 403,000 and 503,000 each
+had 400 seeds with a lossy machine and 400 with wrong evictions beside them, and those all passed.

@@ -13,8 +13,8 @@ use crate::messages::{DiskSpace, Request};
 
 const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
 
-/// For a write of the machine's own that this worker's disk has just refused. The disk may have room
-/// again by the time of [`fail_over_from`], which must know that it was full.
+/// For a write of the machine's own that this worker's disk has just refused. The disk may have
+/// room again by the time of [`fail_over_from`], which must know that it was full.
 pub fn note_full_disk<M: Machine>(copy: &SliceCopy<M>) {
     copy.node.measure_disk();
 }

@@ -1,0 +1,45 @@
+# Where the first build's time goes
+
+**The problem.** The README said that the first build takes "several minutes". On a fresh machine,
+its first command was reported to take 105 processor-minutes to build, and its second 170. The aim
+was two thirds of that.
+
+**How it was measured.** A wrapper around `rustc` recorded each crate's processor time, on a shared
+machine of 32 cores. It does not count the C libraries' compilers. There the old code's release
+build took 62 minutes and not 105, so only ratios carry over to other machines. Each figure is one
+run.
+
+| code | settings | all crates | DataFusion's | ours |
+| --- | --- | --- | --- | --- |
+| `c883f58` | as they were | 62.3 | 31.1 | 16.8 |
+| `c883f58` | unused features off, and four codegen units | 51.3 | | |
+| `d7d243d` | unused features off | 58.0 | 26.0 | 18.7 |
+| `d7d243d` | also four codegen units, and unused crates unoptimised | **51.5** | 20.0 | 17.8 |
+
+Half of the time was DataFusion's. We bind SQL ourselves and have our own functions, but DataFusion
+cannot be built without its SQL planner and its file readers, so those are compiled without
+optimisation. With 16 codegen units, the default, generic code is compiled again in each unit that
+uses it.
+
+**The result is 83% of the old time, so the aim was missed.** What remains is mostly code that runs
+queries, and we did not try a lower level of optimisation for it. The second command took 101
+processor-minutes in a fresh clone, tests included, and 11.5 minutes by the clock. Its old figure
+was not measured on this machine.
+
+**What it costs.** The last crates of a release build use fewer cores, so on a large machine the
+clock gains less than the processors do.
+
+The new settings were suspected of the 12% by which [small requests became
+dearer](hostile-user.md#processor-time-for-each-request). So three programs ran `bench cost --sizes
+8` in turn, twice on each of three machines of eight cores. These are the geometric means of the
+server's milliseconds, over its 20 kinds of request.
+
+| program | first machine | second | third |
+| --- | --- | --- | --- |
+| `c883f58` | 4.18, 4.17 | 4.01, 4.58 | 7.60, 9.20 |
+| `d7d243d` with the default profile | 4.56, 4.71 | 6.81, 5.54 | 11.75, 6.68 |
+| `d7d243d` with the new profile | 4.31, 4.80 | 5.19, 4.57 | 8.08, 6.81 |
+
+The second and third machines were noisy. The new profile was never more than 2% slower than the
+default, so it stays. The new code was slower than the old in four of six pairs, by 3 to 15% on the
+quiet machine, and the cause of that is still unknown.
