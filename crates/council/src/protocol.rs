@@ -58,8 +58,6 @@ pub(crate) enum Reply {
 pub(crate) enum Question {
     /// Gives [`TimestampReply`].
     Timestamps(TimestampRequest),
-    /// Gives a `Timestamp` for each table, above which none has been given to a commit to it.
-    LastChanged(Vec<TableId>),
     /// Gives the `Update`.
     Update { subscription: Subscription, known: Cursor },
     /// Gives the `Update`, once there is some or `hold` has passed.
@@ -92,6 +90,8 @@ pub(crate) struct TimestampRequest {
     pub known: Cursor,
     /// Commits to these tables may use them.
     pub changing: Vec<TableId>,
+    /// The reply says when each of these last changed.
+    pub watched: Vec<TableId>,
     /// A gateway also asks for its own commits after this timestamp.
     pub commits: Option<(GatewayProcess, Timestamp)>,
 }
@@ -102,6 +102,8 @@ pub(crate) struct TimestampReply {
     pub first: Timestamp,
     pub update: Update,
     pub commits: Vec<(u64, Timestamp)>,
+    /// For each watched table, a timestamp above which none has been given to a commit to it.
+    pub last_changed: Vec<Timestamp>,
     pub under: Vote,
 }
 

@@ -6,7 +6,6 @@ use datafusion::common::DataFusionError;
 use serde::{Deserialize, Serialize};
 use understudy_dialect::{SqlError, SqlState};
 use understudy_placement::WorkerId;
-use understudy_rows::TableId;
 use understudy_transaction::TransactionError;
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -17,9 +16,6 @@ pub(crate) enum Failure {
     /// The worker is alive, but its copy of a slice is stale or damaged.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
-    /// The table has changed since its rows were put in the table cache.
-    #[error("{0} has changed")]
-    StaleCache(TableId),
     /// The worker has not been sent a cached broadcast, or no longer keeps it.
     #[error("a worker lacks a cached broadcast")]
     BroadcastMissing,
@@ -38,8 +34,7 @@ impl Failure {
     pub fn failed_worker(&self) -> Option<WorkerId> {
         match self {
             Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
-            Failure::StaleCache(_)
-            | Failure::BroadcastMissing
+            Failure::BroadcastMissing
             | Failure::MaterializationLost(_)
             | Failure::Transaction(_)
             | Failure::Sql(_) => None,
@@ -84,7 +79,7 @@ impl From<Failure> for SqlError {
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
-            Failure::StaleCache(_) | Failure::BroadcastMissing => SqlError::internal(failure),
+            Failure::BroadcastMissing => SqlError::internal(failure),
             Failure::Sql(error) => error,
         }
     }

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
 
 use super::reservations::Reservations;
+use super::watched::WatchedTables;
 use crate::catalog::Catalog;
 use crate::quarantine::Quarantine;
 use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
@@ -17,6 +18,7 @@ pub(super) struct StateCache {
     pub map: watch::Sender<Arc<Map>>,
     pub catalog: RwLock<Catalog>,
     pub reservations: Mutex<Reservations>,
+    pub watched: Mutex<WatchedTables>,
     pub rest: RwLock<OtherState>,
 }
 
@@ -39,6 +41,7 @@ impl StateCache {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
             catalog: RwLock::default(),
             reservations: Mutex::default(),
+            watched: Mutex::default(),
             rest: RwLock::default(),
         }
     }

@@ -9,6 +9,7 @@ mod fast_path;
 mod holds;
 mod link;
 mod reservations;
+mod watched;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -144,12 +145,6 @@ impl Client {
         tables: Vec<TableId>,
     ) -> Result<IssuedTimestamp, CouncilError> {
         self.link.bounded(self.stamps.call(tables)).await
-    }
-
-    /// For each table, a timestamp at or above those of all commits to it that had theirs before
-    /// this call began.
-    pub async fn last_changed(&self, tables: Vec<TableId>) -> Result<Vec<Timestamp>, CouncilError> {
-        self.ask(Question::LastChanged(tables)).await
     }
 
     /// Keeps `snapshot` readable. Call this as soon as [`Client::timestamp`] returns, or while
@@ -421,15 +416,25 @@ async fn fetch_timestamps(
     changing.sort_unstable();
     changing.dedup();
     let known = cache.cursor(Subscription::MapAndCatalog);
-    let wanted = TimestampRequest { count, known, changing, commits: commits.wanted() };
-    let TimestampReply { first, update, commits: committed, under } =
+    let watched = cache.watched.lock().wanted();
+    let wanted = TimestampRequest {
+        count,
+        known,
+        changing,
+        watched: watched.clone(),
+        commits: commits.wanted(),
+    };
+    let TimestampReply { first, update, commits: committed, last_changed, under } =
         match fast_path.timestamps(wanted.clone()).await {
             Some(issued) => issued,
             None => link.ask(Question::Timestamps(wanted)).await,
         };
     fast_path.learn(under);
     cache.reservations.lock().note_start(first);
-    commits.learn(committed, Timestamp(first.0 + u64::from(count) - 1));
+    let last = Timestamp(first.0 + u64::from(count) - 1);
+    commits.learn(committed, last);
+    let changes = watched.into_iter().zip(last_changed);
+    cache.watched.lock().learn(changes, last, update.cursor.reservations);
     let (map_version, catalog_version) = (update.cursor.map, update.cursor.catalog);
     cache.learn(Subscription::MapAndCatalog, update);
     let timestamps = (first.0..).take(count as usize).map(Timestamp);

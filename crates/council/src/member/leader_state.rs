@@ -150,12 +150,6 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 self.timestamps(wanted)
             }
-            Question::LastChanged(ref tables) => {
-                self.confirmations.call(()).await?;
-                let (state, issued) = (machine.state(), self.changes.lock());
-                let latest = |&table| state.changes.latest(table).max(issued.latest(table));
-                Some(encode(&tables.iter().map(latest).collect::<Vec<_>>()))
-            }
             Question::Update { subscription, known }
             | Question::Watch { subscription, known, .. } => {
                 if let Question::Watch { hold, .. } = *question {
@@ -230,11 +224,14 @@ impl LeaderState {
         self.issued_to
             .lock()
             .extend(wanted.commits.map(|(process, _)| (process, self.last_issued(&state))));
+        let latest = |&table| state.changes.latest(table).max(changes.latest(table));
+        let last_changed = wanted.watched.iter().map(latest).collect();
         drop(changes);
         let issued = TimestampReply {
             first,
             update: state.update(Subscription::MapAndCatalog, wanted.known),
             commits: wanted.commits.map_or_else(Vec::new, commits_after),
+            last_changed,
             under: self.vote,
         };
         drop(state);

@@ -1,9 +1,9 @@
 //! When each table may last have been changed, by which gateways validate their caches.
 //!
 //! A commit names its tables at the moment that it gets its timestamp, which is before any snapshot
-//! can lie above it. So a gateway can learn from one request that its cached rows are still right,
-//! where otherwise it would have to ask every worker. The log records the commits to which it
-//! assigns timestamps, and the leader records those that take theirs from its memory.
+//! can lie above it. So a gateway can learn with each snapshot that its cached rows are still
+//! right, where otherwise it would have to ask every worker. The log records the commits to which
+//! it assigns timestamps, and the leader records those that take theirs from its memory.
 //!
 //! The answer is an upper bound, which can only cause a needless cache miss. Tables share slots,
 //! aborted commits are included, and a new leader assumes that all tables changed just before it

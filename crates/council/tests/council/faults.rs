@@ -190,10 +190,14 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
     simulate(1, 3, async |system| {
         let ((writer, transaction), (reader, _)) =
             (system.gateway(0).await, system.gateway(1).await);
-        let tables = vec![TableId(1), TableId(2)];
+        let last_changes = async || {
+            let now = reader.timestamp().await.unwrap().timestamp;
+            let of = async |table| reader.last_changed(TableId(table), now).await.unwrap();
+            [of(1).await, of(2).await]
+        };
         let kept = reader.timestamp().await.unwrap().timestamp;
         let commit = writer.timestamp_for_changes(vec![TableId(1)]).await.unwrap().timestamp;
-        let changes = reader.last_changed(tables.clone()).await.unwrap();
+        let changes = last_changes().await;
         assert!(changes[0] >= commit && changes[1] <= kept, "{changes:?}");
 
         let transaction = transaction(1);
@@ -210,9 +214,9 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             .await
             .unwrap();
         let CommitDecision::Committed(stamped) = decision else { panic!("{decision:?}") };
-        assert_eq!(reader.last_changed(tables.clone()).await.unwrap(), [changes[0], stamped]);
+        assert_eq!(last_changes().await, [changes[0], stamped]);
 
         system.world.kill(system.leader().await);
-        assert!(reader.last_changed(tables).await.unwrap()[0] >= commit);
+        assert!(last_changes().await[0] >= commit);
     });
 }

@@ -46,8 +46,6 @@ pub(crate) struct RetryState {
     streaks: usize,
     /// The processes of each worker that have been lost while they had its tasks.
     lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
-    /// Whether to do without cached rows.
-    pub bypasses_cache: bool,
     pub memory_mode: MemoryMode,
 }
 

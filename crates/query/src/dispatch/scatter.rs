@@ -68,8 +68,6 @@ pub(crate) struct Job {
     /// Only the gateway holds rows, since an intermediate aggregator is itself replaced as a whole.
     #[serde(skip)]
     pub holds_rows: bool,
-    /// Whether each task validates the table cache before it gives its first page.
-    pub validates_cache: bool,
     /// The cached broadcasts that the plan refers to. An intermediate aggregator has its own
     /// copies.
     #[serde(skip)]

@@ -10,15 +10,13 @@ use parking_lot::Mutex;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
-use super::cache_validation::CacheDependencies;
 use super::{Gateway, Reuse, direct, staged};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, RetryState};
 use crate::memory::MemoryMode;
 use crate::node::Node;
 use crate::operators::{
-    CacheDependency, Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running,
-    nodes_of,
+    Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running, nodes_of,
 };
 use crate::planner::{Executor, PlanContext};
 use crate::pools::PriorityPool;
@@ -38,7 +36,6 @@ pub(crate) struct Attempt {
     pub(super) caller: Caller,
     pub(super) retry_state: RetryState,
     pub(super) view: ReadView,
-    pub(super) dependencies: CacheDependencies,
     queueing: Queueing,
     pub(super) context: PlanContext,
     progress: Mutex<Progress>,
@@ -66,7 +63,7 @@ impl Attempt {
         gateway.live.lock().insert(query);
         let may_reuse = reuse == Reuse::Allowed;
         // A transaction that has written sees rows of its own, which no other may be shown.
-        let uses_cache = may_reuse && view.own.is_none() && !retry_state.bypasses_cache;
+        let uses_cache = may_reuse && view.own.is_none();
         let context = PlanContext {
             node: node.clone(),
             layout: node.council.map().layout.clone(),
@@ -84,7 +81,6 @@ impl Attempt {
             caller,
             retry_state,
             view,
-            dependencies: CacheDependencies::default(),
             queueing,
             context,
             progress: Mutex::default(),
@@ -153,11 +149,6 @@ impl Attempt {
         if !self.context.executes {
             return Ok(futures::stream::empty().boxed());
         }
-        let carries = |gather: &Gather| direct::can_validate_cache(self, &gather.fragment);
-        if !self.dependencies.are_validated() && !nodes_of(plan).filter_map(Gather::of).any(carries)
-        {
-            self.validate().await?;
-        }
         let demand = self.demand_of(plan);
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
             self.leave_admission();
@@ -170,12 +161,7 @@ impl Attempt {
         }
         let node = self.node();
         let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
-        let batches = for_running(plan)?.execute(0, node.context(config))?.boxed();
-        Ok(if self.dependencies.are_validated() {
-            batches
-        } else {
-            self.clone().once_validated(batches)
-        })
+        Ok(for_running(plan)?.execute(0, node.context(config))?.boxed())
     }
 
     pub(super) fn leave_admission(&self) {
@@ -217,10 +203,6 @@ impl Attempt {
 impl Executor for Arc<Attempt> {
     fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>> {
         Box::pin(self.execute(plan))
-    }
-
-    fn depend_on(&self, dependency: CacheDependency) {
-        self.dependencies.add(dependency);
     }
 }
 

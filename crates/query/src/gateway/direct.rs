@@ -10,7 +10,6 @@
 //! itself.
 
 use std::sync::Arc;
-use std::task::{Poll, ready};
 
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -23,10 +22,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use super::{Attempt, redo, wide};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
-use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, ValidateCache,
-    pack,
-};
+use crate::operators::{GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, pack};
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
 
@@ -36,12 +32,6 @@ const BYTES_IN_FLIGHT: usize = 8 << 20;
 /// How many workers of a group take turns as its aggregator. Each keeps a connection to all the
 /// others.
 const AGGREGATORS_PER_GROUP: usize = 8;
-
-/// True if the fragment reads every slice, so that its replies can validate the table cache.
-pub(super) fn can_validate_cache(attempt: &Attempt, fragment: &Fragment) -> bool {
-    let layout = &attempt.context.layout;
-    attempt.is_direct(fragment) && fragment.slices(layout).len() == layout.slices().len()
-}
 
 /// Routes the fragment's tasks, sends them, and combines their rows into one stream.
 pub(super) fn gather(
@@ -55,14 +45,6 @@ pub(super) fn gather(
         true => wide::lower(attempt, gather)?,
         false => (fragment.plan.clone(), attempt.route(fragment, false)),
     };
-    // If cached rows have yet to be validated, these tasks do that too, which saves a round trip.
-    let carries = |_: &_| {
-        ValidateCache::of(&fragment.plan).is_none() && can_validate_cache(attempt, fragment)
-    };
-    let (plan, carried) = match attempt.dependencies.unvalidated().filter(carries) {
-        Some((validate, upto)) => (validate.plan(fragment.plan.schema(), vec![plan]), Some(upto)),
-        None => (plan, None),
-    };
     let job = Job {
         fragment: fragment.id,
         plan: pack(&plan)?,
@@ -73,7 +55,6 @@ pub(super) fn gather(
         tasks: assignments.len(),
         repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
         holds_rows: attempt.retry_state.holds_rows(),
-        validates_cache: carried.is_some(),
         broadcasts: GatewayBroadcast::cached_in(&plan),
     };
     if let Some(restarts) =
@@ -99,21 +80,7 @@ pub(super) fn gather(
             .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
             .collect()
     };
-    let mut streams =
-        Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state);
-    if let Some(upto) = carried {
-        let (attempt, mut failed) = (attempt.clone(), false);
-        let mut answers = streams;
-        let noting = futures::stream::poll_fn(move |context| {
-            let answer = ready!(answers.poll_next_unpin(context));
-            failed |= matches!(answer, Some(Err(_)));
-            if answer.is_none() && !failed {
-                attempt.dependencies.note_validated(upto);
-            }
-            Poll::Ready(answer)
-        });
-        streams = noting.boxed();
-    }
+    let streams = Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state);
 
     let Some(order) = gather.order.clone() else {
         return Ok(streams.try_flatten_unordered(None).boxed());

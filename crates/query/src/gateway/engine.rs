@@ -119,7 +119,8 @@ impl Engine {
             queries.retain(|query| !running.contains(query));
             std::future::ready(queries)
         });
-        let table_cache = Arc::new(TableCache::new(settings.memory_bytes / TABLE_CACHE_SHARE));
+        let table_cache =
+            Arc::new(TableCache::new(council.clone(), settings.memory_bytes / TABLE_CACHE_SHARE));
         let node = Node::new(host, council, settings, vec![Arc::new(OnePartition)]);
         let (tuning, sizes, admission, feedback) = Default::default();
         let gateway = Gateway {

@@ -6,7 +6,7 @@
 //! - A task that talks only to the gateway, and none of whose rows has been used, is retried or
 //!   hedged by itself. See `dispatch`.
 //! - Otherwise `query` starts a new `attempt`, which avoids the failed worker. It does the same
-//!   when the table cache proves stale, or when memory runs out.
+//!   when memory runs out.
 //!
 //! The invariants:
 //!
@@ -25,7 +25,6 @@
 
 mod admission;
 mod attempt;
-mod cache_validation;
 mod delivery;
 mod direct;
 mod engine;

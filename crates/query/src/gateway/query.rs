@@ -132,11 +132,6 @@ impl Query {
         retry_state: &mut RetryState,
         failure: Failure,
     ) -> Result<(), Failure> {
-        if let Failure::StaleCache(table) = failure {
-            self.gateway.table_cache.note_change(table, self.view.snapshot);
-            retry_state.bypasses_cache = true;
-            return Ok(());
-        }
         if let Failure::Sql(error) = &failure
             && error.state == SqlState::OUT_OF_MEMORY
         {
@@ -183,16 +178,12 @@ impl Query {
             .zip(measured)
             .filter_map(|((table, _), size)| Some((table.id, size?)))
             .collect();
-        let mut retry_state = retry_state.clone();
-        // Rows are written as they are produced, and cannot be held back until the cache is
-        // validated.
-        retry_state.bypasses_cache |= sink.is_some();
         let attempt = Attempt::new(
             self.gateway.clone(),
             self.view.clone(),
             self.queueing.clone(),
             self.reuse,
-            retry_state,
+            retry_state.clone(),
             executes,
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
@@ -204,9 +195,7 @@ impl Query {
             distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt.context, &attempt)
                 .await
         };
-        match Box::pin(planning).await {
-            Ok(plan) => Ok((attempt, plan)),
-            Err(error) => Err(attempt.attribute(error.into()).await),
-        }
+        let plan = Box::pin(planning).await?;
+        Ok((attempt, plan))
     }
 }

@@ -22,7 +22,7 @@ use super::template::Placeholder;
 use super::{
     CollectKeys, Concat, Forwarded, GatewayBroadcast, IntermediateGather, Materialize,
     MaterializedScan, Operation, PerPart, Plan, Ring, RuntimeFilter, Scan, Sink, Spilling,
-    StageHead, ValidateCache,
+    StageHead,
 };
 
 /// About how much more than its bytes a plan takes while it is being decoded.
@@ -39,7 +39,6 @@ pub(crate) enum Codec {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Shipped {
     Concat,
-    ValidateCache(ValidateCache),
     IntermediateGather(IntermediateGather),
     Forwarded(Forwarded),
     Materialize,
@@ -60,7 +59,6 @@ pub(super) enum Shipped {
 impl Shipped {
     pub fn of(plan: &Plan) -> Option<Shipped> {
         (Concat::of(plan).map(|_| Shipped::Concat))
-            .or_else(|| ValidateCache::of(plan).cloned().map(Shipped::ValidateCache))
             .or_else(|| IntermediateGather::of(plan).cloned().map(Shipped::IntermediateGather))
             .or_else(|| Forwarded::of(plan).cloned().map(Shipped::Forwarded))
             .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
@@ -81,7 +79,6 @@ impl Shipped {
     pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {
         match self {
             Shipped::Concat => Concat.in_place_of(placeholder, inputs),
-            Shipped::ValidateCache(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::IntermediateGather(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Forwarded(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Materialize => Materialize.in_place_of(placeholder, inputs),

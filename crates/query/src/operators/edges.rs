@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
 use super::{
-    Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan,
-    ValidateCache, nodes_of, relabel,
+    Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan, nodes_of,
+    relabel,
 };
 use crate::batches::Batches;
 use crate::failure::Failure;
@@ -40,12 +40,7 @@ impl Fragment {
     pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
         let scanned =
             nodes_of(&self.plan).filter_map(Scan::of).map(|scan| (&scan.table, &scan.filter));
-        let dependencies = nodes_of(&self.plan)
-            .filter_map(ValidateCache::of)
-            .flat_map(|validate| &validate.dependencies);
-        let read =
-            scanned.chain(dependencies.map(|dependency| (&dependency.table, &dependency.filter)));
-        let slices = read.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
+        let slices = scanned.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
         let materialized = nodes_of(&self.plan)
             .filter_map(MaterializedScan::of)
             .flat_map(MaterializedScan::slices);

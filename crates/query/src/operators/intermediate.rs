@@ -3,7 +3,7 @@
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -44,19 +44,13 @@ impl Operation for IntermediateGather {
             .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
             .collect();
         let job = Job { broadcasts: running.broadcasts.clone(), ..self.job.clone() };
-        let mut streams = Scatter::start(
+        let streams = Scatter::start(
             running.caller.clone(),
             job,
             Some(self.copies.clone()),
             requests,
             &retry_state,
         );
-        if self.job.validates_cache {
-            // The aggregator's first page must prove that its whole group has validated the cache.
-            let all =
-                streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
-            streams = all.try_flatten_stream().boxed();
-        }
         Ok(streams.try_flatten_unordered(None).map(move |batch| relabel(batch?, &schema)).boxed())
     }
 }

@@ -31,7 +31,6 @@ mod sink;
 mod spilled_join;
 mod stage_head;
 mod template;
-mod validate_cache;
 mod window_memory;
 
 use std::fmt;
@@ -56,7 +55,6 @@ pub(crate) use concat::Concat;
 pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
 pub(crate) use intermediate::IntermediateGather;
 pub(crate) use restarts::Restarts;
-pub(crate) use validate_cache::{CacheDependency, ValidateCache};
 
 pub(crate) use cached_scan::CachedScan;
 pub(crate) use edges::{Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning};

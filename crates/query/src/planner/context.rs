@@ -10,7 +10,7 @@ use understudy_placement::{Layout, Timestamp};
 use super::{TableCache, Tuning};
 use crate::batches::Batches;
 use crate::node::Node;
-use crate::operators::{CacheDependency, Plan};
+use crate::operators::Plan;
 use crate::transport::FragmentId;
 
 /// A worker with this many rows to read gets a task for each slice, and so several threads.
@@ -25,10 +25,6 @@ const MAX_SPLIT_STAGE_TASKS: usize = 24;
 pub(crate) trait Executor: Sync {
     /// Starts a finished plan. It gives no rows for a plain `EXPLAIN`.
     fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>>;
-
-    /// Records that the plan uses cached rows. Nothing may reach the client until they are
-    /// validated.
-    fn depend_on(&self, dependency: CacheDependency);
 }
 
 /// The inputs to planning one attempt at a query, and what planning has noted so far.

@@ -54,7 +54,7 @@ pub(crate) use materialized::{Materializations, with_materializations};
 pub(crate) use statistics::{TableSize, extrapolate};
 
 pub use table::{StoredTable, reads};
-pub(crate) use table_cache::{BroadcastRows, TableCache};
+pub(crate) use table_cache::{BroadcastRows, CacheDependency, TableCache};
 pub use tuning::Tuning;
 
 use crate::operators::{Concat, Operation, PerPart, Plan, with_inputs};

@@ -1,17 +1,17 @@
-//! The table cache: small tables kept at the gateway, with optimistic validation at each use.
+//! The table cache: small tables kept at the gateway, and validated before each use.
 //!
 //! A join with a small table would otherwise cost a round trip to every worker just to fetch it.
-//! Nobody tells a gateway when a table changes. Instead, a query that uses cached rows takes on a
-//! [`CacheDependency`]: the condition that the table has had no commit since they were read. It
-//! goes ahead as if that were true, and `gateway/cache_validation.rs` checks it.
+//! Each entry has a [`CacheDependency`]: the condition that its table has had no commit since the
+//! rows were read. Every commit names its tables to the council, and every snapshot comes from the
+//! council with the last changes of the tables that are cached. So checking that condition usually
+//! takes no message.
 //!
 //! The invariants:
 //!
-//! - No row, end of rows or SQL error reaches the client until every dependency has been validated.
-//!   If one fails, the query runs again and bypasses the cache.
+//! - An entry is used only after its dependency has been validated for the query's snapshot.
 //! - An entry serves only snapshots at or after the one at which it was read.
 //! - A transaction that has written neither reads the cache nor fills it, since it sees rows of its
-//!   own. Nor does a statement that writes, since its rows cannot be held back.
+//!   own.
 //!
 //! Entries are never updated in place, and there are no invalidation messages or leases. A table
 //! that is found to have changed just bypasses the cache for ten seconds.
@@ -23,17 +23,17 @@ use datafusion::arrow::array::RecordBatch;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
+use understudy_council::Client;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use crate::operators::CacheDependency;
 use crate::transport::CachedBroadcast;
 
 /// So few that the cache has one shard, and an entry may take any part of it.
 const EXPECTED_ENTRIES: usize = 32;
 const TABLES_REMEMBERED: usize = 1024;
 
-/// A table that has changed is likely to again, and each wrong guess wastes a round.
+/// A table that has changed is likely to again, so plans should not count on its being cached.
 const BYPASS_AFTER_CHANGE: Duration = Duration::from_secs(10);
 
 /// The rows of a gateway broadcast, both as they are used at the gateway and as they are sent.
@@ -42,45 +42,60 @@ pub(crate) struct BroadcastRows {
     pub broadcast: Arc<CachedBroadcast>,
 }
 
+/// The condition that a table is as it was at the snapshot `since`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CacheDependency {
+    pub table: TableId,
+    pub since: Timestamp,
+}
+
 pub(crate) struct TableCache {
+    council: Client,
     /// By the fingerprint of the plan that gave them.
     entries: Cache<u128, (Arc<BroadcastRows>, CacheDependency), ByBytes>,
-    /// When each table was last found changed, and at what snapshot.
-    changes: Cache<TableId, (Instant, Timestamp)>,
+    /// When each table was last found changed.
+    changes: Cache<TableId, Instant>,
 }
 
 impl TableCache {
-    pub fn new(bytes: usize) -> TableCache {
+    pub fn new(council: Client, bytes: usize) -> TableCache {
         let entries = Cache::with_weighter(EXPECTED_ENTRIES, bytes as u64, ByBytes);
-        TableCache { entries, changes: Cache::new(TABLES_REMEMBERED) }
+        TableCache { council, entries, changes: Cache::new(TABLES_REMEMBERED) }
     }
 
     /// Whether the table has not recently been found to have changed. This is only a hint that
     /// caching it will pay.
     pub fn is_unchanged(&self, table: TableId) -> bool {
-        self.changes.get(&table).is_none_or(|(found, _)| found.elapsed() > BYPASS_AFTER_CHANGE)
+        self.changes.get(&table).is_none_or(|found| found.elapsed() > BYPASS_AFTER_CHANGE)
     }
 
-    /// Rows that were read at a later snapshot are of no use, because validation looks only for
-    /// commits after they were read.
-    pub fn get(
+    /// The rows that the plan with this fingerprint gives at `snapshot`, if they are cached.
+    pub async fn get(
         &self,
         fingerprint: u128,
         snapshot: Timestamp,
     ) -> Option<(Arc<BroadcastRows>, CacheDependency)> {
         let (rows, dependency) = self.entries.get(&fingerprint)?;
-        let is_stale =
-            self.changes.get(&dependency.table.id).is_some_and(|(_, at)| at > dependency.since);
-        (dependency.since <= snapshot && !is_stale).then_some((rows, dependency))
+        self.holds(dependency, snapshot).await.then_some((rows, dependency))
+    }
+
+    /// Whether `snapshot` surely shows the table as the dependency's own snapshot did. An earlier
+    /// one never does, because a commit may lie between the two.
+    pub async fn holds(&self, dependency: CacheDependency, snapshot: Timestamp) -> bool {
+        let CacheDependency { table, since } = dependency;
+        if snapshot <= since {
+            return snapshot == since;
+        }
+        let last_changed = self.council.last_changed(table, snapshot).await;
+        let holds = last_changed.is_ok_and(|last_changed| last_changed <= since);
+        if !holds {
+            self.changes.insert(table, Instant::now());
+        }
+        holds
     }
 
     pub fn insert(&self, fingerprint: u128, rows: Arc<BroadcastRows>, dependency: CacheDependency) {
         self.entries.insert(fingerprint, (rows, dependency));
-    }
-
-    /// Records that validation failed for `table` at `snapshot`.
-    pub fn note_change(&self, table: TableId, snapshot: Timestamp) {
-        self.changes.insert(table, (Instant::now(), snapshot));
     }
 }
 

@@ -33,7 +33,7 @@ async fn add_store(system: &System, store: i32) {
 }
 
 #[tokio::test]
-async fn a_commit_is_seen_at_once_however_the_cache_is_validated() {
+async fn a_commit_is_seen_at_once_however_the_query_runs() {
     let system = shop().await;
     let sums = "SELECT region, count(*) FROM line JOIN store USING (store) GROUP BY region";
     let summing = system.engine.tuned(Tuning::default());
@@ -58,9 +58,9 @@ async fn a_commit_is_seen_at_once_however_the_cache_is_validated() {
     }
 }
 
-/// The query's one task cannot speak for the slice that holds the store.
+/// The query does not visit the slice that holds the store.
 #[tokio::test]
-async fn a_query_of_one_slice_hears_from_the_others() {
+async fn a_query_of_one_slice_sees_a_commit_on_another() {
     let system = shop().await;
     let sql =
         "SELECT count(*) FROM line JOIN store USING (store) WHERE line.store = 22 AND receipt = 22";
@@ -83,7 +83,7 @@ async fn an_old_snapshot_does_not_see_newer_cached_rows() {
 }
 
 #[tokio::test]
-async fn the_other_copy_validates_for_a_dead_worker() {
+async fn a_commit_is_seen_while_a_worker_is_dead() {
     // Only a patient system is sure to have cached the rows, and only the other hedges.
     for patient in [true, false] {
         let mut system =

@@ -85,9 +85,12 @@ async fn ask_what_has_changed(system: Arc<System>, gateway: Coordinator) {
         {
             continue;
         }
-        let changed = council.last_changed(FIXED.to_vec()).await.into_iter().flatten();
-        let claim = |(table, after)| Unchanged { table, after, upto: snapshot.timestamp };
-        system.unchanged.lock().extend(FIXED.into_iter().zip(changed).map(claim));
+        for table in FIXED {
+            let upto = snapshot.timestamp;
+            let claim = |after| Unchanged { table, after, upto };
+            let changed = council.last_changed(table, upto).await;
+            system.unchanged.lock().extend(changed.map(claim));
+        }
     }
 }
 

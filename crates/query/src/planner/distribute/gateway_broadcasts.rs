@@ -24,11 +24,11 @@ use super::Distributor;
 use super::placement::{Place, Placed};
 use crate::batches::compact;
 use crate::operators::{
-    CacheDependency, CachedScan, Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of,
+    CachedScan, Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of,
 };
-use crate::planner::BroadcastRows;
 use crate::planner::estimate::Estimate;
 use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
+use crate::planner::{BroadcastRows, CacheDependency};
 use crate::transport::{CachedBroadcast, encode_batches};
 
 /// The most that a gateway broadcast is expected to carry to all tasks together.
@@ -173,21 +173,14 @@ impl Distributor<'_> {
         source: &Plan,
     ) -> Result<Option<Arc<BroadcastRows>>> {
         let fingerprint = Codec::fingerprint(&placed.plan)?;
-        let table_cache = self.context.table_cache.as_deref();
-        if let Some((fetched, dependency)) =
-            table_cache.and_then(|it| it.get(fingerprint, self.context.snapshot))
-        {
-            self.executor.depend_on(dependency);
+        let table_cache = self.context.table_cache.as_deref().expect("the scan is cacheable");
+        if let Some((fetched, _)) = table_cache.get(fingerprint, self.context.snapshot).await {
             return Ok(Some(fetched));
         }
         let fetched = self.compute(placed, source).await?;
-        if let Some((table_cache, fetched)) = table_cache.zip(fetched.clone()) {
-            let (table, filter) = (scan.table.clone(), scan.filter.clone());
-            table_cache.insert(
-                fingerprint,
-                fetched,
-                CacheDependency { table, filter, since: self.context.snapshot },
-            );
+        if let Some(fetched) = fetched.clone() {
+            let dependency = CacheDependency { table: scan.table.id, since: self.context.snapshot };
+            table_cache.insert(fingerprint, fetched, dependency);
         }
         Ok(fetched)
     }
