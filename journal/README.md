@@ -25,8 +25,8 @@ the chosen option was built, so that no measurement decided it.
 | --- | --- | --- | --- |
 | [Where is a commit decided?](deciding-commits.md) | In the council's log, in the entry that gives it its timestamp | Dashboard p99 with a worker paused: 638 ms before, 24 after | Yes |
 | [How are timestamps issued?](timestamps.md) | By the council's leader, confirmed by a majority for each batch | 123,872 a second from 400 gateways, where 1,600 are needed | Yes |
-| [How are rows on many slices locked?](locks.md) | All at once, with every queue in one order | Reasoned: no round trip while a hot row is held | Yes, with early lock release added |
-| [How can a hot row commit faster?](early-lock-release.md) | Early lock release: the next writer uses the row once it is prepared | Basket p99: 12 s before, 0.6 to 5.1 s after | Yes, with stricter rules; it is meant to be replaced |
+| [How are rows on many slices locked?](locks.md) | All at once, with every queue in one order | Reasoned: no round trip while a hot row is held | Yes |
+| [How can a hot row commit faster?](early-lock-release.md) | Early lock release: the next writer uses the row once it is prepared | Basket p99: 12 s before, 0.6 to 5.1 s after | No: additions share the row instead |
 | [What does a reader do at a prepared row, and who resolves orphans?](resolving-transactions.md) | Ask the transaction's gateway; no leases | A read of 48 slices under the feed: 7.1 ms at p99 | In part: the council now decides commits, so readers seldom ask |
 | [How do rows and the catalog stay consistent?](one-snapshot.md) | One function moves both to a newer snapshot | 68 of about 750 transactions saw two states; then none of about 700 | Yes |
 | [How does DDL commit?](committing-ddl.md) | In the council's deciding entry, with forward validation of its reads | The old way made a snapshot wait in 216 of 400 seeds | Yes; it replaced prepared catalog changes |

@@ -146,7 +146,6 @@ impl Gateway {
                     catalog_keys: Vec::new(),
                     catalog_changes: Vec::new(),
                     author: None,
-                    lenders: Vec::new(),
                     written,
                 })
                 .await?;

@@ -10,8 +10,6 @@ pub enum Bug {
     AcceptOldEpoch,
     /// A snapshot moves forward, and its view of the catalog stays behind.
     KeepOldCatalog,
-    /// A statement is tested only on the newest uncommitted version of a row.
-    TrustLenders,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed
@@ -23,14 +21,13 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 10] = [
+    pub const ALL: [Bug; 9] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
         Bug::SkipOneUndo,
         Bug::AcceptOldEpoch,
         Bug::KeepOldCatalog,
-        Bug::TrustLenders,
         Bug::IgnoreReadSets,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,

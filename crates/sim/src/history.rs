@@ -20,15 +20,6 @@ pub enum Step {
         selection: Selection,
         items: Vec<Item>,
     },
-    /// Rows that may not have been committed yet. They must be right where the transaction commits.
-    /// If it does not, its client was told only which keys had one, and that each amount was at
-    /// least `minimum`.
-    Borrowed {
-        table: TableId,
-        keys: Selection,
-        items: Vec<Item>,
-        minimum: i64,
-    },
     /// The whole catalog, as `pg_class` would show it. It must agree with the transaction's other
     /// reads, but need not still hold where the transaction commits.
     Listed(Vec<Item>),

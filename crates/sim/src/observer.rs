@@ -1,10 +1,10 @@
 //! Listens to the system's own log: counts probes, notices errors, and learns when transactions
-//! committed and who borrowed from whom.
+//! committed.
 //!
 //! A run has a thread to itself, so what is heard is kept by thread.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash};
 use std::io::{self, Write};
@@ -26,9 +26,6 @@ pub struct Observed {
     pub trace: DefaultHasher,
     start: Option<Instant>,
     commits: BTreeMap<String, Timestamp>,
-    failed_commits: BTreeMap<String, String>,
-    /// Lender and borrower.
-    loans: BTreeSet<(String, String)>,
     /// Nodes whose disks have misbehaved, and which therefore have something to complain of.
     excused: Vec<NodeId>,
     expects_damage: bool,
@@ -92,17 +89,6 @@ pub fn commit_of(transaction: TransactionId) -> Option<Timestamp> {
     observed(|observed| observed.commits.get(&transaction.to_string()).copied()).flatten()
 }
 
-/// The SQLSTATE with which the transaction's commit failed, whether or not its client stayed to
-/// hear it.
-pub fn failure_of(transaction: TransactionId) -> Option<String> {
-    observed(|observed| observed.failed_commits.get(&transaction.to_string()).cloned()).flatten()
-}
-
-pub fn has_lent(lender: TransactionId, borrower: TransactionId) -> bool {
-    observed(|observed| observed.loans.contains(&(lender.to_string(), borrower.to_string())))
-        == Some(true)
-}
-
 /// The next node to take a rare path whose name starts so, within the millisecond in which it does.
 pub fn next_probe(start: &'static str) -> oneshot::Receiver<NodeId> {
     let (sender, receiver) = oneshot::channel();
@@ -121,7 +107,7 @@ impl Subscriber for Observer {
             || PRINTED_LEVEL.get() == Some(&Level::TRACE);
         metadata.is_event()
             && is_heard
-            && (wanted || ["probe", "committed_at", "failed_with", "lender"].into_iter().any(has))
+            && (wanted || ["probe", "committed_at"].into_iter().any(has))
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -145,14 +131,6 @@ impl Subscriber for Observer {
                 observed
                     .commits
                     .insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
-            }
-            if let Some((transaction, state)) =
-                fields.get("transaction").zip(fields.get("failed_with"))
-            {
-                observed.failed_commits.insert(transaction.to_owned(), state.to_owned());
-            }
-            if let Some((lender, borrower)) = fields.get("lender").zip(fields.get("borrower")) {
-                observed.loans.insert((lender.to_owned(), borrower.to_owned()));
             }
             let is_ours = event.metadata().target().starts_with("understudy");
             let is_failure = is_ours

@@ -150,7 +150,7 @@ impl Plan {
             machines: 1,
             council_members: dice.pick(&[3, 3, 3, 5]),
             gateways,
-            // Two on one gateway are needed for lending, and many in all are slow to simulate.
+            // Many clients in all are slow to simulate.
             clients_per_gateway: if gateways > 2 { 2 } else { dice.roll(2..=4) },
             workloads,
             scheduling: Scheduling {

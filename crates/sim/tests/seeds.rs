@@ -105,11 +105,6 @@ fn catches_a_catalog_that_stays_behind_the_snapshot() {
 }
 
 #[test]
-fn catches_acting_on_an_aborted_value() {
-    catches(Bug::TrustLenders);
-}
-
-#[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
 }

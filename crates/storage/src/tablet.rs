@@ -12,9 +12,7 @@
 //!
 //! - Every part that a journal names exists, and a new part's id is greater than every earlier one.
 //! - A transaction's new versions stay hidden until it commits.
-//! - A commit replaces only versions that are not hidden. With early lock release, several
-//!   unresolved transactions may have changed one key, each replacing the version of the one
-//!   before. They must then commit in that order, which the `transaction` crate sees to.
+//! - A commit replaces only versions that are not hidden.
 //! - A rewrite leaves the number of committed rows unchanged.
 
 use std::collections::BTreeMap;

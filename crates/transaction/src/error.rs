@@ -25,9 +25,6 @@ pub enum TransactionError {
     /// locks.
     #[error("the transaction was rolled back, because {0} lost touch with it")]
     Lost(SliceId),
-    /// The transaction built on a row that was released early, and that row's writer aborted.
-    #[error("could not serialize access: the last writer of a row failed in its commit")]
-    LenderAborted,
     /// The transaction was chosen as the victim of a deadlock.
     #[error("deadlock detected")]
     Deadlock,
@@ -124,7 +121,7 @@ impl TransactionError {
     /// The code by which a PostgreSQL client decides whether to retry.
     pub fn sqlstate(&self) -> &'static str {
         match self {
-            Self::Conflict { .. } | Self::Lost(_) | Self::LenderAborted => "40001",
+            Self::Conflict { .. } | Self::Lost(_) => "40001",
             Self::Deadlock => "40P01",
             Self::LockTimeout => "55P03",
             Self::DuplicateKey { .. } => "23505",

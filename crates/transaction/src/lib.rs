@@ -27,7 +27,6 @@
 //! - snapshots and optimistic validation, in `coordinator/reading.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
-//! - early lock release, in `coordinator/borrowing.rs`;
 //! - backdating, in `coordinator/backdating.rs`;
 //! - the resolution of orphans, in `participant/orphans.rs`.
 //!
@@ -47,7 +46,6 @@ mod router;
 pub use bulk::{BulkGrant, BulkWriter};
 pub use coordinator::{
     Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, Savepoint, Transaction,
-    VersionTest,
 };
 pub use error::{Result, TransactionError};
 pub use outcomes::Outcomes;

@@ -4,14 +4,14 @@
 //! the same effect. No request blocks for long. One that must wait for another transaction is
 //! answered with the names of its blockers, and the caller then sends it again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_council::Resource;
-use understudy_host::{Service, codec};
+use understudy_host::Service;
 use understudy_placement::{
     Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
@@ -96,8 +96,6 @@ pub enum Request {
         from: Statement,
         next: Statement,
     },
-    /// Waits until the lenders of a prepared transaction have committed.
-    AwaitLenders(Caller),
     /// Tells a participant the outcome, and which of the gateway's other transactions are over.
     Resolve {
         transaction: TransactionId,
@@ -132,7 +130,7 @@ impl Request {
 
     /// Whether it waits for something, and is not logged.
     pub fn only_waits(&self) -> bool {
-        matches!(self, Self::AwaitKeys(_) | Self::AwaitLenders(_))
+        matches!(self, Self::AwaitKeys(_))
     }
 
     pub fn service(&self) -> Service {
@@ -145,7 +143,6 @@ impl Request {
             | Self::AwaitKeys(KeyLock { caller, .. })
             | Self::LockRange(RangeRequest { caller, .. })
             | Self::Write(WriteRequest { caller, .. })
-            | Self::AwaitLenders(caller)
             | Self::Release { caller, .. }
             | Self::Undo { caller, .. } => Some(caller),
             _ => None,
@@ -160,21 +157,6 @@ pub struct KeyLock {
     pub snapshot: Timestamp,
     pub table: Arc<TableShape>,
     pub keys: Vec<Key>,
-    pub may_borrow: bool,
-}
-
-/// Rows of one table as they were lent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Loan {
-    pub table: Arc<TableShape>,
-    pub rows: BTreeMap<Key, Option<Row>>,
-}
-
-impl Loan {
-    /// Bit for bit, since values that are equal may still differ, as the two zeros of a float do.
-    pub fn has_rows<'r>(&self, rows: impl IntoIterator<Item = &'r Option<Row>>) -> bool {
-        codec::encode(&Vec::from_iter(self.rows.values())) == codec::encode(&Vec::from_iter(rows))
-    }
 }
 
 /// A lock on the rows that pass a filter.
@@ -211,8 +193,6 @@ pub struct WriteRequest {
     pub caller: Caller,
     pub edits: Vec<TableEdits>,
     pub prepare: Option<Prepared>,
-    /// Only with a prepare.
-    pub loans: Vec<Loan>,
     /// Only with a prepare: plain reads that the slice is to keep valid until the commit is
     /// decided.
     pub read_set: Option<ReadSet>,
@@ -229,8 +209,6 @@ pub struct ReadSet {
 pub struct Prepared {
     /// A timestamp issued before the prepare. Snapshots up to it need not ask for the outcome.
     pub floor: Timestamp,
-    /// It is all but sure to commit, so the next in line for its rows may borrow them.
-    pub lends: bool,
 }
 
 /// Names one batch of one bulk writer.
@@ -270,10 +248,6 @@ pub enum Answer {
     Locked {
         rows: Vec<Option<Row>>,
         changed_by: Option<Timestamp>,
-        borrowed: bool,
-        /// The earlier versions that a borrowed row falls back to if lenders abort, each after the
-        /// position of its key.
-        earlier_versions: Vec<(usize, Row)>,
     },
     /// Ask again.
     Waiting(Vec<Blocker>),
@@ -286,8 +260,6 @@ pub enum Answer {
     Scanned(Option<Vec<Row>>),
     /// How many rows a batch changed.
     Written(u64),
-    /// It is prepared, on rows of these lenders, which have yet to commit.
-    Behind(Vec<TransactionId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

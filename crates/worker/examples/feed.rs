@@ -59,7 +59,7 @@ async fn basket(coordinator: Coordinator, receipt: i64) -> Result<()> {
     for (table, keys) in [(table(1, 1), lines), (table(2, 2), stock)] {
         let keys: Vec<Key> = keys.into_iter().map(|key| key.map(Value::Integer).to_vec()).collect();
         transaction.next_statement().await?;
-        transaction.borrow(&table, &keys, &|_| true).await?;
+        transaction.lock(&table, &keys).await?;
         keys.into_iter()
             .for_each(|key| transaction.put(&table, [key, vec![Value::Integer(receipt)]].concat()));
     }

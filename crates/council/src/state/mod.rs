@@ -264,14 +264,6 @@ impl State {
             Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
-        if let When::Now { lenders, .. } = &when {
-            let has_committed = |&lender| {
-                matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)))
-            };
-            if !lenders.iter().all(has_committed) {
-                return CommitDecision::Deferred;
-            }
-        }
         if let Err(error) = self.validate(transaction, &used, &when) {
             self.decisions.decide(transaction, None);
             return CommitDecision::Refused(error);

@@ -70,8 +70,6 @@ pub enum When {
         catalog_changes: Vec<CatalogChange>,
         /// Who is charged for those changes.
         author: crate::Author,
-        /// It has built on their rows, and commits only after them.
-        lenders: Vec<TransactionId>,
         /// Every table that it has written to.
         written: Vec<TableId>,
     },
@@ -109,8 +107,6 @@ pub enum CommitDecision {
     Committed(Timestamp),
     /// It is aborted, for this reason.
     Refused(CouncilError),
-    /// It is still undecided: a lender is not on record as committed.
-    Deferred,
     /// Another process has taken the gateway's place, and the outcome is no longer kept.
     Forgotten,
 }

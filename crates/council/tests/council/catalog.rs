@@ -36,7 +36,6 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
         catalog_keys: Vec::new(),
         catalog_changes,
         author: None,
-        lenders: Vec::new(),
         written: Vec::new(),
     }
 }
@@ -48,14 +47,13 @@ async fn propose(client: &Client, transaction: TransactionId, when: When) -> Com
         .unwrap()
 }
 
-fn after_lenders(lenders: &[TransactionId]) -> When {
+fn unconditionally() -> When {
     When::Now {
         written: Vec::new(),
         snapshot: Timestamp::default(),
         catalog_keys: Vec::new(),
         catalog_changes: Vec::new(),
         author: None,
-        lenders: lenders.to_vec(),
     }
 }
 
@@ -81,7 +79,6 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
                 catalog_keys: vec!["table/a".to_owned()],
                 catalog_changes: Vec::new(),
                 author: None,
-                lenders: Vec::new(),
             };
             let conflict = CouncilError::Conflict { key: "table/a".to_owned() };
             assert_eq!(
@@ -198,7 +195,7 @@ fn a_forgotten_commit_is_never_read_as_an_abort() {
 fn a_commit_is_stamped_above_every_snapshot_that_was_issued_before_it() {
     simulate(5, 3, |system| async move {
         let (gateway, transaction) = system.gateway(0).await;
-        let decision = propose(&gateway, transaction(1), after_lenders(&[]));
+        let decision = propose(&gateway, transaction(1), unconditionally());
         let (decision, during) = tokio::join!(decision, now(&gateway));
         let CommitDecision::Committed(committed) = decision else { panic!("{decision:?}") };
         assert!(during < committed);
@@ -213,32 +210,16 @@ fn a_commit_is_stamped_above_every_snapshot_that_was_issued_before_it() {
 }
 
 #[test]
-fn a_borrower_commits_only_after_its_lenders() {
-    simulate(6, 3, |system| async move {
-        let (gateway, transaction) = system.gateway(0).await;
-        let borrow = || propose(&gateway, transaction(2), after_lenders(&[transaction(1)]));
-        assert_eq!(borrow().await, CommitDecision::Deferred);
-        let decisions =
-            (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
-        let (CommitDecision::Committed(lender), CommitDecision::Committed(borrower)) = decisions
-        else {
-            panic!("{decisions:?}")
-        };
-        assert!(lender < borrower);
-    });
-}
-
-#[test]
 fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
     simulate(7, 3, |system| async move {
         let ((first, transaction), (other, _)) = (system.gateway(0).await, system.gateway(1).await);
-        propose(&first, transaction(1), after_lenders(&[])).await;
+        propose(&first, transaction(1), unconditionally()).await;
         system.world.kill(GatewayId(0));
         let (second, next) = system.gateway(0).await;
         let left = second.unfinished_commits(GatewayId(0), next(1).incarnation).await;
         assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
         assert_eq!(
-            propose(&other, transaction(2), after_lenders(&[])).await,
+            propose(&other, transaction(2), unconditionally()).await,
             CommitDecision::Forgotten
         );
     });
@@ -253,7 +234,7 @@ fn a_watermark_may_pass_a_transaction_that_is_still_open() {
         gateway.finish_forgetting().await;
         for finished in [2, 3] {
             assert_eq!(
-                propose(&gateway, transaction(finished), after_lenders(&[])).await,
+                propose(&gateway, transaction(finished), unconditionally()).await,
                 CommitDecision::Forgotten
             );
         }

@@ -206,7 +206,6 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             catalog_keys: Vec::new(),
             catalog_changes: Vec::new(),
             author: None,
-            lenders: Vec::new(),
             written: vec![TableId(2)],
         };
         let decision = writer

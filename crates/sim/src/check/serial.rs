@@ -96,14 +96,6 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
             Step::Read { table, selection, items } => {
                 misread = misread.or_else(|| difference(&state, nth, *table, selection, items));
             }
-            Step::Borrowed { table, keys, items, minimum } => {
-                let looks_the_same = |stored: &&Item| !committed && stored.amount >= *minimum;
-                let shown = |item: &Item| {
-                    state.get(&(*table, item.key)).filter(looks_the_same).unwrap_or(item).clone()
-                };
-                let items: Vec<_> = items.iter().map(shown).collect();
-                misread = misread.or_else(|| difference(&state, nth, *table, keys, &items));
-            }
             Step::Listed(items) if !committed => {
                 misread =
                     misread.or_else(|| difference(&state, nth, CATALOG, &Selection::All, items));

@@ -1,7 +1,6 @@
 //! Promise 3: while the faults are ones that the system tolerates, clients get no error that they
 //! would not have got anyway, and small requests stall only briefly.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -11,7 +10,6 @@ use understudy_transaction::TransactionError;
 
 use super::Violation;
 use crate::history::{Ending, Kind, Moment, Record, Wait};
-use crate::observer;
 use crate::plan::{Plan, Regime};
 
 /// What a small request may take when nothing is wrong.
@@ -30,7 +28,6 @@ pub struct Stalls {
 }
 
 pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), Violation> {
-    let fallen = fallen_borrowers(history, plan);
     let Stalls { waits, allowances, delayed_snapshots, lossy_rounds } = stalls;
     // A gateway that cannot be heard for seconds loses the transactions that hold others up. They
     // are rolled back, and may be run again.
@@ -46,7 +43,6 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
     for record in history {
         if let Ending::Failed(error) = &record.ending
             && !is_fair(error, record.kind, plan)
-            && !fallen.contains(&record.number)
             && !was_rolled_back_for_silence(record, error)
         {
             return Err(Violation::Refused(format!("transaction {} got {error:?}", record.number)));
@@ -68,47 +64,6 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
         }
     }
     Ok(())
-}
-
-/// The transactions that fell with a lender: a slice lent each of them rows of a commit that then
-/// failed, for a fair reason or for this one.
-fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
-    let failed_with = |record: &Record, state: &str| {
-        record.id.and_then(observer::failure_of).is_some_and(|failure| failure == state)
-    };
-    let failed_fairly = |record: &&Record| match &record.ending {
-        Ending::Failed(error) => {
-            is_fair(error, record.kind, plan) && failed_with(record, error.sqlstate())
-        }
-        // Its client did not stay to hear why.
-        Ending::InDoubt => {
-            record.kind == Kind::Contended
-                && failed_with(record, TransactionError::Deadlock.sqlstate())
-        }
-        _ => false,
-    };
-    let may_have_fallen = |record: &&Record| match &record.ending {
-        Ending::Failed(error) => *error == TransactionError::LenderAborted,
-        Ending::InDoubt => failed_with(record, TransactionError::LenderAborted.sqlstate()),
-        _ => false,
-    };
-    let borrowers = Vec::from_iter(history.iter().filter(may_have_fallen));
-    let (mut lenders, mut fallen) =
-        (Vec::from_iter(history.iter().filter(failed_fairly)), BTreeSet::new());
-    while let Some(lender) = lenders.pop() {
-        for &borrower in &borrowers {
-            let has_borrowed =
-                lender.id.zip(borrower.id).is_some_and(|(from, to)| observer::has_lent(from, to));
-            if has_borrowed
-                && (borrower.kind, borrower.gateway) == (Kind::Contended, lender.gateway)
-                && fallen.insert(borrower.number)
-            {
-                observer::count("transactions: fell with a lender");
-                lenders.push(borrower);
-            }
-        }
-    }
-    fallen
 }
 
 fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {

@@ -42,7 +42,7 @@ fn tables_changed_by(record: &Record) -> Vec<TableId> {
             Step::Put { table, .. } | Step::Delete { table, .. } => tables.push(*table),
             Step::Savepoint => savepoint = tables.len(),
             Step::RollBack => tables.truncate(savepoint),
-            Step::Read { .. } | Step::Borrowed { .. } | Step::Listed(_) | Step::Vacant { .. } => {}
+            Step::Read { .. } | Step::Listed(_) | Step::Vacant { .. } => {}
         }
     }
     tables

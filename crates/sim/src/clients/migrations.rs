@@ -41,8 +41,8 @@ pub async fn migrate(session: &mut Session) -> Result<()> {
     Ok(())
 }
 
-/// Replaces a table while several other sessions of the same gateway update one of its rows. They
-/// borrow from each other, and the council refuses those that come after the replacement.
+/// Replaces a table while several other sessions of the same gateway update one of its rows. The
+/// council refuses those that come after the replacement.
 pub async fn replace_hot_table(session: &mut Session) -> Result<()> {
     let updaters = (0..3).map(|_| {
         let mut updater = session.begin_another(Kind::Contended);
@@ -94,7 +94,7 @@ async fn withdraw(session: &mut Session) -> Result<()> {
     session.dice.sleep_ms(0..=10).await;
     let Some(table) = session.look_up(0).await? else { return Ok(()) };
     let minimum = session.dice.pick(&[i64::MIN, 1]);
-    let found = session.lock_to_withdraw(table, &[0], minimum).await?.remove(0);
+    let found = session.lock_to_change(table, &[0]).await?.remove(0);
     if found.is_none_or(|item| item.amount >= minimum) {
         session.put(table, Item::new(0, 0, session.dice.pick(&[0, 1, 1])));
     }

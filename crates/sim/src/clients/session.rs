@@ -1,6 +1,5 @@
 //! One transaction, as statements whose every result goes into the history.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -114,45 +113,16 @@ impl Session {
         Ok(self.note_keyed(table, keys, rows))
     }
 
-    /// As an `UPDATE` does.
+    /// As an `UPDATE` does. Now and then it follows a plain read, which changes how it commits.
     pub async fn lock_to_change(
         &mut self,
         table: TableId,
         keys: &[i64],
     ) -> Result<Vec<Option<Item>>> {
-        self.lock_to_withdraw(table, keys, i64::MIN).await
-    }
-
-    /// As an `UPDATE` does that breaks a `CHECK` if an amount is below `minimum`. Every third
-    /// transaction needs the rows for sure, and so locks them.
-    pub async fn lock_to_withdraw(
-        &mut self,
-        table: TableId,
-        keys: &[i64],
-        minimum: i64,
-    ) -> Result<Vec<Option<Item>>> {
-        if self.number.is_multiple_of(3) {
-            return self.lock(table, keys).await;
-        }
-        if self.number.is_multiple_of(5) {
-            // With a plain read to check, a borrower cannot follow its lenders to the council.
+        if self.number.is_multiple_of(7) {
             self.get(CANARIES, &[self.system.unique()]).await?;
         }
-        self.transaction.next_statement().await?;
-        let suffices = |row: &Row| Item::from_row(row.clone()).amount >= minimum;
-        let succeeds_on = |versions: &[(usize, Row)]| versions.iter().all(|(_, row)| suffices(row));
-        let rows = self.transaction.borrow(&shape(table), &keys_of(keys), &succeeds_on).await?;
-        let found: Vec<_> = rows.into_iter().map(|row| row.map(Item::from_row)).collect();
-        let mut items = Vec::from_iter(BTreeSet::from_iter(found.iter().flatten().cloned()));
-        // The error quotes a row that breaks the rule, so that row has been read like any other.
-        let quoted = Vec::from_iter(items.extract_if(.., |item| item.amount < minimum));
-        let is_quoted = |key: &i64| quoted.iter().any(|item| item.key == *key);
-        let (quoted_keys, keys) = keys.iter().partition(|key| is_quoted(key));
-        if !quoted.is_empty() {
-            self.note_read(table, Selection::Keys(quoted_keys), quoted);
-        }
-        self.note(Step::Borrowed { table, keys: Selection::Keys(keys), items, minimum });
-        Ok(found)
+        self.lock(table, keys).await
     }
 
     pub async fn lock_where(

@@ -65,7 +65,7 @@ impl Faults {
         self.demand_service().await
     }
 
-    /// Lenders are slow to prepare, and then the council stops with proposals on their way to it.
+    /// Writers are slow to prepare, and then the council stops with proposals on their way to it.
     pub(super) async fn commits_held_up(&self) {
         self.slow_disk(self.some_cluster()[0], 400);
         self.work(800..=1_500).await;

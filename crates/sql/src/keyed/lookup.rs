@@ -41,15 +41,10 @@ pub struct Lookup {
 
 /// How the rows are fetched.
 #[derive(Clone, Copy)]
-pub enum Access<'a> {
+pub enum Access {
     /// At the transaction's snapshot, without a lock.
     Read,
     Lock(LockMode),
-    /// With an exclusive lock, using early lock release: a row may come from a transaction that has
-    /// not finished committing. This is only for a lookup that [depends only on
-    /// keys](Lookup::depends_only_on_keys). The function says whether the statement would succeed
-    /// on the given rows, since an error could reveal an uncommitted value.
-    Borrow(&'a (dyn Fn(Vec<Row>) -> bool + Sync)),
 }
 
 /// `a = x`, `a IN (x, y)`, `(a, b) IN ((x, y), ..)` or `a = ANY (array)`.
@@ -226,17 +221,12 @@ impl Lookup {
         Ok((exact || converts).then_some((compiled, exact)))
     }
 
-    /// Whether the rows that it finds depend only on which keys have one.
-    pub fn depends_only_on_keys(&self) -> bool {
-        self.has_whole_key && self.residual_conditions.is_empty()
-    }
-
     /// Returns each row that satisfies the condition, once, however many rows of the source match
     /// it. Returns `None` if there are too many.
     pub async fn run(
         &self,
         transaction: &mut Transaction,
-        access: Access<'_>,
+        access: Access,
         arguments: Arguments<'_>,
     ) -> Result<Option<Vec<Row>>> {
         let shape = &self.table.shape;
@@ -248,14 +238,6 @@ impl Lookup {
             let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
             let found = match access {
                 Access::Lock(_) => transaction.lock(shape, &keys).await,
-                Access::Borrow(succeeds_on) => {
-                    let joined =
-                        |(nth, row): &(usize, Row)| [&sources[origins[*nth]][..], row].concat();
-                    let test = |versions: &[(usize, Row)]| {
-                        succeeds_on(versions.iter().map(joined).collect())
-                    };
-                    transaction.borrow(shape, &keys, &test).await
-                }
                 Access::Read => transaction.get(shape, &keys).await,
             };
             let Some(found) = unless_too_large(found)? else { return Ok(None) };

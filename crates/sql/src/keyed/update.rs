@@ -64,16 +64,7 @@ impl Update {
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
     ) -> Result<Option<KeyedResult>> {
-        let succeeds_on = |mut rows: Vec<Row>| {
-            let assignments = self.assignments.as_ref();
-            assignments.is_some_and(|(assignments, constraints)| {
-                assignments.assign(constraints, &mut rows, arguments).is_ok()
-            })
-        };
-        let access = match self.reveals_only_a_count() {
-            true => Access::Borrow(&succeeds_on),
-            false => Access::Lock(LockMode::Exclusive),
-        };
+        let access = Access::Lock(LockMode::Exclusive);
         let Some(mut rows) = self.lookup.run(transaction, access, arguments).await? else {
             return Ok(None);
         };
@@ -97,21 +88,6 @@ impl Update {
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
         Ok(Some(KeyedResult { count: rows.len() as u64, rows: shown.transpose()?, changed_rows }))
     }
-
-    /// Whether the client learns nothing but the number of rows, which is the condition for using
-    /// early lock release. A volatile function may have side effects that reveal a value. So may a
-    /// `UNIQUE` or foreign key, because whether it is checked at all depends on the row's old
-    /// values.
-    fn reveals_only_a_count(&self) -> bool {
-        let Some((assignments, constraints)) = &self.assignments else { return false };
-        let mut expressions =
-            assignments.0.iter().map(|(_, compiled)| compiled).chain(&constraints.checks);
-        self.returning.is_none()
-            && self.lookup.depends_only_on_keys()
-            && !assignments.may_move(&self.lookup.table.shape)
-            && !assignments.may_break_cross_row_constraints(&self.lookup.table)
-            && !expressions.any(CompiledExpression::is_volatile)
-    }
 }
 
 impl Assignments {
@@ -133,17 +109,6 @@ impl Assignments {
 
     fn may_move(&self, shape: &TableShape) -> bool {
         self.0.iter().any(|(position, _)| shape.key.contains(position))
-    }
-
-    /// Whether it sets a column of a unique index or a foreign key. A column that other tables
-    /// refer to is in a unique index, or else in the primary key.
-    fn may_break_cross_row_constraints(&self, table: &Table) -> bool {
-        let definition = &table.definition;
-        let unique =
-            definition.indexes.iter().filter(|index| index.is_unique()).map(|index| &index.columns);
-        let mut linked =
-            unique.chain(definition.foreign_keys.iter().map(|key| &key.columns)).flatten();
-        linked.any(|id| self.0.iter().any(|(position, _)| definition.columns[*position].id == *id))
     }
 
     /// Computes the new values in place, checks `NOT NULL` and `CHECK`, and gives the table's new

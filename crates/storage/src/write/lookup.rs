@@ -75,12 +75,6 @@ impl Lookup {
         row.filter(|_| self.is_limited).map_or(Ok(()), |row| Ok(bytes.add(row)?))
     }
 
-    /// Treats the changes of these unresolved transactions as if they had committed. This serves
-    /// early lock release, in which a writer reads the uncommitted row of the one before it.
-    pub fn build_on(&mut self, writers: &[TransactionId]) {
-        self.search.built_on = writers.to_vec();
-    }
-
     /// Reads from disk what the last attempt lacked. Call it without the slice's lock.
     pub fn fetch(&mut self) -> Result<()> {
         self.search.fetch()?;

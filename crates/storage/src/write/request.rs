@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, new_empty_array};
 use arrow::compute::{CastOptions, cast_with_options, concat};
 use arrow::datatypes::Decimal128Type;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{SliceId, Statement, TransactionId};
+use understudy_placement::{SliceId, Statement};
 use understudy_rows::{ColumnType, Key, Row, TableShape, Value, ValueError};
 
 use super::bounds::KeyBounds;
@@ -120,12 +120,6 @@ impl Write {
             search: Search::new(distinct, bounds),
             content: Content::Edits(keyed.collect()),
         })
-    }
-
-    /// Lets the write replace the uncommitted versions of these transactions, for early lock
-    /// release. The writer may then commit only after they all have, and at a later timestamp.
-    pub fn build_on(&mut self, writers: &[TransactionId]) {
-        self.search.built_on = writers.to_vec();
     }
 
     /// A write of whole batches. It sorts the rows and, if they are many, writes them to segments

@@ -39,8 +39,6 @@ pub(super) struct Search {
     hits: BTreeMap<FileId, Option<Arc<Hits>>>,
     /// The segments that the last attempt could not search.
     pub cold: Vec<(Arc<Store>, Arc<Part>)>,
-    /// The unresolved transactions whose changes are treated as committed.
-    pub built_on: Vec<TransactionId>,
 }
 
 /// The versions of the keys in one part. The bitmap and the latest stamp let the second step deal
@@ -71,7 +69,7 @@ pub(super) struct FoundVersions {
 
 impl Search {
     pub fn new(keys: Keys, bounds: KeyBounds) -> Search {
-        Search { keys, bounds, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
+        Search { keys, bounds, hits: BTreeMap::new(), cold: Vec::new() }
     }
 
     /// Searches using only what is in memory. Returns `None` if some segments must be fetched
@@ -104,8 +102,7 @@ impl Search {
                 None => Hits::of(self.search_run(part, &rows.run_indexes[&(table, id)])),
             };
             if let Some(hits) = hits {
-                let counts = |writer| writer == transaction || self.built_on.contains(&writer);
-                findings.examine(tablet, id, &hits, counts, snapshot);
+                findings.examine(tablet, id, &hits, transaction, snapshot);
             }
         }
         Some(findings)
@@ -200,7 +197,7 @@ impl FoundVersions {
         tablet: &Tablet,
         id: PartId,
         among: &Arc<Hits>,
-        counts: impl Fn(TransactionId) -> bool,
+        own: TransactionId,
         snapshot: Timestamp,
     ) {
         let part = &tablet.parts[&id];
@@ -208,11 +205,9 @@ impl FoundVersions {
         let key_at = |position: u32| hits[hits.partition_point(|hit| hit.position < position)].key;
 
         let mut hidden = common(positions, &part.hidden);
-        // One writer's version may have been replaced by the next writer, and the journals are not
-        // in that order. So the replaced versions are subtracted only at the end.
         let mut replaced = RoaringBitmap::new();
         for (transaction, entries) in tablet.entries_of(id) {
-            if counts(transaction) {
+            if transaction == own {
                 hidden -= &entries.total.created;
                 replaced |= positions & &entries.total.replaced;
             } else {

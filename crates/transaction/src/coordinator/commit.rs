@@ -36,7 +36,6 @@ use understudy_rows::TableId;
 
 use super::Transaction;
 use super::backdating::as_target_used;
-use super::borrowing::Lenders;
 use super::completion::Completion;
 use super::phase::Phase;
 use crate::protocol::Prepared;
@@ -46,15 +45,13 @@ fn unknown(error: impl Into<TransactionError>) -> TransactionError {
     TransactionError::OutcomeUnknown(Box::new(error.into()))
 }
 
-/// `None` if the proposal was deferred.
 fn committed_at(
     id: TransactionId,
     decision: Result<CommitDecision, CouncilError>,
-) -> Result<Option<Timestamp>> {
+) -> Result<Timestamp> {
     match decision.map_err(unknown)? {
-        CommitDecision::Committed(timestamp) => Ok(Some(timestamp)),
+        CommitDecision::Committed(timestamp) => Ok(timestamp),
         CommitDecision::Refused(error) => Err(error.into()),
-        CommitDecision::Deferred => Ok(None),
         CommitDecision::Forgotten => Err(unknown(CouncilError::Forgotten(id))),
     }
 }
@@ -85,9 +82,6 @@ impl Transaction {
     async fn commit_and_complete(mut self, client: oneshot::Sender<Result<Option<Timestamp>>>) {
         let id = self.ensure_id();
         let result = self.reach_outcome(id).await;
-        if let Err(error) = &result {
-            tracing::debug!(transaction = %id, failed_with = error.sqlstate(), "a commit fails");
-        }
         let outcome = match &result {
             Ok(Some(timestamp)) => Some(Outcome::Committed(*timestamp)),
             Err(TransactionError::OutcomeUnknown(_)) => None,
@@ -106,17 +100,12 @@ impl Transaction {
     }
 
     async fn reach_outcome(&mut self, id: TransactionId) -> Result<Option<Timestamp>> {
-        if self.buffer.first_statement().is_none() {
-            Box::pin(self.confirm_loans()).await?;
-        }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
         // If nobody else can have read what it wrote, it is serialized at its snapshot, and its
         // reads need no validation.
         let must_validate = self.wrote_shared && !self.reads.is_empty();
-        // It does not release its rows early if it sent some before the commit, since those may be
-        // many or may have no key locks.
-        let lends = !must_validate && !changes_catalog && !self.has_sent_rows();
+        let is_costly = changes_catalog || self.has_sent_rows();
         let mut edits = self.buffered_edits()?;
         for &slice in self.slices.keys() {
             edits.entry(slice).or_default();
@@ -124,15 +113,14 @@ impl Transaction {
         if !changes_catalog && !self.has_sent_rows() {
             // It only locked. What it read under those locks is right if the slices still have
             // them.
-            return self.send_edits(edits, None, BTreeMap::new()).await.map(|_| None);
+            return self.send_edits(edits, None, BTreeMap::new()).await.map(|()| None);
         }
         if self.wrote_shared || changes_catalog {
             // The council checks only what comes after the snapshot.
             self.check_catalog(self.snapshot)?;
         }
 
-        // A borrowed row is newer than any snapshot.
-        let may_backdate = must_validate && self.loans.is_empty() && self.may_backdate();
+        let may_backdate = must_validate && self.may_backdate();
         // Forward validation cannot be tried first, because a failure of it is final.
         let backdates =
             may_backdate && changes_catalog && Box::pin(self.ready_to_backdate()).await?;
@@ -148,21 +136,19 @@ impl Transaction {
         } else {
             self.coordinator.newest_timestamp()
         };
-        let answers = self.send_edits(edits, Some(Prepared { floor, lends }), read_sets).await;
-        let answers =
-            answers.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
-        let lenders = self.await_lenders(answers, !must_validate).await?;
+        let prepared = self.send_edits(edits, Some(Prepared { floor }), read_sets).await;
+        prepared.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
         if backdates {
             return Box::pin(self.backdate(id)).await.map(Some);
         } else if must_validate && !validates_forward {
             return Box::pin(self.check_and_decide(id, may_backdate)).await.map(Some);
         }
-        if !lends {
+        if is_costly {
             // An unknown outcome is costly for a bulk load or DDL, so fail early if the council is
             // down.
             self.coordinator.timestamp().await?;
         }
-        match (self.propose(id, lenders).await, self.reads.first_table()) {
+        match (self.propose(id).await, self.reads.first_table()) {
             // The council does not record why a slice asked it to abort the transaction.
             (Err(TransactionError::Council(CouncilError::Aborted(_))), Some(table))
                 if validates_forward =>
@@ -177,38 +163,19 @@ impl Transaction {
         }
     }
 
-    async fn propose(&mut self, id: TransactionId, mut lenders: Lenders) -> Result<Timestamp> {
-        loop {
-            let catalog_changes = self.catalog.changes();
-            let relies_on_catalog = self.wrote_shared || !catalog_changes.is_empty();
-            let when = When::Now {
-                snapshot: self.snapshot,
-                catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
-                catalog_changes,
-                author: self.catalog.author,
-                // An earlier copy of this proposal, still in the network, also names its lenders,
-                // and so cannot commit before they do.
-                lenders: lenders.uncommitted()?,
-                written: self.written.iter().copied().collect(),
-            };
-            let proposal = self.proposal(id, when);
-            // The registry stays locked over both steps. Readers must see the new phase before the
-            // council sees the proposal, and borrowers only once the proposal is queued ahead of
-            // theirs.
-            let decision = {
-                let mut registry = self.coordinator.registry();
-                let decision = self.coordinator.council().commit(proposal);
-                registry.set_phase(id, Phase::Proposed);
-                decision
-            };
-            if let Some(timestamp) = committed_at(id, decision.await)? {
-                return Ok(timestamp);
-            }
-            probe!("transaction: a commit is deferred");
-            if !lenders.end().await {
-                return Err(unknown(CouncilError::Unavailable { down: Vec::new() }));
-            }
-        }
+    async fn propose(&mut self, id: TransactionId) -> Result<Timestamp> {
+        let catalog_changes = self.catalog.changes();
+        let relies_on_catalog = self.wrote_shared || !catalog_changes.is_empty();
+        let when = When::Now {
+            snapshot: self.snapshot,
+            catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
+            catalog_changes,
+            author: self.catalog.author,
+            written: self.written.iter().copied().collect(),
+        };
+        // Readers must see the new phase before the council sees the proposal.
+        self.coordinator.registry().set_phase(id, Phase::Proposed);
+        self.decide(id, when).await
     }
 
     async fn check_and_decide(
@@ -245,10 +212,6 @@ impl Transaction {
 
     async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
         assert!(
-            self.loans.is_empty(),
-            "a backdated transaction has read nothing newer than its snapshot"
-        );
-        assert!(
             !self.backdating.snapshot_is_shared,
             "a backdated commit does not reuse its snapshot from another commit"
         );
@@ -267,7 +230,7 @@ impl Transaction {
     async fn decide(&mut self, id: TransactionId, when: When) -> Result<Timestamp> {
         let proposal = self.proposal(id, when);
         let decision = self.coordinator.council().commit(proposal).await;
-        Ok(committed_at(id, decision)?.expect("a proposal with a timestamp is never deferred"))
+        committed_at(id, decision)
     }
 
     fn proposal(&mut self, transaction: TransactionId, when: When) -> Proposal {

@@ -1,7 +1,7 @@
 //! Strict two-phase locking, on many slices at once.
 //!
 //! A transaction locks *keys*, or *ranges*: predicate locks on all the rows that pass a filter. It
-//! holds them until it ends, except as `borrowing` describes.
+//! holds them until it ends.
 //!
 //! A call for keys joins the queues on all its slices in one round trip, and carries a
 //! [`LockOrder`](crate::protocol::LockOrder). A slice queues it only behind calls of an earlier
@@ -23,17 +23,16 @@
 //! This prevents deadlock only between single calls. Transactions that make several calls can still
 //! deadlock, which `deadlock` detects. There are no shared key locks, and no lock escalation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use understudy_host::{Bug, probe};
+use understudy_host::probe;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
-use super::borrowing::VersionTest;
 use super::reading::KeysBySlice;
 use crate::Result;
 use crate::protocol::{
@@ -44,18 +43,6 @@ use crate::router::unexpected;
 /// Calls are numbered from 1, so releasing this one gives nothing back.
 const NO_CALL: RequestNumber = RequestNumber(0);
 
-/// What the slices answered to a call for keys. Positions are those of the call's keys.
-#[derive(Default)]
-pub(super) struct LockedRows {
-    pub rows: Vec<Option<Row>>,
-    /// The positions of the keys on slices that lent a row. Those slices must confirm the rows when
-    /// the transaction prepares.
-    borrowed: Vec<usize>,
-    /// Every version that an uncommitted row may turn out to have, each paired with the position of
-    /// its key.
-    possible_versions: Vec<(usize, Row)>,
-}
-
 impl Transaction {
     /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows
     /// under all of this transaction's changes so far. Keys may repeat. Pass all of a statement's
@@ -65,16 +52,6 @@ impl Transaction {
         table: &Arc<TableShape>,
         keys: &[Key],
     ) -> Result<Vec<Option<Row>>> {
-        self.lock_or_borrow(table, keys, None).await
-    }
-
-    /// Borrows rows only if there is a `succeeds_on`, and it accepts all their possible versions.
-    pub(super) async fn lock_or_borrow(
-        &mut self,
-        table: &Arc<TableShape>,
-        keys: &[Key],
-        succeeds_on: Option<&VersionTest<'_>>,
-    ) -> Result<Vec<Option<Row>>> {
         self.require_snapshot()?;
         if keys.is_empty() {
             return Ok(Vec::new());
@@ -82,19 +59,8 @@ impl Transaction {
         if self.buffer.is_full() {
             self.flush().await?;
         }
-        self.confirm_loans_of(table.id, keys).await?;
         self.declare_reads(&[table.id]).await?;
-        let mut locked = self.take_locks(table, keys, succeeds_on.is_some()).await?;
-        if !locked.possible_versions.is_empty()
-            && succeeds_on.is_some_and(|succeeds_on| !succeeds_on(&locked.possible_versions))
-        {
-            probe!("transaction: a statement's result depends on its lenders");
-            locked = Box::pin(self.take_locks(table, keys, false)).await?;
-        }
-        let LockedRows { mut rows, borrowed, .. } = locked;
-        borrowed
-            .into_iter()
-            .for_each(|at| self.loans.add(table, keys[at].clone(), rows[at].clone()));
+        let mut rows = self.take_locks(table, keys).await?;
         self.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
@@ -103,33 +69,20 @@ impl Transaction {
         &mut self,
         table: &Arc<TableShape>,
         keys: &[Key],
-        may_borrow: bool,
-    ) -> Result<LockedRows> {
+    ) -> Result<Vec<Option<Row>>> {
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
-        let mut locked = LockedRows { rows: vec![None; keys.len()], ..LockedRows::default() };
+        let mut locked = vec![None; keys.len()];
         let mut newest = None;
-        let answers = self.queue_for(table, &keys_by_slice, may_borrow).await;
+        let answers = self.queue_for(table, &keys_by_slice).await;
         if let Err(crate::TransactionError::FetchTooLarge) = answers {
             // The statement goes on, so it must not keep its place in the queues of these keys.
             self.release_open_call().await?;
         }
         for (slice, answer) in answers? {
-            let Answer::Locked { rows, changed_by, borrowed, mut earlier_versions } = answer else {
+            let Answer::Locked { rows, changed_by } = answer else {
                 return Err(unexpected(answer));
             };
-            if borrowed {
-                let positions = keys_by_slice.positions_of(slice);
-                locked.borrowed.extend(positions);
-                let uncommitted = BTreeSet::from_iter(earlier_versions.iter().map(|(nth, _)| *nth));
-                if self.coordinator.host().planted(Bug::TrustLenders) {
-                    earlier_versions.clear();
-                }
-                let latest =
-                    uncommitted.into_iter().filter_map(|nth| Some((nth, rows[nth].clone()?)));
-                let versions = earlier_versions.into_iter().chain(latest);
-                locked.possible_versions.extend(versions.map(|(nth, row)| (positions[nth], row)));
-            }
-            keys_by_slice.copy_rows(slice, rows, &mut locked.rows);
+            keys_by_slice.copy_rows(slice, rows, &mut locked);
             newest = newest.max(changed_by);
         }
         assert!(self.open_call.is_none(), "a lock call is complete before its rows are used");
@@ -150,20 +103,13 @@ impl Transaction {
         &mut self,
         table: &Arc<TableShape>,
         keys_by_slice: &KeysBySlice<'_>,
-        may_borrow: bool,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.ensure_id();
         let (mut times_out_of_order, mut met_range) = (0, false);
         loop {
             let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot);
-            let key_lock = |caller, keys| KeyLock {
-                caller,
-                lock_order,
-                snapshot,
-                table: table.clone(),
-                keys,
-                may_borrow,
-            };
+            let key_lock =
+                |caller, keys| KeyLock { caller, lock_order, snapshot, table: table.clone(), keys };
             let mut requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
                 Request::LockKeys(key_lock(caller, keys))
             });

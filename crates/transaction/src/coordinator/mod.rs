@@ -5,7 +5,6 @@
 //! except that its snapshot holds back the horizon (the oldest timestamp that can still be read).
 
 mod backdating;
-mod borrowing;
 mod buffer;
 mod catalog;
 mod commit;
@@ -32,7 +31,6 @@ use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 pub use backdating::LockPolicy;
-pub use borrowing::VersionTest;
 pub use catalog::Catalog;
 pub use registry::OpenTransaction;
 pub use transaction::{Audience, Transaction};

@@ -105,11 +105,6 @@ impl<'k> KeysBySlice<'k> {
         self.positions[&slice].iter().map(|&position| &self.keys[position])
     }
 
-    /// The positions, among all the keys, of those that [`keys_of`](Self::keys_of) gives.
-    pub fn positions_of(&self, slice: SliceId) -> &[usize] {
-        &self.positions[&slice]
-    }
-
     /// Puts one slice's rows where their keys were.
     pub fn copy_rows(&self, slice: SliceId, found: Vec<Option<Row>>, rows: &mut [Option<Row>]) {
         self.positions[&slice].iter().zip(found).for_each(|(&position, row)| rows[position] = row);
@@ -126,7 +121,6 @@ impl Transaction {
         {
             return self.lock(table, keys).await;
         }
-        self.confirm_loans_of(table.id, keys).await?;
         if let Some(rows) = self.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }

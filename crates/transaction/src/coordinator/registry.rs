@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio::time::Instant;
 use understudy_council::Client;
 use understudy_placement::{
@@ -37,8 +36,6 @@ pub struct Registry {
 pub struct ActiveTransaction {
     pub session: Option<i32>,
     phase: Phase,
-    /// Made when a borrower first asks.
-    followers: Option<watch::Sender<Phase>>,
     pub start_order: LockOrder,
     pub heavy: bool,
     /// By bulk writer, or `None` for the coordinator's own requests.
@@ -100,7 +97,6 @@ impl Registry {
         let active = ActiveTransaction {
             session,
             phase: Phase::Open,
-            followers: None,
             start_order,
             heavy: false,
             waits: BTreeMap::new(),
@@ -185,14 +181,7 @@ impl Registry {
             }
             active.phase = phase;
             active.waits.clear();
-            active.followers.iter().for_each(|followers| _ = followers.send_replace(phase));
         });
-    }
-
-    pub fn follow(&mut self, transaction: TransactionId) -> Option<watch::Receiver<Phase>> {
-        self.update(transaction, |it| {
-            it.followers.get_or_insert_with(|| watch::Sender::new(it.phase)).subscribe()
-        })
     }
 
     pub fn waiters(&self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {

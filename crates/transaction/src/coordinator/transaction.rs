@@ -15,7 +15,6 @@ use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, Transactio
 use understudy_rows::{Filter, TableId, TableShape};
 
 use super::backdating::Backdating;
-use super::borrowing::Loans;
 use super::buffer::Buffer;
 use super::reading::Reads;
 use super::{Catalog, Coordinator};
@@ -60,7 +59,6 @@ pub struct Transaction {
     /// Queries see the writes from before this.
     pub(super) statement_began: Statement,
     pub(super) buffer: Buffer,
-    pub(super) loans: Loans,
     pub(super) slices: BTreeMap<SliceId, SliceProgress>,
     /// The version of the map under which it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
@@ -119,7 +117,6 @@ impl Transaction {
             statement: Statement::default(),
             statement_began: Statement::default(),
             buffer: Buffer::default(),
-            loans: Loans::default(),
             slices: BTreeMap::new(),
             last_request: RequestNumber::default(),
             open_call: None,

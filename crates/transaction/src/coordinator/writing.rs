@@ -15,9 +15,7 @@ use super::Transaction;
 use super::buffer::Buffer;
 use super::catalog::OwnChanges;
 use super::registry::BulkStatement;
-use crate::protocol::{
-    Answer, Prepared, ReadSet, ReadView, Request, TableEdits, TableReads, WriteRequest,
-};
+use crate::protocol::{Prepared, ReadSet, ReadView, Request, TableEdits, TableReads, WriteRequest};
 use crate::{BulkGrant, Result, TransactionError};
 
 /// A place in a transaction to roll back to. It can be used many times.
@@ -180,12 +178,11 @@ impl Transaction {
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
-        Box::pin(self.confirm_loans()).await?;
         let edits = self.buffered_edits()?;
         if edits.is_empty() {
             return Ok(());
         }
-        self.send_edits(edits, None, BTreeMap::new()).await.map(drop)
+        self.send_edits(edits, None, BTreeMap::new()).await
     }
 
     /// The buffer's edits, by slice. They stay in the buffer until they are acknowledged.
@@ -203,31 +200,22 @@ impl Transaction {
         edits: BTreeMap<SliceId, Vec<TableEdits>>,
         prepare: Option<Prepared>,
         mut read_sets: BTreeMap<SliceId, Vec<TableReads>>,
-    ) -> Result<Vec<(SliceId, Answer)>> {
-        assert!(
-            prepare.is_some() || self.loans.is_empty(),
-            "writes on borrowed rows leave only with the prepare"
-        );
+    ) -> Result<()> {
         assert!(
             prepare.is_some() || read_sets.is_empty(),
             "a read set leaves only with the prepare"
         );
         self.doubtful_from = self.buffer.first_statement();
-        let mut loans = self.loans.by_slice(&self.coordinator.council().map().layout);
         let snapshot = self.snapshot;
         let parts = edits.into_iter().map(|(slice, edits)| {
-            let loans = loans.remove(&slice).unwrap_or_default();
-            (
-                slice,
-                (edits, loans, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })),
-            )
+            (slice, (edits, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })))
         });
-        let requests = self.make_requests(parts, |caller, (edits, loans, read_set)| {
-            Request::Write(WriteRequest { caller, edits, prepare, loans, read_set })
+        let requests = self.make_requests(parts, |caller, (edits, read_set)| {
+            Request::Write(WriteRequest { caller, edits, prepare, read_set })
         });
-        let answers = self.send_until_granted(requests).await?;
+        self.send_until_granted(requests).await?;
         (self.buffer, self.doubtful_from) = (Buffer::default(), None);
         self.advance_statement();
-        Ok(answers)
+        Ok(())
     }
 }

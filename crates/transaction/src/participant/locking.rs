@@ -13,7 +13,6 @@ use understudy_rows::{Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
-use super::lending::{Ahead, note_loans};
 use super::locks::{QueuePosition, covers};
 use super::slice_request::{Blocked, FEW_KEYS, SliceRequest, StepResult};
 use super::state::{END_OF_TIME, Step};
@@ -130,54 +129,26 @@ impl SliceRequest<'_> {
             // This copy was deposed, and has since been given the other's log.
             return Err(self.try_other_copy());
         }
-        let Ahead { lenders, in_the_way } =
-            state.ahead_of(transaction, request.table.id, &request.keys, request.may_borrow);
-        if let Some(&next) = in_the_way.last() {
-            let holders = request.keys.iter().filter_map(|key| {
-                let ahead = state.locks.ahead_of(transaction, request.table.id, key);
-                // A lender is about to finish, so it is the first of the others that may be in a
-                // deadlock.
-                ahead
-                    .filter(|other| {
-                        !request.may_borrow || !state.transactions.lends(*other, transaction)
-                    })
-                    .last()
-            });
+        let ahead = |key| state.locks.ahead_of(transaction, request.table.id, key);
+        if let Some(next) = request.keys.iter().rev().find_map(|key| ahead(key).next()) {
+            let holders = request.keys.iter().filter_map(|key| ahead(key).last());
             let blockers = holders.chain([next]).map(Blocker::holder).collect();
             return Ok(StepResult::Blocked(Blocked::behind(&mut state, next, blockers)));
         }
         let since = request.snapshot.max(state.rows.horizon());
-        lookup.build_on(&lenders);
         let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else {
             return Ok(StepResult::Cold);
         };
         // A transaction that was ahead in the queue may have written the row in bulk, and released
         // only its key lock.
-        let mut writers: Vec<_> = found.iter().filter_map(|current| current.pending).collect();
-        let (borrowed, mut earlier_versions) = (!lenders.is_empty(), Vec::new());
-        if borrowed {
-            let Attempt::Ready(versions) = self.versions_under(&state, request, lookup)? else {
-                return Ok(StepResult::Cold);
-            };
-            for (position, version) in versions {
-                // The client is told how many rows were found, so that must not hang on the
-                // lenders.
-                if version.is_some() != found[position].row.is_some() {
-                    writers.extend(&lenders);
-                }
-                earlier_versions.extend(version.map(|row| (position, row)));
-            }
-        }
-        if let Some(blocked) =
-            Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect())
-        {
+        let writers = found.iter().filter_map(|current| current.pending);
+        if let Some(blocked) = Blocked::by(&mut state, writers.map(Blocker::holder).collect()) {
             return Ok(StepResult::Blocked(blocked));
         }
-        note_loans(&lenders, transaction);
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
         let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
         let rows = found.into_iter().map(|current| current.row).collect();
-        Ok(StepResult::Done(Answer::Locked { rows, changed_by, borrowed, earlier_versions }))
+        Ok(StepResult::Done(Answer::Locked { rows, changed_by }))
     }
 
     pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {

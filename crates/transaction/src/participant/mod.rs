@@ -6,7 +6,6 @@
 
 mod budget;
 mod bulk;
-mod lending;
 mod locking;
 mod locks;
 mod orphans;
@@ -262,7 +261,6 @@ impl Participant {
                     .await
             }
             Request::Undo { caller, from, next } => slice_request.undo(caller, from, next).await,
-            Request::AwaitLenders(caller) => Box::pin(slice_request.await_lenders(&caller)).await,
             Request::Resolve { transaction, outcome, watermark } => {
                 slice_request.resolve(transaction, outcome, watermark).await.map(|()| Answer::Done)
             }

@@ -4,21 +4,14 @@
 //! means abort only to a copy that is known to be the acting primary, and that still has the
 //! transaction prepared.
 
-use std::time::Duration;
-
-use tokio::time::Instant;
 use understudy_fallback::{Primary, Ticket};
 use understudy_host::probe;
 use understudy_placement::{Outcome, Timestamp, TransactionId, Watermark};
 
 use super::SliceState;
-use super::lending::behind_lenders;
 use super::slice_request::SliceRequest;
 use super::state::Step;
 use crate::{Result, TransactionError};
-
-/// A borrower and its lenders often commit together, and their outcomes then arrive in any order.
-const LENDERS_FOLLOW_WITHIN: Duration = Duration::from_millis(100);
 
 impl SliceRequest<'_> {
     /// Aborts a transaction that is not prepared here, which is enough to keep it from committing
@@ -60,18 +53,7 @@ impl SliceRequest<'_> {
         outcome: Outcome,
         watermark: Watermark,
     ) -> Result<()> {
-        let until = Instant::now() + LENDERS_FOLLOW_WITHIN;
-        let ticket = loop {
-            let blocked = {
-                let mut state = self.primary()?;
-                let must_wait = outcome != Outcome::Aborted && Instant::now() < until;
-                match must_wait.then(|| behind_lenders(&mut state, transaction)).flatten() {
-                    Some(blocked) => blocked,
-                    None => break self.log_outcome(&mut state, transaction, outcome, watermark)?,
-                }
-            };
-            blocked.wait(until).await;
-        };
+        let ticket = self.log_outcome(&mut self.primary()?, transaction, outcome, watermark)?;
         self.replicated(self.copy.committed_eventually(ticket)).await
     }
 
@@ -100,12 +82,6 @@ impl SliceRequest<'_> {
         }
         if outcome == Outcome::Aborted && state.rows.undo_bytes_of(transaction) > 0 {
             probe!("transaction: rows are undone");
-        }
-        if outcome != Outcome::Aborted && !state.transactions.lenders_of(transaction).is_empty() {
-            // A failover lost the entry that resolved the lenders, which must be logged first. It
-            // is being sent again.
-            probe!("transaction: a borrower's outcome comes before its lender's");
-            return Err(self.try_other_copy());
         }
         if outcome == Outcome::Aborted && self.skips_this_undo() {
             let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);

@@ -66,7 +66,6 @@ pub(super) enum Step {
         changes: Vec<Change>,
         without_key_locks: Vec<TableId>,
         prepare: Option<Prepared>,
-        lenders: Vec<TransactionId>,
         read_set: Option<ReadSet>,
     },
     Bulk {
@@ -117,7 +116,7 @@ impl SliceState {
         self.transactions.remembered()
     }
 
-    /// Fires when the transaction gives up or lends anything, or this copy changes its role.
+    /// Fires when the transaction gives up anything, or this copy changes its role.
     pub(super) fn watch(&mut self, transaction: TransactionId) -> watch::Receiver<()> {
         self.awaited.entry(transaction).or_default().subscribe()
     }
@@ -150,7 +149,7 @@ impl SliceState {
                 self.transactions.record(transaction).last_request = number;
                 self.locks.release(transaction, Some(call));
             }
-            Step::Write { number, changes, without_key_locks, prepare, lenders, read_set } => {
+            Step::Write { number, changes, without_key_locks, prepare, read_set } => {
                 self.transactions
                     .read_sets
                     .extend(read_set.map(|read_set| (transaction, read_set)));
@@ -158,7 +157,7 @@ impl SliceState {
                     .bulk_writers
                     .extend(without_key_locks.into_iter().map(|table| (table, transaction)));
                 let record = self.transactions.record(transaction);
-                (record.last_request, record.prepared, record.lenders) = (number, prepare, lenders);
+                (record.last_request, record.prepared) = (number, prepare);
                 changes.iter().for_each(|change| self.rows.apply(change));
             }
             Step::Bulk { batch, table, change, affected } => {
@@ -182,7 +181,6 @@ impl SliceState {
                 }
                 self.rows.apply(&Change::Resolve { transaction, outcome });
                 self.locks.release(transaction, None);
-                self.transactions.end_loans(transaction, outcome);
                 self.transactions.finish(transaction, &watermark);
             }
         }

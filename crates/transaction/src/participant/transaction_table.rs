@@ -9,10 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use understudy_host::probe;
-use understudy_placement::{
-    GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId, Watermark,
-};
+use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, TransactionId, Watermark};
 use understudy_rows::TableId;
 
 use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
@@ -34,8 +31,6 @@ pub struct TransactionTable {
 pub struct TransactionRecord {
     pub last_request: RequestNumber,
     pub prepared: Option<Prepared>,
-    /// The unresolved transactions on whose rows it has built.
-    pub lenders: Vec<TransactionId>,
     /// Bulk rows of earlier statements come too late: those have been undone, or are over.
     pub first_live_statement: Statement,
     /// How many rows each batch changed.
@@ -103,31 +98,6 @@ impl TransactionTable {
 
     pub fn prepared(&self, transaction: TransactionId) -> Option<Prepared> {
         self.open.get(&transaction)?.prepared
-    }
-
-    /// Only within one gateway, or its death would fail the clients of the others.
-    pub fn lends(&self, lender: TransactionId, borrower: TransactionId) -> bool {
-        (lender.gateway, lender.incarnation) == (borrower.gateway, borrower.incarnation)
-            && self.prepared(lender).is_some_and(|prepared| prepared.lends)
-            && !self.must_abort.contains_key(&lender)
-    }
-
-    pub fn lenders_of(&self, transaction: TransactionId) -> &[TransactionId] {
-        self.open.get(&transaction).map_or(&[], |record| &record.lenders)
-    }
-
-    /// Tells those who borrowed from a transaction what became of it.
-    pub fn end_loans(&mut self, lender: TransactionId, outcome: Outcome) {
-        for (&borrower, record) in &mut self.open {
-            let Some(nth) = record.lenders.iter().position(|other| *other == lender) else {
-                continue;
-            };
-            record.lenders.remove(nth);
-            if outcome == Outcome::Aborted {
-                probe!("transaction: a lender aborts");
-                self.must_abort.entry(borrower).or_insert(TransactionError::LenderAborted);
-            }
-        }
     }
 
     pub fn has_bulk_rows_of_others(&self, table: TableId, transaction: TransactionId) -> bool {

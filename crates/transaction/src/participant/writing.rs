@@ -10,16 +10,15 @@ use understudy_fallback::Ticket;
 use understudy_host::{Bug, probe};
 use understudy_placement::Statement;
 use understudy_rows::{TableId, TableShape};
-use understudy_storage::{Attempt, Edit, Lookup, StorageError, Write};
+use understudy_storage::{Attempt, Edit, StorageError, Write};
 
 use super::SliceState;
-use super::lending::note_loans;
 use super::locks::QueuePosition;
 use super::slice_request::{Blocked, FEW_KEYS, SliceRequest, StepResult};
 use super::state::Step;
 use super::validation::coarsen;
 use crate::Result;
-use crate::protocol::{Answer, Blocker, Caller, Loan, WriteRequest};
+use crate::protocol::{Answer, Blocker, Caller, WriteRequest};
 
 const BACKLOG_PAUSE: Duration = Duration::from_millis(5);
 
@@ -43,20 +42,13 @@ impl SliceRequest<'_> {
             request.edits.iter().map(|(table, edits)| Write::edits(table.clone(), edits.clone()));
         let mut writes =
             writes.collect::<Result<Vec<_>, _>>().map_err(|error| self.explain(error))?;
-        let look_up = |loan: &Loan| {
-            Lookup::new(loan.table.clone(), &Vec::from_iter(loan.rows.keys().cloned()))
-        };
-        let mut lookups: Vec<_> = request.loans.iter().map(look_up).collect();
         let (ticket, meets_read_sets) = loop {
-            match self.try_write(&request, &mut writes, &mut lookups)? {
+            match self.try_write(&request, &mut writes)? {
                 StepResult::Done(logged) => break logged,
                 StepResult::Cold => {
-                    let fetch = move || {
-                        writes.iter_mut().try_for_each(Write::fetch)?;
-                        lookups.iter_mut().try_for_each(Lookup::fetch)?;
-                        Ok((writes, lookups))
-                    };
-                    (writes, lookups) = self.read(edit_count <= FEW_KEYS, fetch).await?;
+                    let fetch =
+                        move || writes.iter_mut().try_for_each(Write::fetch).map(|()| writes);
+                    writes = self.read(edit_count <= FEW_KEYS, fetch).await?;
                 }
                 StepResult::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {
@@ -73,18 +65,7 @@ impl SliceRequest<'_> {
         {
             return Ok(waiting);
         }
-        if request.loans.is_empty() {
-            return Ok(Answer::Done);
-        }
-        let state = self.primary()?;
-        if state.transactions.is_new(self.slice, &request.caller)? {
-            // This copy was deposed, and has since been given the other's log.
-            return Err(self.try_other_copy());
-        }
-        Ok(match state.transactions.lenders_of(request.caller.transaction) {
-            [] => Answer::Done,
-            lenders => Answer::Behind(lenders.to_vec()),
-        })
+        Ok(Answer::Done)
     }
 
     /// Whether the table's flushes have caught up by `until`.
@@ -103,9 +84,8 @@ impl SliceRequest<'_> {
         &self,
         request: &WriteRequest,
         writes: &mut [Write],
-        lookups: &mut [Lookup],
     ) -> Result<StepResult<(Ticket, bool)>> {
-        let WriteRequest { caller, ref edits, prepare, ref loans, ref read_set } = *request;
+        let WriteRequest { caller, ref edits, prepare, ref read_set } = *request;
         let mut state = self.primary()?;
         if !state.transactions.is_new(self.slice, &caller)? {
             return Ok(StepResult::Done((
@@ -114,19 +94,10 @@ impl SliceRequest<'_> {
             )));
         }
         let (mut blockers, mut without_key_locks) = (Vec::new(), Vec::new());
-        let mut lenders = Vec::new();
-        for loan in loans {
-            let ahead = state.ahead_of(caller.transaction, loan.table.id, loan.rows.keys(), true);
-            blockers.extend(ahead.in_the_way.into_iter().map(Blocker::holder));
-            lenders.extend(ahead.lenders);
-        }
-        lenders.sort();
-        lenders.dedup();
         for (table, edits) in edits {
-            let loan = loans.iter().find(|loan| loan.table.id == table.id);
-            let key_locked = edits.iter().filter(|(_, edit)| {
-                has_key_lock(&state, &caller, table, edit, loan, &mut blockers)
-            });
+            let key_locked = edits
+                .iter()
+                .filter(|(_, edit)| has_key_lock(&state, &caller, table, edit, &mut blockers));
             if key_locked.count() < edits.len() {
                 without_key_locks.push(table.id);
             }
@@ -134,14 +105,8 @@ impl SliceRequest<'_> {
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
             return Ok(StepResult::Blocked(blocked));
         }
-        for loan in loans.iter().zip(lookups) {
-            if let Attempt::Cold = self.check_loan(&state, caller.transaction, &lenders, loan)? {
-                return Ok(StepResult::Cold);
-            }
-        }
         let mut changes = Vec::with_capacity(writes.len());
         for write in writes {
-            write.build_on(&lenders);
             match state.rows.plan(write, caller.transaction, None) {
                 Ok(Attempt::Ready(planned)) => changes.push(planned.change),
                 Ok(Attempt::Cold) => return Ok(StepResult::Cold),
@@ -155,19 +120,9 @@ impl SliceRequest<'_> {
                 Err(error) => return Err(self.explain(error)),
             }
         }
-        if !lenders.is_empty() {
-            probe!("transaction: a borrower prepares behind its lenders");
-        }
-        note_loans(&lenders, caller.transaction);
         let read_set = read_set.as_ref().map(coarsen);
-        let step = Step::Write {
-            number: caller.number,
-            changes,
-            without_key_locks,
-            prepare,
-            lenders,
-            read_set,
-        };
+        let step =
+            Step::Write { number: caller.number, changes, without_key_locks, prepare, read_set };
         let ticket = state.append(step.of(caller.transaction));
         Ok(StepResult::Done((ticket, !state.transactions.read_sets.is_empty())))
     }
@@ -200,7 +155,6 @@ fn has_key_lock(
     caller: &Caller,
     table: &TableShape,
     edit: &Edit,
-    loan: Option<&Loan>,
     blockers: &mut Vec<Blocker>,
 ) -> bool {
     let key = match edit {
@@ -219,7 +173,6 @@ fn has_key_lock(
     let queue_position = state.locks.queue_position(caller.transaction, table.id, key);
     match queue_position {
         QueuePosition::Holding => {}
-        QueuePosition::Waiting { .. } if loan.is_some_and(|loan| loan.rows.contains_key(key)) => {}
         // A failover lost the entries that resolved those ahead of it. They are being sent again.
         QueuePosition::Waiting { holder } => blockers.push(Blocker::holder(holder)),
         QueuePosition::Absent { holder } => blockers.extend(holder.map(Blocker::holder)),

@@ -138,16 +138,16 @@ async fn of_ddl_and_a_writer_that_read_each_others_tables_exactly_one_commits() 
     }
 }
 
-/// Holds up the commit of each of `lenders` once it has prepared row 1 of `t`, and runs `statement`
+/// Holds up the commit of each of `writers` once it has prepared row 1 of `t`, and runs `statement`
 /// behind them. Then the first `committing` of them commit, and the rest abort. Gives the
 /// statement's answer.
-async fn behind_lenders(
+async fn behind_writers(
     system: &System,
-    lenders: &[&str],
+    writers: &[&str],
     committing: usize,
     statement: &str,
 ) -> String {
-    let (obstacle, watcher, borrower) =
+    let (obstacle, watcher, follower) =
         (system.connect().await, system.connect().await, system.connect().await);
     let tables = "
         DROP TABLE IF EXISTS t, parent, gate, doomed;
@@ -162,7 +162,7 @@ async fn behind_lenders(
     rows(&obstacle, "BEGIN; SELECT * FROM gate WHERE v = -1 FOR SHARE; DROP TABLE doomed").await;
     let home = rows(&watcher, "SELECT * FROM understudy.locate('t', 1)").await;
     let (mut commits, mut gate_keys) = (Vec::new(), 1..=20);
-    for (nth, change) in lenders.iter().enumerate() {
+    for (nth, change) in writers.iter().enumerate() {
         let elsewhere = loop {
             let key = gate_keys.next().expect("the rows are spread over several slices");
             if rows(&watcher, &format!("SELECT * FROM understudy.locate('gate', {key})")).await
@@ -173,20 +173,20 @@ async fn behind_lenders(
         };
         // The council will refuse a commit that relies on the dropped table.
         let reliance = if nth < committing { "" } else { "EXPLAIN SELECT k FROM doomed;" };
-        let lender = system.connect().await;
+        let writer = system.connect().await;
         rows(
-            &lender,
+            &writer,
             &format!("BEGIN; {reliance} {change}; UPDATE gate SET v = -1 WHERE k = {elsewhere}"),
         )
         .await;
-        commits.push(tokio::spawn(async move { lender.batch_execute("COMMIT").await.is_ok() }));
+        commits.push(tokio::spawn(async move { writer.batch_execute("COMMIT").await.is_ok() }));
         until(&watcher, BLOCKED_SESSIONS, &[&commits.len().to_string()]).await;
     }
 
     // After its first statement, a transaction is no longer restarted to hide a 40001.
-    rows(&borrower, "BEGIN; SELECT 1").await;
+    rows(&follower, "BEGIN; SELECT 1").await;
     let (mut answering, one_more) =
-        (pin!(answer(&borrower, statement)), (commits.len() + 1).to_string());
+        (pin!(answer(&follower, statement)), (commits.len() + 1).to_string());
     let all_blocked = [&*one_more];
     let early = tokio::select! {
         early = &mut answering => Some(early),
@@ -206,7 +206,7 @@ async fn behind_lenders(
 async fn no_answer_depends_on_a_value_that_is_then_aborted() {
     let system = System::start(&["--workers", "4"]);
     let deposit = "UPDATE t SET balance = 1000, optional = 1 WHERE k = 1";
-    for (lender, statement, expected) in [
+    for (writer, statement, expected) in [
         (deposit, "UPDATE t SET balance = balance - 900 WHERE k = 1", "23514"),
         (deposit, "UPDATE t SET required = optional WHERE k = 1", "23502"),
         (deposit, "UPDATE t SET required = 1 / balance WHERE k = 1", "22012"),
@@ -234,23 +234,23 @@ async fn no_answer_depends_on_a_value_that_is_then_aborted() {
         ),
         ("DELETE FROM t WHERE k = 1", "UPDATE t SET balance = 1 WHERE k = 1", "1 rows"),
     ] {
-        assert_eq!(behind_lenders(&system, &[lender], 0, statement).await, expected, "{statement}");
+        assert_eq!(behind_writers(&system, &[writer], 0, statement).await, expected, "{statement}");
     }
 
     // The committed value and the newest would both allow it, but the one between them does not.
-    let lenders = ["UPDATE t SET balance = 5 WHERE k = 1", "UPDATE t SET balance = 0 WHERE k = 1"];
+    let writers = ["UPDATE t SET balance = 5 WHERE k = 1", "UPDATE t SET balance = 0 WHERE k = 1"];
     assert_eq!(
-        behind_lenders(&system, &lenders, 1, "UPDATE t SET balance = -balance WHERE k = 1").await,
+        behind_writers(&system, &writers, 1, "UPDATE t SET balance = -balance WHERE k = 1").await,
         "23514"
     );
 }
 
 #[tokio::test]
-async fn an_update_waits_for_its_lenders_only_if_they_decide_its_answer() {
+async fn an_addition_waits_for_others_only_if_they_decide_its_answer() {
     let system = System::start(&["--workers", "4"]);
     let deposits = ["UPDATE t SET balance = balance + 500 WHERE k = 1"; 2];
     let update = async |change| {
-        behind_lenders(
+        behind_writers(
             &system,
             &deposits,
             2,
@@ -258,6 +258,6 @@ async fn an_update_waits_for_its_lenders_only_if_they_decide_its_answer() {
         )
         .await
     };
-    assert_eq!(update("+ 1").await, "1 rows at once");
+    assert_eq!(update("+ 1").await, "1 rows");
     assert_eq!(update("- 900").await, "1 rows");
 }

@@ -14,7 +14,6 @@ mod fair_shares;
 mod faults;
 mod fills;
 mod isolation;
-mod lending;
 mod logins;
 mod memory;
 mod operating;

@@ -5,7 +5,6 @@ mod bulk;
 mod catalog;
 mod failures;
 mod isolation;
-mod lending;
 mod limits;
 mod locking;
 mod regressions;

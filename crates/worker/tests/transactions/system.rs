@@ -288,7 +288,7 @@ impl Statements for Transaction {
     async fn add(&mut self, amounts: &[(i64, i64)]) -> Result<()> {
         self.next_statement().await?;
         let keys = Vec::from_iter(amounts.iter().map(|(id, _)| key(*id)));
-        let rows = self.borrow(&accounts(), &keys, &|_| true).await?;
+        let rows = self.lock(&accounts(), &keys).await?;
         for ((id, amount), row) in amounts.iter().zip(rows) {
             self.put(&accounts(), account(*id, row.as_ref().map_or(0, balance) + amount));
         }
