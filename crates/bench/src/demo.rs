@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::connection::Server;
 use crate::error::BenchError;
 use crate::feed::Stream;
-use crate::grocery::schema::Table;
+use crate::grocery::schema::{Layout, Table};
 use crate::grocery::sums::DataSet;
 use crate::grocery::{Grocery, Size};
 use crate::load::{Loading, load};
@@ -62,7 +62,7 @@ impl Demo {
                 tables: &Table::DAY,
                 streams: 2,
                 reuse: false,
-                stock_by_store: false,
+                layout: Layout::default(),
                 quiet: false,
             },
         )

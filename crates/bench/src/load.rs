@@ -22,7 +22,7 @@ use crate::connection::{Connection, Server};
 use crate::error::{BenchError, Failure};
 use crate::feed::{FIRST_RECEIPT, Stream};
 use crate::grocery::calendar::{DAYS, Day, PROVISIONAL, TODAY, date};
-use crate::grocery::schema::{MARKER, Table};
+use crate::grocery::schema::{Layout, MARKER, Table};
 use crate::grocery::sums::DataSet;
 use crate::grocery::{CATEGORIES, REGIONS, region};
 use crate::parallel;
@@ -38,7 +38,7 @@ pub struct Loading {
     pub streams: usize,
     /// Keep `sale_line` if, less an earlier run's feed, it is exactly this data set's.
     pub reuse: bool,
-    pub stock_by_store: bool,
+    pub layout: Layout,
     pub quiet: bool,
 }
 
@@ -76,7 +76,7 @@ pub async fn load(
     }
     let tables: Vec<Table> = loading.tables.iter().copied().filter(is_replaced).collect();
     for table in &tables {
-        connection.set_up(&table.create(server.engine, loading.stock_by_store)).await?;
+        connection.set_up(&table.create(server.engine, loading.layout)).await?;
     }
 
     let bar = if loading.quiet { ProgressBar::hidden() } else { ProgressBar::no_length() };

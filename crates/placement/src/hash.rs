@@ -6,7 +6,7 @@
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Date32Type, Int32Type, Int64Type};
 use serde::{Deserialize, Serialize};
-use understudy_rows::{TableShape, Value, ValueError, value_at};
+use understudy_rows::{Value, ValueError, value_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 const BUCKET_BITS: u32 = 20;
@@ -21,19 +21,12 @@ const NULL_WORD: u64 = u64::MAX / 3;
 pub struct Bucket(pub u32);
 
 /// The bucket for these values of the distribution columns.
-pub fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> Bucket {
+pub(crate) fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> Bucket {
     finish(values.into_iter().fold(0, |state, value| absorb(state, word_of(value))))
 }
 
-/// The bucket of the row with this primary key.
-pub fn bucket_of_key(shape: &TableShape, key: &[Value]) -> Bucket {
-    bucket_of(shape.distribution.iter().map(|&position| {
-        shape.key_value(key, position).expect("distribution columns are part of the key")
-    }))
-}
-
 /// The bucket of each row, given its distribution columns as arrays.
-pub fn buckets_of(columns: &[ArrayRef]) -> Result<Vec<Bucket>, ValueError> {
+pub(crate) fn buckets_of(columns: &[ArrayRef]) -> Result<Vec<Bucket>, ValueError> {
     let mut states = vec![0; columns.first().map_or(0, |column| column.len())];
     for column in columns {
         match column.data_type() {

@@ -6,16 +6,11 @@
 //! pairs of workers whose simultaneous failure makes rows unavailable.
 
 use serde::{Deserialize, Serialize};
-use understudy_rows::{Filter, TableShape, Value};
 
-use crate::{BUCKETS, Bucket, ClusterId, SliceId, WorkerId, bucket_of, bucket_of_key};
+use crate::{BUCKETS, Bucket, ClusterId, SliceId, WorkerId};
 
 /// The most workers that a cluster may have. Its slices grow with the square of this number.
 pub const MAX_CLUSTER_SIZE: usize = 16;
-
-/// Past this many combinations of distribution values, hashing each costs more than visiting every
-/// slice.
-const MAX_PRUNING_COMBINATIONS: usize = 10_000;
 
 /// A range of buckets, and the two workers that hold a copy of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +48,7 @@ pub struct Layout {
     clusters: Vec<Vec<WorkerId>>,
     cluster_by_worker: Vec<ClusterId>,
     slices: Vec<Slice>,
+    first_slice_by_cluster: Vec<SliceId>,
 }
 
 /// Divides consecutive workers into clusters whose sizes are as nearly equal as they can be. None
@@ -122,23 +118,16 @@ impl Layout {
         SliceId(self.slices.partition_point(|slice| slice.first_bucket <= bucket) as u32 - 1)
     }
 
-    /// The slice that holds the row with this primary key.
-    pub fn slice_for_key(&self, shape: &TableShape, key: &[Value]) -> SliceId {
-        self.slice_for(bucket_of_key(shape, key))
-    }
-
-    /// Partition pruning: the slices that can hold a row that passes `filter`, in order.
-    pub fn slices_for_filter(&self, shape: &TableShape, filter: &Filter) -> Vec<SliceId> {
-        let Some(combinations) =
-            filter.combinations(shape, &shape.distribution, MAX_PRUNING_COMBINATIONS)
-        else {
-            return self.slices.iter().map(|slice| slice.id).collect();
-        };
-        let mut slices: Vec<_> =
-            combinations.iter().map(|values| self.slice_for(bucket_of(values))).collect();
-        slices.sort();
-        slices.dedup();
-        slices
+    /// The slice whose primary and fallback are at these places in the cluster's list of members.
+    pub(crate) fn slice_between(
+        &self,
+        cluster: ClusterId,
+        primary: usize,
+        fallback: usize,
+    ) -> SliceId {
+        let nth = primary * (self.members(cluster).len() - 1) + fallback
+            - usize::from(fallback > primary);
+        SliceId(self.first_slice_by_cluster[cluster.0 as usize].0 + nth as u32)
     }
 }
 
@@ -151,12 +140,13 @@ impl TryFrom<Vec<Vec<WorkerId>>> for Layout {
             return Err(LayoutError::TooFewWorkers);
         }
         let mut cluster_by_worker = vec![None; workers];
-        let mut slices = Vec::new();
+        let (mut slices, mut first_slice_by_cluster) = (Vec::new(), Vec::new());
         let mut placed = 0;
         for (cluster, members) in (0..).map(ClusterId).zip(&clusters) {
             if !(2..=MAX_CLUSTER_SIZE).contains(&members.len()) {
                 return Err(LayoutError::ClusterSize(members.len()));
             }
+            first_slice_by_cluster.push(SliceId(slices.len() as u32));
             let peers = members.len() as u64 - 1;
             for &primary in members {
                 *cluster_by_worker.get_mut(primary.0 as usize).ok_or(LayoutError::Numbering)? =
@@ -182,7 +172,7 @@ impl TryFrom<Vec<Vec<WorkerId>>> for Layout {
         }
         let cluster_by_worker =
             cluster_by_worker.into_iter().collect::<Option<_>>().ok_or(LayoutError::Numbering)?;
-        Ok(Layout { clusters, cluster_by_worker, slices })
+        Ok(Layout { clusters, cluster_by_worker, slices, first_slice_by_cluster })
     }
 }
 
@@ -194,7 +184,10 @@ impl From<Layout> for Vec<Vec<WorkerId>> {
 
 #[cfg(test)]
 mod tests {
+    use understudy_rows::Value;
+
     use super::*;
+    use crate::hash::bucket_of;
 
     fn sizes(workers: usize, size: usize) -> Vec<usize> {
         even_clusters(workers, size).unwrap().iter().map(Vec::len).collect()

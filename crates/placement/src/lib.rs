@@ -3,7 +3,7 @@
 //! A row's distribution columns hash to a [`Bucket`]. The [`Layout`] assigns each range of buckets
 //! to a *slice*, which is the unit of replication. A slice has two copies: one on its primary
 //! worker, and one on its fallback worker, which is in the same cluster. The layout does not change
-//! when workers fail.
+//! when workers fail. A table's [`Hashing`] may instead keep related rows on a few slices.
 //!
 //! The [`Map`] adds what does change: for each slice, the [`Roles`] say which copies are current
 //! and which of them is acting as primary.
@@ -15,10 +15,12 @@ mod hash;
 mod ids;
 mod layout;
 mod map;
+mod partitioning;
 mod watermark;
 
-pub use hash::{BUCKETS, Bucket, bucket_of, bucket_of_key, buckets_of, hash_alike};
+pub use hash::{BUCKETS, Bucket, hash_alike};
 pub use ids::*;
 pub use layout::{Layout, LayoutError, MAX_CLUSTER_SIZE, Slice, even_clusters};
 pub use map::{Map, Member, Position, Roles, Witness};
+pub use partitioning::Hashing;
 pub use watermark::Watermark;

@@ -15,5 +15,5 @@ mod value;
 pub use arrays::{ValueError, array_of, batch_of, rows_of, value_at};
 pub use fetch_limit::{FetchTooLarge, FetchedBytes, MAX_FETCHED_BYTES};
 pub use filter::{Condition, Filter, Test};
-pub use shape::{Column, ColumnId, ColumnType, TableId, TableShape};
+pub use shape::{Column, ColumnId, ColumnType, Spread, TableId, TableShape};
 pub use value::{Float, Interval, Key, Row, Value};

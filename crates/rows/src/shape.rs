@@ -107,6 +107,16 @@ pub struct Column {
     pub missing: Value,
 }
 
+/// Two-level hashing: the rows that agree on the first few distribution columns lie on a few
+/// workers, and the other distribution columns divide them among those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Spread {
+    /// How many distribution columns choose the workers. With none, the whole table lies on them.
+    pub leading: usize,
+    /// How many workers they choose, if the system has that many.
+    pub workers: u32,
+}
+
 /// A table's columns and physical arrangement. The three lists hold positions in `columns`, and
 /// name the same columns for as long as the table keeps its id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,6 +130,8 @@ pub struct TableShape {
     /// is enough to find its slice. A hidden key has the distribution columns added to it, and
     /// those are the only key columns that may be null.
     pub distribution: Vec<usize>,
+    /// Without one, the distribution columns scatter the rows over all the workers.
+    pub spread: Option<Spread>,
     /// The columns by which a segment's rows are sorted. Ties are broken by the key.
     pub order: Vec<usize>,
 }
@@ -135,6 +147,11 @@ impl TableShape {
             Some("a table's key or order names a column that it lacks")
         } else if !self.distribution.iter().all(|position| self.key.contains(position)) {
             Some("a table is distributed by a column outside its key")
+        } else if self
+            .spread
+            .is_some_and(|it| it.workers == 0 || it.leading >= self.distribution.len())
+        {
+            Some("a table is spread over no workers, or by no columns")
         } else {
             None
         }

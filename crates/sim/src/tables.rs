@@ -71,7 +71,14 @@ pub fn shape(id: TableId) -> Arc<TableShape> {
     let types = [ColumnType::Int64, ColumnType::Int64, ColumnType::Int64, ColumnType::Text];
     let column = |(id, column_type)| Column { id: ColumnId(id), column_type, missing: Value::Null };
     let columns = (0..).zip(types).map(column).collect();
-    Arc::new(TableShape { id, columns, key: vec![0], distribution: vec![0], order: vec![1] })
+    Arc::new(TableShape {
+        id,
+        columns,
+        key: vec![0],
+        distribution: vec![0],
+        spread: None,
+        order: vec![1],
+    })
 }
 
 /// What a read asks for. The model judges it with [`selects`](Self::selects), which shares no code

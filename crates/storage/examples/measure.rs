@@ -44,6 +44,7 @@ fn main() {
         columns,
         key: vec![0, 1],
         distribution: vec![0],
+        spread: None,
         order: vec![2, 4],
     });
     let columns = support::columns(&[Int32, Int32, Int32, Moment]);
@@ -52,6 +53,7 @@ fn main() {
         columns,
         key: vec![0, 1],
         distribution: vec![0, 1],
+        spread: None,
         order: vec![0, 1],
     });
 

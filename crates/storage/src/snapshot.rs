@@ -116,7 +116,14 @@ mod tests {
         let column =
             |id| Column { id: ColumnId(id), column_type: ColumnType::Int32, missing: Value::Null };
         let (id, columns) = (TableId(1), vec![column(0), column(1)]);
-        let shape = TableShape { id, columns, key: vec![0], distribution: vec![0], order: vec![1] };
+        let shape = TableShape {
+            id,
+            columns,
+            key: vec![0],
+            distribution: vec![0],
+            spread: None,
+            order: vec![1],
+        };
         let mut tablet = Tablet { next_part: PartId(1), ..Tablet::new(Arc::new(shape)) };
         tablet.parts.add(PartId(0), Arc::new(Part::new(Body::Recent(Default::default()))));
         spoil(&mut tablet);

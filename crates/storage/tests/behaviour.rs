@@ -50,6 +50,7 @@ impl Sales {
             columns,
             key: vec![0],
             distribution: vec![0],
+            spread: None,
             order: vec![1],
         });
         let rows = SliceRows::new(store.clone(), SLICE);

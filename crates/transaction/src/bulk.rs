@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 use understudy_council::Client;
 use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{
-    MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId, buckets_of,
+    Hashing, MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId,
 };
 use understudy_rows::TableShape;
 use understudy_storage::BulkAction;
@@ -164,7 +164,8 @@ impl BulkWriter {
         let index =
             ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
         let gathered = &mut self.gathering.actions[index];
-        let (buckets, number) = (buckets_of(&distribution)?, gathered.batches.len() as u32);
+        let buckets = layout.buckets_of(Hashing::of(table), &distribution)?;
+        let number = gathered.batches.len() as u32;
         let ends = [buckets.iter().min(), buckets.iter().max()]
             .map(|end| end.map(|end| layout.slice_for(*end)));
         match ends {

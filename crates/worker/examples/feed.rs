@@ -42,6 +42,7 @@ fn table(id: u64, distributed_by: usize) -> Arc<TableShape> {
         columns,
         key: vec![0, 1],
         distribution,
+        spread: None,
         order: vec![0, 1],
     })
 }

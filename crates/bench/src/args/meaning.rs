@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use super::{FeedShape, NightOptions, Options, ProfileName, Workload};
 use crate::error::BenchError;
 use crate::feed::Stream;
-use crate::grocery::schema::Table;
+use crate::grocery::schema::{Layout, Table};
 use crate::grocery::{REGIONS, Size};
 use crate::load::Loading;
 use crate::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
@@ -191,7 +191,10 @@ impl Options {
             tables,
             streams: self.loaders() as usize,
             reuse: self.data.reuse,
-            stock_by_store: self.data.stock_by_store,
+            layout: Layout {
+                stock_by_store: self.data.stock_by_store,
+                workers_per_store: self.data.workers_per_store,
+            },
             quiet: self.output.quiet,
         }
     }

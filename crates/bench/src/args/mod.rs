@@ -122,6 +122,11 @@ struct DataOptions {
     /// Keep each store's stock on one slice. This is not the standard schema.
     #[arg(long, conflicts_with = "postgres")]
     stock_by_store: bool,
+    /// Keep each store's sales and stock on this many workers, and the lists of stores and products
+    /// on a few. This is not the standard schema, but 4 is what we recommend.
+    #[arg(long, value_name = "N", conflicts_with = "postgres")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    workers_per_store: Option<u32>,
 }
 
 #[derive(Debug, clap::Args)]

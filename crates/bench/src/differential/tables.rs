@@ -121,6 +121,12 @@ impl Generator {
                 " DISTRIBUTED BY (store)",
                 " DISTRIBUTED BY (id)",
                 " DISTRIBUTED BY (store, id)",
+                // These have the same columns as the last, and must not be taken for co-located.
+                " DISTRIBUTED BY (store, id) OVER 2 WORKERS PER (store)",
+                " DISTRIBUTED BY (store, id) OVER 5 WORKERS PER (store)",
+                " DISTRIBUTED BY (store, id) OVER 2 WORKERS",
+                " DISTRIBUTED OVER 2 WORKERS PER (store)",
+                " DISTRIBUTED OVER 1 WORKER",
             ]);
             let order = self.pick(&["", "", " ORDER BY (sold_on)", " ORDER BY (n, price)"]);
             statements.push([format!("{create}{distribution}{order}"), create]);

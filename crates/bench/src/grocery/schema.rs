@@ -8,6 +8,13 @@ use crate::engine::Engine;
 /// An empty table whose presence says that the others are the bench's to drop.
 pub const MARKER: &str = "grocery_bench";
 
+/// How Understudy is told to distribute the tables. The default is the standard schema.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Layout {
+    pub stock_by_store: bool,
+    pub workers_per_store: Option<u32>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
     Store,
@@ -68,15 +75,22 @@ impl Table {
         }
     }
 
-    pub fn create(self, engine: Engine, stock_by_store: bool) -> String {
+    pub fn create(self, engine: Engine, layout: Layout) -> String {
+        let per_store = (layout.workers_per_store)
+            .map_or(String::new(), |count| format!(" OVER {count} WORKERS PER (store_id)"));
         let layout = match (engine, self) {
-            (Engine::Understudy, Self::SaleLine) => {
-                " DISTRIBUTED BY (store_id, receipt_id) ORDER BY (sold_on, store_id)"
-            }
-            (Engine::Understudy, Self::Stock | Self::Delivery) if stock_by_store => {
+            (Engine::Understudy, Self::SaleLine) => &format!(
+                " DISTRIBUTED BY (store_id, receipt_id){per_store} ORDER BY (sold_on, store_id)"
+            ),
+            (Engine::Understudy, Self::Stock | Self::Delivery) if layout.stock_by_store => {
                 " DISTRIBUTED BY (store_id)"
             }
-            (Engine::Understudy, Self::Stock | Self::Delivery) => " DISTRIBUTED BY (store_id, sku)",
+            (Engine::Understudy, Self::Stock | Self::Delivery) => {
+                &format!(" DISTRIBUTED BY (store_id, sku){per_store}")
+            }
+            (Engine::Understudy, Self::Store | Self::Product) if !per_store.is_empty() => {
+                " DISTRIBUTED OVER 4 WORKERS"
+            }
             // Room for a second version of every row on its own page, so that no update touches the
             // index.
             (Engine::Postgres, Self::Stock) => " WITH (fillfactor = 50)",

@@ -4,6 +4,7 @@
 //! Rows are spread by a hash, so a few workers speak for any number. A query waits for a sample
 //! only if there is no recent one, never waits long, and never fails for want of one.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +14,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use understudy_placement::{Layout, SliceId};
-use understudy_rows::{TableId, TableShape};
+use understudy_placement::{Hashing, Layout, SliceId};
+use understudy_rows::{Filter, TableId, TableShape};
 use understudy_transaction::ReadView;
 
-use crate::dispatch::RetryState;
+use crate::dispatch::{Assignment, RetryState};
 use crate::node::Node;
 use crate::planner::{TableSize, extrapolate};
 use crate::transport::{Reply, Request};
@@ -25,8 +26,9 @@ use crate::transport::{Reply, Request};
 const REFRESH_AFTER: Duration = Duration::from_secs(2);
 const EXPIRES_AFTER: Duration = Duration::from_secs(20);
 const SAMPLE_WAIT: Duration = Duration::from_millis(250);
-const COLUMNS_WAIT: Duration = Duration::from_secs(1);
+const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 const WORKERS_COUNTED: usize = 16;
+const CLUSTERS_COUNTED: usize = 64;
 const WORKERS_SAMPLED: usize = 2;
 const TABLES_KEPT: usize = 4096;
 
@@ -80,44 +82,62 @@ impl Sizes {
     }
 }
 
+/// Counts the rows on some workers, and then samples the columns on those that have most.
 async fn measure(
     node: Arc<Node>,
     table: Arc<TableShape>,
     view: ReadView,
 ) -> Option<Arc<TableSize>> {
-    let map = node.council.map();
-    let slices = map.layout.slices();
-    let assignments = RetryState::default().assign(&node, &map, counted_slices(&map.layout));
-    let asked = assignments.into_iter().enumerate().map(|(nth, (worker, slices))| {
-        let request = Request::Sample {
-            table: table.clone(),
-            view: view.clone(),
-            slices,
-            with_columns: nth < WORKERS_SAMPLED,
+    let (map, began) = (node.council.map(), Instant::now());
+    let ask = async |assignments: Vec<Assignment>, with_columns| {
+        let call = |assignment: Assignment| {
+            let (table, view, slices) = (table.clone(), view.clone(), assignment.1.clone());
+            let request = Request::Sample { table, view, slices, with_columns };
+            node.peers.call(assignment.0, &request).map(|answer| (assignment, answer))
         };
-        node.peers.call(worker, &request).map(move |answer| (nth < WORKERS_SAMPLED, answer))
-    });
-    let (mut asked, began) = (FuturesUnordered::from_iter(asked), Instant::now());
-    // Without columns every condition would seem to leave one row, and the gateway would be sent a
-    // large table.
-    let (mut samples, mut has_columns) = (Vec::new(), false);
-    let wait = |has_columns| match has_columns {
-        _ if !node.settings.bypasses_late_workers() => Duration::MAX,
-        true => SAMPLE_WAIT.saturating_sub(began.elapsed()),
-        false => COLUMNS_WAIT.saturating_sub(began.elapsed()),
-    };
-    while let Ok(Some((with_columns, answer))) = timeout(wait(has_columns), asked.next()).await {
-        if let Ok(Reply::Sample(sample)) = answer {
-            has_columns |= with_columns;
-            samples.push(sample);
+        let mut asked = FuturesUnordered::from_iter(assignments.into_iter().map(call));
+        let mut samples = Vec::new();
+        let wait = |has_none| match has_none {
+            _ if !node.settings.bypasses_late_workers() => Duration::MAX,
+            true => FIRST_ANSWER_WAIT.saturating_sub(began.elapsed()),
+            false => SAMPLE_WAIT.saturating_sub(began.elapsed()),
+        };
+        while let Ok(Some((from, answer))) = timeout(wait(samples.is_empty()), asked.next()).await {
+            if let Ok(Reply::Sample(sample)) = answer {
+                samples.push((from, sample));
+            }
         }
-    }
-    has_columns.then(|| Arc::new(extrapolate(&table, &samples, slices.len())))
+        samples.sort_by_key(|((worker, _), sample)| (Reverse(sample.rows), *worker));
+        samples.into_iter().unzip::<_, _, Vec<_>, Vec<_>>()
+    };
+    let all = map.layout.slices_for_filter(&table, &Filter::default());
+    let counted = counted_slices(&map.layout, Hashing::of(&table), &all);
+    let (mut fullest, counts) =
+        ask(RetryState::default().assign(&node, &map, counted), false).await;
+    fullest.truncate(WORKERS_SAMPLED);
+    let (_, samples) = ask(fullest, true).await;
+    // Without columns every condition would seem to leave one row, and the gateway would be sent a
+    // large table. The same would happen if all of its rows were in clusters that were not counted.
+    let may_have_missed = matches!(Hashing::of(&table), Hashing::TwoLevel(_))
+        && map.layout.clusters().len() > CLUSTERS_COUNTED
+        && counts.iter().all(|count| count.rows == 0);
+    (!samples.is_empty() && !may_have_missed).then(|| {
+        Arc::new(extrapolate(&table, &counts, &samples, all.len(), map.layout.worker_count()))
+    })
 }
 
-fn counted_slices(layout: &Layout) -> impl Iterator<Item = SliceId> {
+/// The slices that speak for `all` those of a table.
+fn counted_slices(layout: &Layout, hashing: Hashing, all: &[SliceId]) -> Vec<SliceId> {
     let led_by = |worker| layout.slices_on(worker).filter(move |slice| slice.primary == worker);
-    layout.workers().take(WORKERS_COUNTED).flat_map(led_by).map(|slice| slice.id)
+    let workers: Vec<_> = match hashing {
+        Hashing::Narrow { .. } => return all.iter().copied().take(WORKERS_COUNTED).collect(),
+        // Clusters hold unequal shares of such a table, and the members of one hold much the same.
+        Hashing::TwoLevel(_) if layout.clusters().len() * 2 > WORKERS_COUNTED => {
+            layout.clusters().iter().take(CLUSTERS_COUNTED).map(|members| members[0]).collect()
+        }
+        _ => layout.workers().take(WORKERS_COUNTED).collect(),
+    };
+    workers.into_iter().flat_map(led_by).map(|slice| slice.id).collect()
 }
 
 #[cfg(test)]
@@ -131,6 +151,6 @@ mod tests {
         let clusters =
             (0..16).rev().map(|first| (0..4).map(|nth| WorkerId(first + 16 * nth)).collect());
         let layout = Layout::try_from(clusters.collect::<Vec<Vec<_>>>()).unwrap();
-        assert_eq!(counted_slices(&layout).count(), WORKERS_COUNTED * 3);
+        assert_eq!(counted_slices(&layout, Hashing::OneLevel, &[]).len(), WORKERS_COUNTED * 3);
     }
 }

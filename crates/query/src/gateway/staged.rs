@@ -23,6 +23,7 @@ use datafusion_distributed::{
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
+use understudy_placement::Hashing;
 use uuid::Uuid;
 
 use super::Attempt;
@@ -96,7 +97,7 @@ impl Lowering<'_> {
         &mut self,
         fragment: &Fragment,
         keys: Vec<Expression>,
-        routes: Option<Routes>,
+        routes: Option<(Hashing, Routes)>,
     ) -> Result<(Plan, usize)> {
         let assignments = self.attempt.route(fragment, true);
         let width = fragment.plan.schema().fields().len();
@@ -122,8 +123,10 @@ impl Lowering<'_> {
             .stages
             .insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
         assert!(replaced.is_none(), "a fragment is read in one place");
-        let head =
-            StageHead { fragment: fragment.id, shuffle: routes.map(|routes| (keys, routes)) };
+        let head = StageHead {
+            fragment: fragment.id,
+            shuffle: routes.map(|(hashing, routes)| (keys, hashing, routes)),
+        };
         Ok((head.over(plan, width), count))
     }
 
@@ -131,12 +134,13 @@ impl Lowering<'_> {
     /// that there are.
     fn boundary(&mut self, exchange: &Exchange, readers: &[Assignment]) -> Result<Plan> {
         let Exchange { fragment, partitioning } = exchange;
-        let RowPartitioning::Shuffle(keys) = partitioning else {
+        let RowPartitioning::Shuffle(keys, hashing) = partitioning else {
             let (stage, tasks) = self.stage(fragment, Vec::new(), None)?;
             let broadcast = Arc::new(BroadcastExec::new(stage, 1));
             return self.numbered(&NetworkBroadcastExec::try_new(broadcast, tasks)?, fragment);
         };
-        let (stage, tasks) = self.stage(fragment, keys.clone(), Some(self.routes(readers)?))?;
+        let (stage, tasks) =
+            self.stage(fragment, keys.clone(), Some((*hashing, self.routes(readers)?)))?;
         let width = fragment.plan.schema().fields().len();
         let by_token = Partitioning::Hash(vec![Arc::new(Column::new(StageHead::TOKEN, width))], 1);
         let partitioned = Arc::new(RepartitionExec::try_new(stage, by_token)?);

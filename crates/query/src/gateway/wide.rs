@@ -45,9 +45,8 @@ fn forward(plan: Plan) -> Result<Plan> {
         let input = forward(fragment.plan.clone())?;
         let (input, keys) = match partitioning {
             RowPartitioning::Broadcast => (input, None),
-            RowPartitioning::Shuffle(keys) => {
-                with_key_columns(input, keys.clone()).map(|(input, keys)| (input, Some(keys)))?
-            }
+            RowPartitioning::Shuffle(keys, hashing) => with_key_columns(input, keys.clone())
+                .map(|(input, keys)| (input, Some((keys, *hashing))))?,
         };
         Ok(Transformed::yes(
             Forwarded { fragment: fragment.id, keys }.plan(node.schema(), vec![input]),

@@ -15,7 +15,7 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_expr::LexOrdering;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Layout, SliceId};
+use understudy_placement::{Hashing, Layout, SliceId};
 
 use super::{
     Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan, nodes_of,
@@ -98,8 +98,9 @@ pub(crate) struct Exchange {
 pub(crate) enum RowPartitioning {
     /// Every task gets every row.
     Broadcast,
-    /// A row goes to the task that would hold it if it were stored with this distribution key.
-    Shuffle(Vec<Expression>),
+    /// A row goes to the task that would hold it if it were stored with this distribution key, and
+    /// this hashing.
+    Shuffle(Vec<Expression>, Hashing),
 }
 
 impl Operation for Exchange {
@@ -114,7 +115,7 @@ impl fmt::Display for Exchange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.partitioning {
             RowPartitioning::Broadcast => formatter.write_str("Broadcast"),
-            RowPartitioning::Shuffle(keys) => {
+            RowPartitioning::Shuffle(keys, _) => {
                 let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
                 write!(formatter, "Shuffle by [{}]", keys.join(", "))
             }

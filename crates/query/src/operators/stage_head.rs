@@ -19,7 +19,7 @@ use datafusion::physical_plan::metrics::Time;
 use datafusion::physical_plan::repartition::BatchPartitioner;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use understudy_placement::{BUCKETS, Bucket, buckets_of};
+use understudy_placement::{BUCKETS, Bucket, Hashing, Layout};
 
 use super::{Expression, Operation, Plan, RunningTask, for_this_worker};
 use crate::batches::Batches;
@@ -30,8 +30,8 @@ use crate::transport::FragmentId;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StageHead {
     pub fragment: FragmentId,
-    /// For a shuffle: the input's columns that are hashed, and where each bucket goes.
-    pub shuffle: Option<(Vec<usize>, Routes)>,
+    /// For a shuffle: the input's columns that are hashed, how, and where each bucket goes.
+    pub shuffle: Option<(Vec<usize>, Hashing, Routes)>,
 }
 
 /// Ranges of buckets, each by its first, and the token of the task that takes it.
@@ -95,10 +95,15 @@ impl StageHead {
         self.plan(Arc::new(Schema::new(fields)), vec![input])
     }
 
-    fn label(&self, batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-        let Some((keys, routes)) = &self.shuffle else { return Ok(batch) };
+    fn label(
+        &self,
+        batch: RecordBatch,
+        schema: &SchemaRef,
+        layout: &Layout,
+    ) -> Result<RecordBatch> {
+        let Some((keys, hashing, routes)) = &self.shuffle else { return Ok(batch) };
         let keys: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
-        let buckets = buckets_of(&keys).map_err(Failure::internal)?;
+        let buckets = layout.buckets_of(*hashing, &keys).map_err(Failure::internal)?;
         let tokens = UInt32Array::from_iter_values(
             buckets.into_iter().map(|bucket| routes.token_for(bucket)),
         );
@@ -122,7 +127,8 @@ impl Operation for StageHead {
         // stream holds frees its hash tables at once.
         let batches =
             for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
-        let mut batches = Some(batches.map(move |batch| self.label(batch?, &schema)));
+        let layout = running.caller.node.council.map().layout.clone();
+        let mut batches = Some(batches.map(move |batch| self.label(batch?, &schema, &layout)));
         let mut closed = running.closed().boxed();
         Ok(futures::stream::poll_fn(move |context| match &mut batches {
             None => None.into(),

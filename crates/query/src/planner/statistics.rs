@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use understudy_rows::{ColumnId, ColumnType, TableShape, Value};
+use understudy_rows::{ColumnId, ColumnType, Spread, TableShape, Value};
 
 use crate::transport::Sample;
 
@@ -24,9 +24,17 @@ pub(crate) struct ColumnSize {
     pub range: Option<(f64, f64)>,
 }
 
-pub(crate) fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: usize) -> TableSize {
-    let counted: usize = samples.iter().map(|sample| sample.slices).sum();
-    let counted_rows: u64 = samples.iter().map(|sample| sample.rows).sum();
+/// `counts` give the rows on some of the table's `all_slices`. `samples` describe its columns, and
+/// come from the fullest workers, in order.
+pub(crate) fn extrapolate(
+    table: &TableShape,
+    counts: &[Sample],
+    samples: &[Sample],
+    all_slices: usize,
+    all_workers: usize,
+) -> TableSize {
+    let counted: usize = counts.iter().map(|sample| sample.slices).sum();
+    let counted_rows: u64 = counts.iter().map(|sample| sample.rows).sum();
     let rows = counted_rows as f64 * all_slices as f64 / counted as f64;
     let size = |position: usize| {
         let column = &table.columns[position];
@@ -36,6 +44,21 @@ pub(crate) fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: us
                 .flat_map(|sample| &sample.columns)
                 .filter(|found| found.column == column.id)
         };
+        // A worker sees only a few values of the column that chooses workers, and each of those has
+        // as many rows again on each of its other workers.
+        if let Some(Spread { leading: 1, workers }) = table.spread
+            && table.distribution[0] == position
+            && all_workers > workers as usize
+            && let Some(found) = found().next().filter(|found| found.sampled > 0)
+        {
+            let distinct = (found.different * all_workers) as f64 / f64::from(workers);
+            let seen = samples[0].rows as f64 * f64::from(workers) / rows.max(1.0);
+            let commonest = (seen * found.commonest as f64 / found.sampled as f64).min(1.0);
+            return (
+                column.id,
+                ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range: None },
+            );
+        }
         let ranges = found().filter_map(|found| found.range.as_ref());
         let ranges =
             ranges.filter_map(|(least, greatest)| Some((magnitude(least)?, magnitude(greatest)?)));
@@ -65,7 +88,7 @@ pub(crate) fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: us
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
         (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
     };
-    let live_rows = samples.iter().map(|sample| sample.live_rows).sum::<u64>() as f64
+    let live_rows = counts.iter().map(|sample| sample.live_rows).sum::<u64>() as f64
         * all_slices as f64
         / counted as f64;
     TableSize { rows, live_rows, columns: (0..table.columns.len()).map(size).collect() }

@@ -161,8 +161,10 @@ async fn with_both_copies_lost_the_error_names_them() {
         );
     }
     let is_up = |sku: &i64| {
-        let bucket = understudy_placement::bucket_of([&understudy_rows::Value::Integer(*sku)]);
-        system.layout.slice(system.layout.slice_for(bucket)).primary < WorkerId(2)
+        let slice = system
+            .layout
+            .slice_for_values(Default::default(), [understudy_rows::Value::Integer(*sku)].iter());
+        system.layout.slice(slice).primary < WorkerId(2)
     };
     system
         .check(

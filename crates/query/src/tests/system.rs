@@ -290,6 +290,7 @@ impl System {
             columns,
             key: key.into(),
             distribution: distribution.into(),
+            spread: None,
             order: key.into(),
         };
         let shape = Arc::new(shape);

@@ -7,12 +7,12 @@
 
 use std::ops::ControlFlow;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use understudy_dialect::{
     self as dialect, Result, SqlError, SqlState, SqlText, SqlType, ast, identifier,
     quote_identifier,
 };
-use understudy_rows::{ColumnId, TableId, Value};
+use understudy_rows::{ColumnId, Spread, TableId, Value};
 
 use super::TEMPORARY_PREFIX;
 use super::links::{ForeignKey, Index, IndexKey, SequenceDefinition};
@@ -67,6 +67,13 @@ pub struct TableDefinition {
     /// What fills a materialized view.
     pub query: Option<ViewDefinition>,
     pub is_populated: bool,
+    #[serde(deserialize_with = "absent_from_old_backups")]
+    pub spread: Option<Spread>,
+}
+
+/// A table's entry in a backup from before tables had spreads ends where the spread would begin.
+fn absent_from_old_backups<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Spread>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or(None))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

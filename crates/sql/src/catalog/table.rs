@@ -14,7 +14,7 @@ use understudy_transaction::TransactionError;
 
 use super::links::{Index, IndexKey};
 use super::objects::{Body, Check, ColumnDefinition, Oid, Relation, TableDefinition};
-use crate::syntax::{Kind, Name, build};
+use crate::syntax::{Distribution, Kind, Name, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
 #[derive(Debug)]
@@ -54,6 +54,7 @@ impl Table {
             columns: definition.columns.iter().map(stored).collect::<Result<_>>()?,
             key: positions(&definition.key),
             distribution: positions(&definition.distribution),
+            spread: definition.spread,
             order: positions(&definition.order),
         });
         let described = |column: &ColumnDefinition| RelationColumn {
@@ -78,6 +79,26 @@ impl Table {
     /// The position of the hidden column, in a table without a primary key.
     pub fn row_id(&self) -> Option<usize> {
         self.columns.iter().position(|column| column.hidden)
+    }
+
+    /// The clause that gives this distribution. One that follows a hidden key names no columns.
+    pub fn distribution(&self) -> Distribution {
+        let TableShape { distribution, spread, .. } = &*self.shape;
+        Distribution {
+            by: self.names_unless_hidden(distribution),
+            workers: spread.map(|spread| spread.workers),
+            per: self.names_unless_hidden(&distribution[..spread.map_or(0, |it| it.leading)]),
+        }
+    }
+
+    /// The columns of `ORDER BY`, or none if the order follows a hidden key.
+    pub fn order_by(&self) -> Vec<String> {
+        self.names_unless_hidden(&self.shape.order)
+    }
+
+    fn names_unless_hidden(&self, positions: &[usize]) -> Vec<String> {
+        let name = |&at: &usize| (!self.columns[at].hidden).then(|| self.columns[at].name.clone());
+        positions.iter().map(name).collect::<Option<_>>().unwrap_or_default()
     }
 
     pub fn find(&self, name: &str) -> Option<usize> {

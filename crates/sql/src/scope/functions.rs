@@ -11,7 +11,7 @@ use understudy_dialect::{
     self as dialect, ForeignFunction, Format, RelationColumn, Result, SqlError, SqlState, SqlType,
 };
 use understudy_introspection::function;
-use understudy_placement::{Slice, bucket_of};
+use understudy_placement::{Hashing, Slice};
 use understudy_rows::Value;
 
 use super::Scope;
@@ -154,6 +154,6 @@ impl Scope {
             };
         let values: Vec<Value> = columns.iter().zip(values).map(stored).collect::<Result<_>>()?;
         let layout = self.services.council().map().layout.clone();
-        Ok(*layout.slice(layout.slice_for(bucket_of(&values))))
+        Ok(*layout.slice(layout.slice_for_values(Hashing::of(&table.shape), values.iter())))
     }
 }

@@ -6,7 +6,7 @@ use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType};
 
 use super::access::{AccessChange, Target};
 use super::definitions::{
-    Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView,
+    Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
 use super::links::IndexKind;
 use super::reader::Reader;
@@ -146,7 +146,12 @@ impl Reader<'_> {
         if table.columns.is_empty() && table.constraints.is_empty() && table.like.is_none() {
             self.expect("AS")?;
             let query = |reader: &mut Self| {
-                reader.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"])
+                reader.query_before(&[
+                    "DISTRIBUTED BY",
+                    "DISTRIBUTED OVER",
+                    "WITH DATA",
+                    "WITH NO DATA",
+                ])
             };
             if is_view {
                 table.remembered = Some(self.sql_text(query)?);
@@ -215,11 +220,10 @@ impl Reader<'_> {
         loop {
             let others = ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DELETE"];
             self.refuse(&others, "CREATE TABLE")?;
-            if self.take("DISTRIBUTED BY") {
-                table.distributed_by = self.columns()?;
+            if self.take("DISTRIBUTED") {
+                table.distribution = self.distribution()?;
             } else if self.take("ORDER BY") {
-                table.order_by =
-                    self.parenthesized(|reader| reader.list(Self::ascending_column))?;
+                table.order_by = self.order_by()?;
             } else if self.take("WITH") {
                 self.parenthesized(|reader| reader.list(Self::fill_factor))?;
                 table.has_fill_factor = true;
@@ -229,6 +233,30 @@ impl Reader<'_> {
                 return Ok(());
             }
         }
+    }
+
+    /// What follows `DISTRIBUTED`.
+    fn distribution(&mut self) -> Result<Distribution> {
+        let by = self.after("BY", Self::columns)?.unwrap_or_default();
+        if !by.is_empty() && !self.sees("OVER") {
+            return Ok(Distribution { by, ..Distribution::default() });
+        }
+        self.expect("OVER")?;
+        if !matches!(self.token(), Token::Number(..)) {
+            return Err(self.unexpected());
+        }
+        let workers =
+            self.value()?.parse().ok().filter(|&workers| workers > 0).ok_or_else(|| {
+                SqlState::INVALID_PARAMETER_VALUE
+                    .error("OVER needs a whole number of workers, at least 1")
+            })?;
+        self.take_any(&["WORKERS", "WORKER"]).ok_or_else(|| self.unexpected())?;
+        let per = self.after("PER", Self::columns)?.unwrap_or_default();
+        Ok(Distribution { by, workers: Some(workers), per })
+    }
+
+    fn order_by(&mut self) -> Result<Vec<String>> {
+        self.parenthesized(|reader| reader.list(Self::ascending_column))
     }
 
     fn ascending_column(&mut self) -> Result<String> {
@@ -362,6 +390,12 @@ impl Reader<'_> {
 
     fn alteration(&mut self) -> Result<Alteration> {
         self.refuse(&["ALTER CONSTRAINT"], "ALTER TABLE")?;
+        if self.sees("SET DISTRIBUTED") || self.sees("SET ORDER BY") {
+            self.expect("SET")?;
+            let distribution = self.after("DISTRIBUTED", Self::distribution)?;
+            let order_by = self.after("ORDER BY", Self::order_by)?;
+            return Ok(Alteration::SetLayout { distribution, order_by });
+        }
         let verbs = [
             "RENAME CONSTRAINT",
             "RENAME TO",

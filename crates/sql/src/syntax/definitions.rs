@@ -66,6 +66,15 @@ pub enum Kind {
     Index,
 }
 
+/// `DISTRIBUTED [BY (columns)] [OVER n WORKERS [PER (columns)]]`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Distribution {
+    /// Empty for the default, which is the key, with the columns of `per` first.
+    pub by: Vec<String>,
+    pub workers: Option<u32>,
+    pub per: Vec<String>,
+}
+
 #[derive(Debug, Default)]
 pub struct NewTable {
     pub name: Name,
@@ -75,8 +84,8 @@ pub struct NewTable {
     pub like: Option<Likeness>,
     pub columns: Vec<ColumnSpec>,
     pub constraints: Vec<Constraint>,
-    /// Empty for the default, as is `order_by`.
-    pub distributed_by: Vec<String>,
+    pub distribution: Distribution,
+    /// Empty for the default.
     pub order_by: Vec<String>,
     pub has_fill_factor: bool,
     pub is_unlogged: bool,
@@ -176,6 +185,11 @@ pub enum Alteration {
     SetNotNull {
         column: String,
         not_null: bool,
+    },
+    /// `SET DISTRIBUTED ..`, `SET ORDER BY ..` or both. What is not named stays as it is.
+    SetLayout {
+        distribution: Option<Distribution>,
+        order_by: Option<Vec<String>>,
     },
     AddConstraint(Constraint),
     DropConstraint {

@@ -26,7 +26,7 @@ pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{
-    Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView,
+    Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
 pub use links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,

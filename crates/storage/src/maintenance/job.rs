@@ -176,6 +176,7 @@ impl Job {
                 columns,
                 key,
                 distribution: Vec::new(),
+                spread: None,
                 order: Vec::new(),
             };
             let kept = |stamp: &i64| {

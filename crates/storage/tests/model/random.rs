@@ -40,6 +40,7 @@ pub fn shape(random: &mut ChaCha8Rng) -> TableShape {
         columns: support::columns(&types),
         key: pick(&[&[0, 1], &[1, 0]]),
         distribution: pick(&[&[0], &[1], &[0, 1]]),
+        spread: None,
         order: pick(&[&[], &[0, 1], &[2], &[2, 1]]),
     }
 }

@@ -330,6 +330,7 @@ mod tests {
             columns: vec![column],
             key: vec![0],
             distribution: vec![0],
+            spread: None,
             order: vec![0],
         };
         let conflicts = |locks: &Locks, start_order, mode| {

@@ -247,6 +247,7 @@ pub fn accounts() -> Arc<TableShape> {
         columns,
         key: vec![0],
         distribution: vec![0],
+        spread: None,
         order: vec![0],
     })
 }

@@ -15,7 +15,7 @@ use crate::connection::{Connection, Server};
 use crate::drive::feeders::expect_rows;
 use crate::error::{BenchError, Failure};
 use crate::grocery::calendar::DAYS;
-use crate::grocery::schema::Table;
+use crate::grocery::schema::{Layout, Table};
 use crate::grocery::sums::DataSet;
 use crate::load::csv_of_day;
 use crate::parallel;
@@ -42,7 +42,7 @@ pub async fn one_stream(
     let mut connection = server.connect().await?;
     connection.set_up(&format!("DROP TABLE IF EXISTS {TABLE}")).await?;
     connection
-        .set_up(&Table::SaleLine.create(server.engine, false).replacen(
+        .set_up(&Table::SaleLine.create(server.engine, Layout::default()).replacen(
             Table::SaleLine.name(),
             TABLE,
             1,

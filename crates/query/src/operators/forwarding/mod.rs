@@ -22,7 +22,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{SliceId, WorkerId, buckets_of};
+use understudy_placement::{Hashing, SliceId, WorkerId};
 
 use super::{Operation, Plan, nodes_of, relabel};
 use crate::batches::Batches;
@@ -56,7 +56,7 @@ pub(crate) struct Ring {
 pub(crate) struct Forwarded {
     pub fragment: FragmentId,
     /// The input's columns that are hashed; none for a broadcast.
-    pub keys: Option<Vec<usize>>,
+    pub keys: Option<(Vec<usize>, Hashing)>,
 }
 
 /// The rows that arrive for each exchange, until it is read.
@@ -196,9 +196,10 @@ impl Ring {
         let label = move |batch: RecordBatch| {
             let to_go = match &keys {
                 None => UInt32Array::from_value(positions, batch.num_rows()),
-                Some(keys) => {
+                Some((keys, hashing)) => {
                     let keys: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
-                    let slices = buckets_of(&keys)
+                    let slices = layout
+                        .buckets_of(*hashing, &keys)
                         .map_err(Failure::internal)?
                         .into_iter()
                         .map(|it| layout.slice_for(it));

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use understudy_placement::Hashing;
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
@@ -113,7 +114,7 @@ impl Distributor<'_> {
         if keys.is_empty() || rows <= self.context.tuning.gather_rows {
             return self.gather(placed, None);
         }
-        self.exchange(placed, RowPartitioning::Shuffle(keys), rows)
+        self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::OneLevel), rows)
     }
 }
 

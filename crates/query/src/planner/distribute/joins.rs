@@ -1,8 +1,9 @@
 //! Distributed joins: co-located, broadcast or shuffled, whichever moves the fewest bytes.
 //!
-//! If both sides are distributed by keys that the join equates, they are co-located and nothing
-//! moves. Otherwise one side is broadcast to all tasks of the other, or rows are shuffled by key. A
-//! side that is already distributed by a join key stays, and only the other is shuffled.
+//! If both sides are distributed by keys that the join equates, and hashed in the same way, they
+//! are co-located and nothing moves. Otherwise one side is broadcast to all tasks of the other, or
+//! rows are shuffled by key. A side that is already distributed by a join key stays, and only the
+//! other is shuffled.
 //!
 //! The gateway runs a join that allows none of these, such as a full join without keys. It also
 //! joins a few aggregated groups to a table that it has cached.
@@ -10,6 +11,7 @@
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
+use understudy_placement::Hashing;
 
 use super::gateway_broadcasts::Fetched;
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
@@ -30,8 +32,9 @@ enum Strategy {
     GatewayBroadcast(usize),
     /// Copies this side to every task of the other, from worker to worker.
     Broadcast(usize),
-    /// Shuffles these sides by these of the join's keys.
-    Shuffle { sides: Vec<usize>, keys: Vec<usize> },
+    /// Shuffles these sides by these of the join's keys, hashed as the other side's are if it
+    /// stays.
+    Shuffle { sides: Vec<usize>, keys: Vec<usize>, hashing: Hashing },
 }
 
 impl Distributor<'_> {
@@ -151,10 +154,10 @@ impl Distributor<'_> {
         let movable = |side: usize| {
             on_workers[side] || bytes[side] <= self.gateway_broadcast_bytes(&sides[side])
         };
-        let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>| {
+        let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>, hashing| {
             if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
                 let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();
-                costed.push((cost, Strategy::Shuffle { sides, keys }));
+                costed.push((cost, Strategy::Shuffle { sides, keys, hashing }));
             }
         };
         let hashable = |nth: &usize| {
@@ -166,14 +169,15 @@ impl Distributor<'_> {
             let equated = |part: &KeyPart| {
                 columns.iter().position(|key| key.is_some_and(|key| part.columns.contains(&key)))
             };
-            let keys =
-                side.key().and_then(|key| key.0.iter().map(equated).collect::<Option<Vec<_>>>());
+            let Some(key) = side.key() else { continue };
+            let keys = key.parts.iter().map(equated).collect::<Option<Vec<_>>>();
             shuffle(
                 vec![1 - staying],
                 keys.filter(|keys| keys.iter().all(hashable)).unwrap_or_default(),
+                key.hashing,
             );
         }
-        shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect());
+        shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect(), Hashing::OneLevel);
         costed.sort_by(|(one, _), (other, _)| one.total_cmp(other));
         costed.into_iter().map(|(_, strategy)| strategy).collect()
     }
@@ -217,7 +221,7 @@ impl Distributor<'_> {
                     estimates[side].rows,
                 );
             }
-            Strategy::Shuffle { sides: moving, keys } => {
+            Strategy::Shuffle { sides: moving, keys, hashing } => {
                 for side in moving {
                     let Some(on_workers) = self.move_to_workers(&sides[side]).await? else {
                         return Ok(None);
@@ -225,6 +229,7 @@ impl Distributor<'_> {
                     let all: Vec<_> = join.keys(side).collect();
                     let partitioning = RowPartitioning::Shuffle(
                         keys.iter().map(|&nth| all[nth].clone()).collect(),
+                        hashing,
                     );
                     sides[side] = self.exchange(on_workers, partitioning, estimates[side].rows);
                 }
@@ -260,7 +265,7 @@ impl Distributor<'_> {
 
 /// Whether rows that match are sure to have one bucket.
 fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
-    let (Some(Key(left)), Some(Key(right))) = (sides[0].key(), sides[1].key()) else {
+    let (Some(left), Some(right)) = (sides[0].key(), sides[1].key()) else {
         return false;
     };
     let pairs: Vec<_> = join
@@ -275,7 +280,10 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
                 .iter()
                 .any(|(one, other)| left.columns.contains(one) && right.columns.contains(other))
     };
-    !join.null_aware && left.len() == right.len() && left.iter().zip(right).all(equal)
+    !join.null_aware
+        && left.hashing == right.hashing
+        && left.parts.len() == right.parts.len()
+        && left.parts.iter().zip(&right.parts).all(equal)
 }
 
 fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
@@ -284,16 +292,18 @@ fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
     let mut key = intact
         .filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?)))
         .reduce(|mut key, other| {
-            key.0
+            assert_eq!(key.hashing, other.hashing, "sides that both have keys have met by them");
+            key.parts
                 .iter_mut()
-                .zip(other.0)
+                .zip(other.parts)
                 .for_each(|(part, other)| part.columns.extend(other.columns));
             key
         });
     if let Some(key) = key.as_mut().filter(|_| have_met(join, &sides)) {
         for side in (0..2).filter(|&side| join.preserves(1 - side)) {
-            let padded = sides[side].key().into_iter().flat_map(|key| key.through(node, side).0);
-            key.0
+            let padded =
+                sides[side].key().into_iter().flat_map(|key| key.through(node, side).parts);
+            key.parts
                 .iter_mut()
                 .zip(padded)
                 .for_each(|(part, padded)| part.or_null.extend(padded.columns));
@@ -323,11 +333,12 @@ fn with_equals(node: &Plan, join: &Join, side: usize, key: &Key) -> Key {
                 ..KeyPart::default()
             }
         };
-        let others = Key(key.0.iter().map(equals).collect()).through(node, 1 - side);
+        let others = Key { parts: key.parts.iter().map(equals).collect(), hashing: key.hashing }
+            .through(node, 1 - side);
         carried
-            .0
+            .parts
             .iter_mut()
-            .zip(others.0)
+            .zip(others.parts)
             .for_each(|(part, other)| part.columns.extend(other.columns));
     }
     carried

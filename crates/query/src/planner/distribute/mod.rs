@@ -31,6 +31,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use understudy_placement::Hashing;
 
 use super::lineage::{Join, column_of};
 use super::{Estimator, Executor, PlanContext};
@@ -179,7 +180,9 @@ impl Distributor<'_> {
             && placed.is_on_workers()
             && rows > self.context.tuning.rows_per_task;
         match keys.filter(|keys| pays && !keys.is_empty()) {
-            Some(keys) => self.exchange(placed, RowPartitioning::Shuffle(keys), rows),
+            Some(keys) => {
+                self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::of(table)), rows)
+            }
             None => placed,
         }
     }
@@ -291,7 +294,9 @@ impl Distributor<'_> {
         self.context.expect_work(rows);
         let key = match &partitioning {
             RowPartitioning::Broadcast => None,
-            RowPartitioning::Shuffle(keys) => Some(Key::shuffled(keys, &placed.plan)),
+            RowPartitioning::Shuffle(keys, hashing) => {
+                Some(Key::shuffled(keys, *hashing, &placed.plan))
+            }
         };
         let schema = placed.plan.schema();
         let plan = Exchange { fragment: self.close(placed), partitioning }.plan(schema, Vec::new());

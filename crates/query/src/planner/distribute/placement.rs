@@ -4,6 +4,7 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::Result;
 use datafusion::physical_expr::expressions::CaseExpr;
 use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_placement::Hashing;
 use understudy_rows::{TableShape, Test, Value};
 
 use super::rebuild;
@@ -26,9 +27,14 @@ pub(super) enum Place {
     Workers(Option<Key>),
 }
 
-/// The values whose storage hash placed each row, in the order in which they were hashed.
+/// The values whose storage hash placed each row.
 #[derive(Clone)]
-pub(super) struct Key(pub Vec<KeyPart>);
+pub(super) struct Key {
+    /// In the order in which they were hashed.
+    pub parts: Vec<KeyPart>,
+    /// Equal values meet only if they were hashed in the same way.
+    pub hashing: Hashing,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct KeyPart {
@@ -63,14 +69,16 @@ impl Placed {
         let is_fixed = |part: &KeyPart| {
             part.constant.is_some() || part.columns.iter().any(|held| columns.contains(held))
         };
-        !self.is_on_workers() || self.key().is_some_and(|key| key.0.iter().all(is_fixed))
+        !self.is_on_workers() || self.key().is_some_and(|key| key.parts.iter().all(is_fixed))
     }
 
     /// Whether each row, written as these outputs say, is sure to go to a slice of the task that
     /// has it. A key is never written as null.
     pub fn writes_in_place(&self, table: &TableShape, outputs: &[Output]) -> bool {
-        let Some(Key(parts)) = self.key().filter(|key| key.0.len() == table.distribution.len())
-        else {
+        let is_alike = |key: &&Key| {
+            key.hashing == Hashing::of(table) && key.parts.len() == table.distribution.len()
+        };
+        let Some(Key { parts, .. }) = self.key().filter(is_alike) else {
             return false;
         };
         outputs.iter().all(|output| {
@@ -123,16 +131,16 @@ impl Key {
                 (0..scan.projection.len()).filter(|&column| scan.projection[column] == position);
             KeyPart { columns: columns.collect(), constant, or_null: Vec::new() }
         };
-        Some(Key(scan.table.distribution.iter().map(part).collect()))
-            .filter(|key| !key.0.is_empty())
+        let parts = scan.table.distribution.iter().map(part).collect();
+        Some(Key { parts, hashing: Hashing::of(&scan.table) }).filter(|key| !key.parts.is_empty())
     }
 
-    pub fn shuffled(keys: &[Expression], input: &Plan) -> Key {
+    pub fn shuffled(keys: &[Expression], hashing: Hashing, input: &Plan) -> Key {
         let part = |key| KeyPart {
             columns: as_column(key, input).into_iter().collect(),
             ..KeyPart::default()
         };
-        Key(keys.iter().map(part).collect())
+        Key { parts: keys.iter().map(part).collect(), hashing }
     }
 
     /// This key of one of `node`'s inputs, in terms of `node`'s own columns.
@@ -160,7 +168,7 @@ impl Key {
                 constant: part.constant.clone(),
             }
         };
-        Key(self.0.iter().map(carry).collect())
+        Key { parts: self.parts.iter().map(carry).collect(), hashing: self.hashing }
     }
 }
 

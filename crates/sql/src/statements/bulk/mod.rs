@@ -218,8 +218,14 @@ async fn staging_table(
         .collect();
     let (id, key) =
         (context.transaction.create_table().await.map_err(failed)?, vec![columns.len() - 1]);
-    let shape =
-        Arc::new(TableShape { id, columns, distribution: key.clone(), order: key.clone(), key });
+    let shape = Arc::new(TableShape {
+        id,
+        columns,
+        distribution: key.clone(),
+        spread: None,
+        order: key.clone(),
+        key,
+    });
     let source = provider_as_source(Arc::new(StoredTable::new(
         "staging",
         shape.clone(),

@@ -2,7 +2,7 @@
 //!
 //! Stored rows know their columns only by id, and a column that they lack reads as its `missing`
 //! value, so adding, dropping and renaming columns touches no row. A new constraint is validated by
-//! a scan. Only a new primary key, which changes where every row belongs, a new type, or a default
+//! a scan. Only a new primary key, distribution or order, a new type, or a default
 //! that is volatile or very long copies the table. Every change locks the table first, so that
 //! writers in progress finish instead of being overtaken.
 
@@ -31,7 +31,9 @@ use crate::bulk::checked;
 use crate::catalog::{self, Body, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler};
-use crate::syntax::{Alteration, ColumnSpec, Constraint, IndexKind, Kind, Name, build};
+use crate::syntax::{
+    Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name, build,
+};
 
 /// For all of a table's `missing` values together. Workers size their merges by the bytes that are
 /// stored, and a merge writes these values out for every row, outside any budget or quota.
@@ -81,6 +83,10 @@ pub(super) async fn alter(
                 if let Body::Sequence(sequence) = &mut relation.body {
                     sequence.owner = sequence_owner(context, column.as_ref())?;
                 }
+            }
+            Alteration::SetLayout { distribution, order_by } => {
+                set_layout(context, &mut relation, distribution.as_ref(), order_by.as_deref())
+                    .await?
             }
             _ => alter_table(context, &mut relation, alteration).await?,
         }
@@ -240,6 +246,7 @@ async fn alter_table(
         Alteration::Rename(_)
         | Alteration::SetOptions(_)
         | Alteration::SetSchema(_)
+        | Alteration::SetLayout { .. }
         | Alteration::Restart { .. }
         | Alteration::OwnedBy(_) => unreachable!("these apply to any relation"),
     }
@@ -268,10 +275,7 @@ async fn add_column(
     let room = MAX_MISSING_BYTES.saturating_sub(in_use);
     let Some(missing) = missing.filter(|value| value.heap_bytes() <= room) else {
         table.add_column(&column, Value::Null)?;
-        table.id = new_table_id(context, &old.schema).await?;
-        return fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
-            .await
-            .map(drop);
+        return rewrite(context, relation, &old).await;
     };
     let may_break = column.not_null && missing.is_null();
     table.add_column(
@@ -306,21 +310,43 @@ async fn add_constraint(
         }
         Constraint::PrimaryKey { name, columns } => {
             // What was left to the default followed the hidden key, and now follows the new one.
-            let chosen =
-                |positions: &[usize]| match positions.iter().any(|&at| old.columns[at].hidden) {
-                    true => Vec::new(),
-                    false => positions.iter().map(|&at| old.columns[at].name.clone()).collect(),
-                };
             table.columns.retain(|column| !column.is_hidden());
             let key = Some((key_name(&old.name, name), &columns[..]));
-            table.arrange(key, &chosen(&old.shape.distribution), &chosen(&old.shape.order))?;
-            table.id = new_table_id(context, &old.schema).await?;
+            table.arrange(key, &old.distribution(), &old.order_by())?;
             relation.body = Body::Table(table);
-            fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
-                .await
-                .map(drop)
+            rewrite(context, relation, &old).await
         }
     }
+}
+
+async fn set_layout(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    distribution: Option<&Distribution>,
+    order_by: Option<&[String]>,
+) -> Result<()> {
+    let old = Table::new(relation.clone())?;
+    let key = Vec::from_iter(old.shape.key.iter().map(|&at| old.columns[at].name.clone()));
+    relation.table_mut()?.arrange(
+        old.definition.key_name.clone().map(|name| (name, &key[..])),
+        distribution.unwrap_or(&old.distribution()),
+        order_by.unwrap_or(&old.order_by()),
+    )?;
+    if Table::new(relation.clone())?.shape == old.shape {
+        return Ok(());
+    }
+    rewrite(context, relation, &old).await
+}
+
+/// Copies the rows of `old` under a new id, as `relation` now defines them. Readers go on using the
+/// old rows until the transaction commits.
+async fn rewrite(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    old: &Table,
+) -> Result<()> {
+    relation.table_mut()?.id = new_table_id(context, &old.schema).await?;
+    fill(context, Table::new(relation.clone())?, scan(old, old.positions(&[])?)?).await.map(drop)
 }
 
 async fn set_type(

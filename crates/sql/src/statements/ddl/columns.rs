@@ -4,12 +4,12 @@
 use understudy_dialect::{
     RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType,
 };
-use understudy_rows::{ColumnId, TableId, Value};
+use understudy_rows::{ColumnId, Spread, TableId, Value};
 
 use crate::catalog::{Check, ColumnDefinition, TableDefinition};
 use crate::expression::{CompiledExpression, Compiler, Tables};
 use crate::scope::Scope;
-use crate::syntax::ColumnSpec;
+use crate::syntax::{ColumnSpec, Distribution};
 
 pub(super) const MAX_COLUMNS: usize = 1600;
 /// `pg_class` counts them in a `smallint`.
@@ -31,6 +31,7 @@ impl TableDefinition {
             referrers: Vec::new(),
             query: None,
             is_populated: true,
+            spread: None,
         }
     }
 
@@ -79,14 +80,18 @@ impl TableDefinition {
         id
     }
 
-    /// Returns the table its key and its physical arrangement. An empty list asks for the default.
+    /// Gives the table its key, its distribution and its order. An empty list asks for the default.
     pub(super) fn arrange(
         &mut self,
         primary_key: Option<(String, &[String])>,
-        distributed_by: &[String],
+        distribution: &Distribution,
         order_by: &[String],
     ) -> Result<()> {
-        self.distribution = self.arranging(distributed_by, "DISTRIBUTED BY")?;
+        let leading = self.arranging(&distribution.per, "PER")?;
+        self.distribution = match distribution.by.is_empty() {
+            true => leading.clone(),
+            false => self.arranging(&distribution.by, "DISTRIBUTED BY")?,
+        };
         self.order = self.arranging(order_by, "ORDER BY")?;
         if let Some((name, columns)) = primary_key {
             (self.key_name, self.key) = (Some(name), self.arranging(columns, "PRIMARY KEY")?);
@@ -100,13 +105,29 @@ impl TableDefinition {
             }
         } else {
             let name = ColumnDefinition::ROW_ID.to_owned();
-            let row_id = self.push(&ColumnSpec::new(name, SqlType::Bytea), Value::Null);
+            let row_id = match self.columns.iter().find(|column| column.is_hidden()) {
+                Some(column) => column.id,
+                None => self.push(&ColumnSpec::new(name, SqlType::Bytea), Value::Null),
+            };
             self.key = self.distribution.iter().copied().chain([row_id]).collect();
         }
-        for list in
-            [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty())
-        {
-            list.clone_from(&self.key);
+        if distribution.by.is_empty() {
+            self.distribution.extend(self.key.iter().filter(|id| !leading.contains(id)));
+        }
+        if !self.distribution.starts_with(&leading) || self.distribution == leading {
+            return Err(SqlState::INVALID_TABLE_DEFINITION
+                .error(
+                    "the columns of PER must come first in DISTRIBUTED BY, with others after them",
+                )
+                .with_detail(
+                    "The columns of PER choose a few workers, and the others divide the rows among \
+                     those.",
+                ));
+        }
+        self.spread =
+            distribution.workers.map(|workers| Spread { leading: leading.len(), workers });
+        if self.order.is_empty() {
+            self.order.clone_from(&self.key);
         }
         Ok(())
     }

@@ -254,7 +254,7 @@ fn fill_in(
             }
         }
     }
-    definition.arrange(primary_key, &new.distributed_by, &new.order_by)
+    definition.arrange(primary_key, &new.distribution, &new.order_by)
 }
 
 pub(super) fn key_name(table: &str, written: &Option<String>) -> String {

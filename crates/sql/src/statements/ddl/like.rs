@@ -7,7 +7,9 @@ use understudy_dialect::Result;
 use crate::catalog::{self, Oid, Relation, Subject, Table, TableDefinition};
 use crate::context::StatementContext;
 use crate::scope::Scope;
-use crate::syntax::{ColumnSpec, Constraint, IndexSpec, Likeness, NewTable, SequenceOptions};
+use crate::syntax::{
+    ColumnSpec, Constraint, Distribution, IndexSpec, Likeness, NewTable, SequenceOptions,
+};
 
 /// What one table takes from another, as if it had been written out.
 pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {
@@ -68,14 +70,20 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
             ..super::indexes::index_spec(&model.definition, index)
         })
     }));
-    let or_like = |written: &[String], positions| {
-        if written.is_empty() { names(positions) } else { written.to_vec() }
-    };
+    let takes_distribution = like.key && new.distribution == Distribution::default();
     Ok(NewTable {
         columns: columns.chain(new.columns.iter().cloned()).collect(),
         constraints: constraints.into_iter().chain(new.constraints.iter().cloned()).collect(),
-        distributed_by: or_like(&new.distributed_by, &model.shape.distribution),
-        order_by: or_like(&new.order_by, &model.shape.order),
+        distribution: if takes_distribution {
+            model.distribution()
+        } else {
+            new.distribution.clone()
+        },
+        order_by: if like.key && new.order_by.is_empty() {
+            model.order_by()
+        } else {
+            new.order_by.clone()
+        },
         ..NewTable::default()
     })
 }
