@@ -60,8 +60,9 @@ the chosen option was built, so that no measurement decided it.
 
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
-| [Who splits a plan among workers?](distributing-plans.md) | We do, and fragments without exchanges bypass the library | A count on 16 workers: 1.17 ms, against 2.03 as stages | Yes; past 32 workers the next row replaces stages |
-| [How do 3,200 workers shuffle?](wide-systems.md) | In three hops round a ring, with cached broadcasts | 144,000 streams instead of 10,240,000 | Yes, but one eviction restarts it; it is meant to be replaced |
+| [Who splits a plan among workers?](distributing-plans.md) | We do, and fragments without exchanges bypass the library | A count on 16 workers: 1.17 ms, against 2.03 as stages | Yes |
+| [How do 3,200 workers shuffle?](wide-systems.md) | In three hops round a ring, with cached broadcasts | 144,000 streams instead of 10,240,000 | The broadcasts do; the next row replaces the ring |
+| [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
 | [What if a subplan is needed twice?](computing-once.md) | Materialize it, unless it is provably repeatable | No cost to TPC-H: 7.38 s before, 7.33 after | Yes |

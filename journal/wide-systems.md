@@ -1,5 +1,7 @@
 # Thousands of workers: a multi-hop shuffle, and cached broadcasts
 
+The multi-hop shuffle has since been [replaced](one-exchange.md), and is last found in `09d2f33`.
+
 **Problem.** A shuffle between 3,200 tasks needs ten million streams, and as many connections. And a
 small table that the gateway broadcasts travels inside every task's plan, so at that size no table
 above 80 KB could be broadcast, and joining sales to stores needed an exchange. Both problems were
@@ -15,8 +17,8 @@ found by arithmetic, before any run.
 | **a ring, in three hops of 15** | 144,000 | any number of tasks; rows cross the network three times |
 
 The ring is a multi-hop shuffle: a row reaches its task in a few hops, so that each worker talks to
-only a few peers. Every worker runs the whole plan and [forwards
-rows](../crates/query/src/operators/forwarding). A plan with exchanges is therefore sent out like
+only a few peers. Every worker runs the whole plan and forwards
+rows. A plan with exchanges is therefore sent out like
 any other, through the [intermediate aggregators](distributing-plans.md). Rows that a statement
 writes to other slices than it read also travel by the ring.
 

@@ -2,9 +2,11 @@
 
 use understudy_host::codec::exercise;
 
-use crate::transport::{Answer, Request};
+use crate::transport::{Answer, FromGateway, Request, ToGateway};
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);
     exercise::<Answer>(bytes);
+    exercise::<ToGateway>(bytes);
+    exercise::<FromGateway>(bytes);
 }

@@ -6,8 +6,7 @@
 //!
 //! A plan is cut into *fragments* wherever rows must move between nodes. A fragment runs as several
 //! *tasks* at once, each on one worker and over slices of which that worker holds a copy. One try
-//! at planning and running a query is an *attempt*. A system of more than 32 workers is *wide*, and
-//! moves rows in ways that need fewer connections.
+//! at planning and running a query is an *attempt*.
 //!
 //! # The path of one query
 //!

@@ -36,6 +36,9 @@ pub struct Settings {
     /// depend on the load.
     #[cfg(test)]
     pub patient: bool,
+    /// A permit for each row that may leave a stage, by which tests control a query's progress.
+    #[cfg(test)]
+    pub rows_allowed: Arc<tokio::sync::Semaphore>,
 }
 
 impl Settings {

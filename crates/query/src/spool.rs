@@ -125,10 +125,13 @@ impl Overflow {
 impl Spooled {
     /// These columns of the rows, in the order in which the rows came.
     pub fn read(self: Arc<Self>, columns: Vec<usize>) -> Result<Batches> {
+        Ok(self.read_all()?.map(move |batch| Ok(batch?.project(&columns)?)).boxed())
+    }
+
+    pub fn read_all(self: Arc<Self>) -> Result<Batches> {
         let rest = self.rest.as_deref().map(open).transpose()?.into_iter().flatten();
         let first = (0..self.first.len()).map(move |nth| Ok(self.first[nth].clone()));
-        Ok(futures::stream::iter(first.chain(rest).map(move |batch| Ok(batch?.project(&columns)?)))
-            .boxed())
+        Ok(futures::stream::iter(first.chain(rest)).err_into().boxed())
     }
 }
 

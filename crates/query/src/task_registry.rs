@@ -21,7 +21,9 @@ use understudy_placement::{NodeId, WorkerId};
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::spool::Spooled;
-use crate::transport::{Answer, Page, QueryId, Reply, RowCounts, TaskHandle, WhichEnded};
+use crate::transport::{
+    Answer, FromGateway, Page, QueryId, Reply, RowCounts, TaskHandle, ToGateway, WhichEnded,
+};
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -184,10 +186,12 @@ impl TaskRegistry {
 
     /// A broken connection proves nothing.
     async fn inquire(&self, gateway: NodeId, candidates: &WhichEnded) -> Option<Vec<QueryId>> {
+        let request = ToGateway::WhichEnded(candidates.clone());
         loop {
-            match self.node.host.call(gateway, Service::Query, candidates).await {
+            match self.node.host.call(gateway, Service::Query, &request).await {
+                Ok(FromGateway::Ended(queries)) => return Some(queries),
                 Err(NetworkError::Broken(_)) => sleep(INQUIRY_INTERVAL).await,
-                ended => return ended.ok(),
+                _ => return None,
             }
         }
     }

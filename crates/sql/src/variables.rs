@@ -72,7 +72,12 @@ const VARIABLES: &[Variable] = &[
     Variable("extra_float_digits", "1", false, Rule::OneOf(&["1", "2", "3"])),
     Variable("forbid_result_reuse", "off", false, Rule::Boolean),
     // For tests: plans small tables as large ones would be planned.
-    Variable("force_plan_shape", "none", false, Rule::OneOf(&["none", "sifting", "exchanging"])),
+    Variable(
+        "force_plan_shape",
+        "none",
+        false,
+        Rule::OneOf(&["none", "sifting", "exchanging", "relaying", "spooling"]),
+    ),
     Variable("idle_in_transaction_session_timeout", "0", false, Rule::Milliseconds),
     Variable("in_hot_standby", "off", true, Rule::Fixed),
     Variable("integer_datetimes", "on", true, Rule::Fixed),

@@ -32,8 +32,9 @@ use crate::random::{Purpose, Random};
 use crate::target::{Postgres, System, TargetOptions};
 
 const STATEMENTS_IN_ROUND: u64 = 200;
-/// Tables this small would never be sifted or exchanged, so some rounds ask for that.
-const PLAN_SHAPES: [&str; 5] = ["none", "sifting", "none", "sifting", "exchanging"];
+/// Tables this small would never be sifted, exchanged or relayed, so some rounds ask for that.
+const PLAN_SHAPES: [&str; 7] =
+    ["none", "sifting", "exchanging", "none", "sifting", "relaying", "spooling"];
 const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
 const TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -1,68 +1,109 @@
 //! `datafusion-distributed`'s calls, carried over our own network instead of gRPC.
 //!
 //! That spares every worker a port and a second set of certificates, and gives the library what it
-//! lacks: its calls fail when a worker falls silent.
+//! lacks: its calls fail when a worker falls silent, and a spooled exchange outlives its producers.
 
-use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::metrics::ExecutionPlanMetricsSet;
 use datafusion_distributed::{
     ChannelResolver, CoordinatorToWorkerMsg, ExecuteTaskRequest, GetWorkerInfoRequest,
-    GetWorkerInfoResponse, ProducerHead, SetPlanRequest, TaskKey, WorkerChannel,
+    GetWorkerInfoResponse, MaybeEncoded, SetPlanRequest, TaskKey, WorkerChannel,
     WorkerToCoordinatorMsg,
 };
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt};
 use http::HeaderMap;
-use tokio::sync::mpsc;
 use understudy_placement::WorkerId;
 use url::Url;
 
-use super::{Caller, Cursor};
+use super::Caller;
 use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::pools::PriorityPool;
-use crate::transport::{Head, PAGE_BYTES, Request, StageTask, Task};
+use crate::node::Node;
+use crate::spool::{Spool, Spooled};
+use crate::transport::{FragmentId, Replace, Request, StageTask, TaskLocation};
 
-/// The tasks of one stage, in the library's order.
-pub(crate) struct StageTasks {
-    pub tasks: Vec<(WorkerId, Task)>,
-    /// All of them run the same plan, so it is encoded once.
-    pub encoded: OnceLock<Bytes>,
+/// One stream of a spooled exchange keeps at most this fraction of a node's memory for queries. A
+/// task may have hundreds of them.
+const SPOOLED_STREAM_SHARE: usize = 4096;
+
+/// The tasks of a run of stages, as a gateway or one of those tasks reaches them.
+pub(crate) trait Producers: Send + Sync {
+    /// Sends a task its plan, which only a gateway does. A failure is reported by `open`.
+    fn install(
+        self: Arc<Self>,
+        task: StageTask,
+        plan: Arc<dyn ExecutionPlan>,
+    ) -> BoxFuture<'static, ()>;
+
+    fn open(
+        self: Arc<Self>,
+        worker: WorkerId,
+        task: StageTask,
+        partition: usize,
+    ) -> BoxFuture<'static, Result<Batches, Failure>>;
+
+    /// Has a lost task of a spooled exchange run elsewhere, unless it already does.
+    fn replace(
+        self: Arc<Self>,
+        request: Replace,
+    ) -> BoxFuture<'static, Result<TaskLocation, Failure>>;
 }
 
 #[derive(Clone)]
 pub(crate) struct Channels {
-    caller: Caller,
-    pool: PriorityPool,
-    coordinating: Option<Coordinating>,
-}
-
-#[derive(Clone)]
-struct Coordinating {
-    stages: Arc<HashMap<usize, StageTasks>>,
-    /// The library would report a plan that was not delivered only once the query had ended.
-    undelivered: mpsc::Sender<Failure>,
+    node: Arc<Node>,
+    producers: Arc<dyn Producers>,
+    spools: bool,
 }
 
 impl Channels {
-    /// For a task, which only reads from other tasks.
-    pub fn for_task(caller: Caller, pool: PriorityPool) -> Channels {
-        Channels { caller, pool, coordinating: None }
+    pub fn new(node: Arc<Node>, producers: Arc<dyn Producers>, spools: bool) -> Channels {
+        Channels { node, producers, spools }
     }
 
-    pub fn for_gateway(
-        caller: Caller,
-        pool: PriorityPool,
-        stages: Arc<HashMap<usize, StageTasks>>,
-        undelivered: mpsc::Sender<Failure>,
-    ) -> Channels {
-        Channels { caller, pool, coordinating: Some(Coordinating { stages, undelivered }) }
+    /// One partition of a task's rows. If exchanges are spooled, they all come from one run of it.
+    async fn read(self, worker: WorkerId, task: StageTask, partition: usize) -> Result<Batches> {
+        let open = |worker| self.producers.clone().open(worker, task, partition);
+        if !self.spools {
+            return Ok(open(worker).await?);
+        }
+        let mut location = TaskLocation { worker, replacements: 0 };
+        loop {
+            let copying = open(location.worker).and_then(|rows| spool_stream(&self.node, rows));
+            match copying.await {
+                Ok(spooled) => return spooled.read_all(),
+                Err(failure) if failure.failed_worker() == Some(location.worker) => {
+                    let request = Replace { task, lost: location, failure };
+                    location = self.producers.clone().replace(request).await?;
+                }
+                Err(failure) => return Err(failure.into()),
+            }
+        }
+    }
+}
+
+/// Keeps all the rows of one stream of a spooled exchange.
+pub(crate) async fn spool_stream(node: &Node, rows: Batches) -> Result<Arc<Spooled>, Failure> {
+    let max_bytes_in_memory = node.settings.memory_bytes / SPOOLED_STREAM_SHARE;
+    Ok(Arc::new(Spool::new(node.state().runtime_env()).hold(rows, max_bytes_in_memory).await?))
+}
+
+impl Caller {
+    pub async fn open_partition(
+        &self,
+        worker: WorkerId,
+        key: StageTask,
+        partition: usize,
+    ) -> Result<Batches, Failure> {
+        let open = |handle| Request::Open { handle, key, partition };
+        Ok(self.open(worker, open).await?.into_batches())
     }
 }
 
@@ -90,59 +131,30 @@ impl WorkerChannel for Channel {
         &mut self,
         _: HeaderMap,
         request: SetPlanRequest,
-        until_the_end: BoxStream<'static, CoordinatorToWorkerMsg>,
+        _: BoxStream<'static, CoordinatorToWorkerMsg>,
         _: ExecutionPlanMetricsSet,
-        context: &Arc<TaskContext>,
+        _: &Arc<TaskContext>,
     ) -> Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>> {
-        let Some(Coordinating { stages, undelivered }) = &self.channels.coordinating else {
-            return internal_err!("only a gateway hands out plans");
+        let MaybeEncoded::Decoded(plan) = request.plan else {
+            return internal_err!("the library has already encoded a plan");
         };
-        let (key, task_count) = (StageTask::from(request.task_key), request.task_count);
-        let stage = &stages[&key.stage];
-        let installed = async {
-            let plan = match stage.encoded.get() {
-                Some(plan) => plan.clone(),
-                None => {
-                    let plan = request.plan.encode(context)?;
-                    stage.encoded.get_or_init(|| plan.into()).clone()
-                }
-            };
-            let task = stage.tasks[key.number].1.clone();
-            let install = |handle| Request::Install { handle, task, key, task_count, plan };
-            self.channels.caller.start_task(self.worker, install).await
-        };
-        let (remote_task, _) =
-            installed.await.inspect_err(|failure| drop(undelivered.try_send(failure.clone())))?;
-        let ended = until_the_end.count().map(move |_| drop(remote_task));
-        Ok(ended.into_stream().filter_map(async |()| None).boxed())
+        self.channels.producers.clone().install(request.task_key.into(), plan).await;
+        Ok(futures::stream::empty().boxed())
     }
 
+    /// Nothing is sent for a partition until its stream is polled.
     async fn execute_task(
         &mut self,
         _: HeaderMap,
         request: ExecuteTaskRequest,
         _: ExecutionPlanMetricsSet,
-        context: &Arc<TaskContext>,
+        _: &Arc<TaskContext>,
     ) -> Result<Vec<Batches>> {
-        let (head, page_bytes) = match request.producer_head {
-            ProducerHead::None => (Head::Whole, PAGE_BYTES),
-            ProducerHead::BroadcastExec { output_partitions } => {
-                (Head::Broadcast { partitions: output_partitions }, PAGE_BYTES / 4)
-            }
-            ProducerHead::RepartitionExec { partitioning } => (
-                Head::Repartition { encoded: partitioning.encode(context)?.into() },
-                PAGE_BYTES / 4,
-            ),
+        let read = |partition| {
+            let rows = self.channels.clone().read(self.worker, request.task_key.into(), partition);
+            rows.try_flatten_stream().boxed()
         };
-        let (worker, key, pool) = (self.worker, request.task_key.into(), self.channels.pool);
-        let open = |partition| {
-            let (caller, head) = (self.channels.caller.clone(), head.clone());
-            let open =
-                move |handle| Request::Open { handle, key, head, partition, pool, page_bytes };
-            let opening = async move { caller.open(worker, open).await };
-            opening.map_ok(Cursor::into_batches).err_into().try_flatten_stream().boxed()
-        };
-        Ok((request.target_partition_start..request.target_partition_end).map(open).collect())
+        Ok((request.target_partition_start..request.target_partition_end).map(read).collect())
     }
 
     async fn get_worker_info(&mut self, _: GetWorkerInfoRequest) -> Result<GetWorkerInfoResponse> {
@@ -152,16 +164,7 @@ impl WorkerChannel for Channel {
 
 impl From<TaskKey> for StageTask {
     fn from(key: TaskKey) -> StageTask {
-        StageTask { run: key.query_id.as_u128(), stage: key.stage_id, number: key.task_number }
-    }
-}
-
-impl From<StageTask> for TaskKey {
-    fn from(key: StageTask) -> TaskKey {
-        TaskKey {
-            query_id: uuid::Uuid::from_u128(key.run),
-            stage_id: key.stage,
-            task_number: key.number,
-        }
+        let (run, stage) = (key.query_id.as_u128(), key.stage_id as FragmentId);
+        StageTask { run, stage, number: key.task_number }
     }
 }

@@ -10,7 +10,7 @@ mod cursor;
 mod routing;
 mod scatter;
 
-pub(crate) use channel::{Channels, StageTasks, url_of};
-pub(crate) use cursor::{Caller, Cursor};
+pub(crate) use channel::{Channels, Producers, spool_stream, url_of};
+pub(crate) use cursor::{Caller, RemoteTask};
 pub(crate) use routing::{Assignment, RetryState};
 pub(crate) use scatter::{Job, Scatter, TaskRequest};

@@ -46,6 +46,8 @@ pub(crate) struct RetryState {
     streaks: usize,
     /// The processes of each worker that have been lost while they had its tasks.
     lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
+    /// Whether tasks keep their rows of an exchange, so that each can be replaced alone.
+    pub spools_exchanges: bool,
     pub memory_mode: MemoryMode,
 }
 
@@ -58,13 +60,6 @@ impl RetryState {
         slices: impl Iterator<Item = (SliceId, &'r Roles)>,
     ) -> Vec<Assignment> {
         assign_by(slices, |worker| self.routing_cost(node, worker))
-    }
-
-    /// Assigns every slice. This avoids workers that have failed but not those that are only
-    /// suspect, so that the same workers keep talking to each other and reuse their connections.
-    pub fn assign_all(&self, map: &Map) -> Vec<Assignment> {
-        let slices = map.layout.slices().iter().map(|slice| (slice.id, map.roles(slice.id)));
-        assign_by(slices, |worker| self.failures.get(&worker))
     }
 
     pub fn assign(

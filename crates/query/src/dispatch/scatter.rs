@@ -13,7 +13,7 @@
 //!
 //! - The streams that are returned cover each slice exactly once. No row of a task that lost or
 //!   failed is used.
-//! - A task that writes or exchanges rows is never hedged or retried here.
+//! - A task that writes is never hedged or retried here.
 //! - Hedges are limited by a budget, so that they add little load when every worker is slow.
 //!
 //! A task that fails after its first page has been used is not resumed: the error goes to the
@@ -63,7 +63,7 @@ pub(crate) struct Job {
     /// The number of tasks. With more of them the slowest usually takes longer, so hedges are sent
     /// later.
     pub tasks: usize,
-    /// False if the tasks write, or exchange rows.
+    /// False if the tasks write.
     pub repeatable: bool,
     /// Only the gateway holds rows, since an intermediate aggregator is itself replaced as a whole.
     #[serde(skip)]

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
+use futures::StreamExt;
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
-use super::{Gateway, Reuse, direct, staged};
+use super::{Gateway, Reuse, direct, stages};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, RetryState};
 use crate::memory::MemoryMode;
@@ -20,7 +20,6 @@ use crate::operators::{
 };
 use crate::planner::{Executor, PlanContext};
 use crate::pools::PriorityPool;
-use crate::spool::Spool;
 use crate::transport::QueryId;
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
@@ -71,6 +70,7 @@ impl Attempt {
             snapshot: view.snapshot,
             executes,
             spills_joins: retry_state.memory_mode > MemoryMode::InMemory,
+            spools_exchanges: retry_state.spools_exchanges,
             may_reuse,
             table_cache: uses_cache.then(|| gateway.table_cache.clone()),
             notes: Mutex::default(),
@@ -208,15 +208,10 @@ impl Executor for Arc<Attempt> {
 
 impl RunFragment for Attempt {
     fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
-        if self.is_direct(&gather.fragment) || self.context.is_wide() {
+        if self.is_direct(&gather.fragment) {
             direct::gather(&self, gather, context)
-        } else if self.retry_state.holds_rows() {
-            // Its tasks cannot be replaced singly, but at least they need not outlive a slow
-            // client.
-            let spool = Spool::new(self.node().state().runtime_env());
-            Ok(spool.fill(staged::gather(self, gather)?).try_flatten_stream().boxed())
         } else {
-            staged::gather(self, gather)
+            stages::gather(self, gather)
         }
     }
 }

@@ -1,8 +1,7 @@
 //! Direct dispatch: a fragment is sent straight to the workers that hold its slices, one message to
 //! each.
 //!
-//! This is the path of most queries. It also carries a wide system's plans with exchanges, which
-//! `wide` has first turned into a single fragment.
+//! This is the path of most queries.
 //!
 //! With very many workers, even one message to each is too much for a gateway. It then sends the
 //! fragment to a few workers that act as *intermediate aggregators*: each runs it on a group of
@@ -19,7 +18,7 @@ use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
-use super::{Attempt, redo, wide};
+use super::{Attempt, redo};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, pack};
@@ -40,11 +39,7 @@ pub(super) fn gather(
     context: &Arc<TaskContext>,
 ) -> Result<Batches> {
     let fragment = &attempt.as_expected(&gather.fragment);
-    let exchanges = !attempt.is_direct(fragment);
-    let (plan, assignments) = match exchanges {
-        true => wide::lower(attempt, gather)?,
-        false => (fragment.plan.clone(), attempt.route(fragment, false)),
-    };
+    let (plan, assignments) = (fragment.plan.clone(), attempt.route(fragment, false));
     let job = Job {
         fragment: fragment.id,
         plan: pack(&plan)?,
@@ -53,18 +48,16 @@ pub(super) fn gather(
         page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         pool: attempt.first_pool(fragment),
         tasks: assignments.len(),
-        repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
+        repeatable: Sink::of(&fragment.plan).is_none(),
         holds_rows: attempt.retry_state.holds_rows(),
         broadcasts: GatewayBroadcast::cached_in(&plan),
     };
-    if let Some(restarts) =
-        Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()).filter(|_| !exchanges)
-    {
+    if let Some(restarts) = Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()) {
         return Ok(redo::gather(attempt, fragment, job, restarts, assignments));
     }
     let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
     let requests = if assignments.len() > attempt.context.tuning.max_direct_tasks
-        && (job.repeatable || exchanges)
+        && job.repeatable
         && !sorts_everything
     {
         // Groups go by the workers' numbers, so that they stay the same when some are absent and
@@ -111,12 +104,8 @@ fn through_aggregator(
     let map = attempt.node().council.map();
     let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
     let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
-    let intermediate = IntermediateGather {
-        job: job.clone(),
-        copies,
-        assignments: (!job.repeatable).then(|| group.to_vec()),
-    }
-    .plan(plan.schema(), Vec::new());
+    let intermediate =
+        IntermediateGather { job: job.clone(), copies }.plan(plan.schema(), Vec::new());
     let turn = attempt.caller.query.number as usize % AGGREGATORS_PER_GROUP;
     let (worker, _) = group[turn * group.len() / AGGREGATORS_PER_GROUP];
     Ok(TaskRequest {

@@ -19,6 +19,7 @@ use understudy_host::{Host, Service};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
 
+use super::stages::SpoolingRuns;
 use super::{Admission, CardinalityFeedback, Query, Queueing, Sizes};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
@@ -27,7 +28,7 @@ use crate::node::{Node, Settings};
 use crate::operators::{Output, Restarts, Sink};
 use crate::planner::{OnePartition, TableCache, Tuning};
 use crate::pools::PriorityPool;
-use crate::transport::{QueryId, WhichEnded};
+use crate::transport::{FromGateway, QueryId, ToGateway, WhichEnded};
 
 /// The table cache may take this fraction of a gateway's memory for queries, in addition to that
 /// memory.
@@ -64,6 +65,7 @@ pub(crate) struct Gateway {
     pub live: Arc<Mutex<HashSet<QueryId>>>,
     /// Wakes whoever waits, each time that a worker says that it is short of memory.
     pub memory_pressure: Arc<Notify>,
+    pub spooling_runs: Arc<SpoolingRuns>,
 }
 
 /// A query's result. Dropping it stops the work on every node.
@@ -106,18 +108,24 @@ impl From<Failure> for WriteError {
 }
 
 impl Engine {
-    /// Serves [`Service::Query`], on which workers ask whether queries still run.
+    /// Serves [`Service::Query`], on which workers ask whether queries still run, and for
+    /// replacements of lost tasks.
     pub fn new(host: Host, council: Client, settings: Settings) -> Engine {
         let live = Arc::new(Mutex::new(HashSet::new()));
         let memory_pressure = Arc::new(Notify::new());
         let (running, pressure) = (live.clone(), memory_pressure.clone());
-        host.serve(Service::Query, move |_, WhichEnded { mut queries, is_short_of_memory }| {
-            if is_short_of_memory {
-                pressure.notify_waiters();
+        let spooling_runs = Arc::<SpoolingRuns>::default();
+        let runs = spooling_runs.clone();
+        host.serve(Service::Query, move |_, request| match request {
+            ToGateway::WhichEnded(WhichEnded { mut queries, is_short_of_memory }) => {
+                if is_short_of_memory {
+                    pressure.notify_waiters();
+                }
+                let running = running.lock();
+                queries.retain(|query| !running.contains(query));
+                std::future::ready(FromGateway::Ended(queries)).boxed()
             }
-            let running = running.lock();
-            queries.retain(|query| !running.contains(query));
-            std::future::ready(queries)
+            ToGateway::Replace(request) => runs.replace(request).map(FromGateway::Replaced).boxed(),
         });
         let table_cache =
             Arc::new(TableCache::new(council.clone(), settings.memory_bytes / TABLE_CACHE_SHARE));
@@ -132,6 +140,7 @@ impl Engine {
             feedback,
             live,
             memory_pressure,
+            spooling_runs,
         };
         Engine { gateway: Arc::new(gateway), queueing: Queueing::default(), reuse: Reuse::Allowed }
     }

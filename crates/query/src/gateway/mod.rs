@@ -18,10 +18,9 @@
 //!
 //! If workers kept failing, new attempts might never catch up with the client. So after two
 //! failures the gateway uses no row of a task until it has them all, and a further failure costs
-//! only that task.
+//! only that task. Tasks that exchange rows then do the same for each other. See `stages`.
 //!
-//! No intermediate result is checkpointed: a query with exchanges starts again from its scans. A
-//! query does not survive the loss of its gateway.
+//! A query does not survive the loss of its gateway.
 
 mod admission;
 mod attempt;
@@ -34,8 +33,7 @@ mod feedback;
 mod query;
 mod redo;
 mod sizes;
-mod staged;
-mod wide;
+mod stages;
 
 use admission::Admission;
 pub use admission::Queueing;

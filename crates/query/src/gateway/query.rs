@@ -21,7 +21,9 @@ use crate::dispatch::RetryState;
 use crate::failure::Failure;
 use crate::memory::{MemoryMode, was_crowded_out};
 use crate::operators::{Plan, Sink};
-use crate::planner::{Estimator, Materializations, arrange, distribute, with_materializations};
+use crate::planner::{
+    Estimator, Materializations, arrange, distribute, exchanges_repeat, with_materializations,
+};
 use crate::reads;
 
 /// One statement's plan and snapshot, which stay the same for all of its attempts.
@@ -178,12 +180,16 @@ impl Query {
             .zip(measured)
             .filter_map(|((table, _), size)| Some((table.id, size?)))
             .collect();
+        let mut retry_state = retry_state.clone();
+        retry_state.spools_exchanges = (retry_state.holds_rows()
+            || self.gateway.tuning.always_spools)
+            && exchanges_repeat(&self.plan, sink.as_ref())?;
         let attempt = Attempt::new(
             self.gateway.clone(),
             self.view.clone(),
             self.queueing.clone(),
             self.reuse,
-            retry_state.clone(),
+            retry_state,
             executes,
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());

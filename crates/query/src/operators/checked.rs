@@ -73,8 +73,8 @@ fn needs_checking(plan: &Plan) -> bool {
         // Partial states go straight to one of our nodes, some of which take the aggregate apart.
         !matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::PartialReduce)
     } else {
-        // Our own nodes check themselves.
-        plan.name().ends_with("Exec")
+        // Our own nodes check themselves, and only they read a boundary of several partitions.
+        plan.name().ends_with("Exec") && plan.properties().partitioning.partition_count() == 1
     }
 }
 

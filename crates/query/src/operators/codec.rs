@@ -6,10 +6,13 @@ use bytes::Bytes;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
 use datafusion::execution::TaskContext;
+use datafusion_distributed::DistributedCodec;
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_proto_converter, physical_plan_to_bytes_with_proto_converter,
 };
-use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use datafusion_proto::physical_plan::{
+    ComposedPhysicalExtensionCodec, PhysicalExtensionCodec, PhysicalProtoConverterExtension,
+};
 use datafusion_proto::protobuf;
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -17,12 +20,11 @@ use understudy_host::codec;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::nesting::{Nester, Sealed, Socket};
+use super::nesting::Nester;
 use super::template::Placeholder;
 use super::{
-    CollectKeys, Concat, Forwarded, GatewayBroadcast, IntermediateGather, Materialize,
-    MaterializedScan, Operation, PerPart, Plan, Ring, RuntimeFilter, Scan, Sink, Spilling,
-    StageHead,
+    CollectKeys, Concat, FromRelay, GatewayBroadcast, IntermediateGather, Materialize,
+    MaterializedScan, Operation, PerPart, Plan, RuntimeFilter, Scan, Sink, Spilling, StageHead,
 };
 
 /// About how much more than its bytes a plan takes while it is being decoded.
@@ -40,36 +42,30 @@ pub(crate) enum Codec {
 pub(super) enum Shipped {
     Concat,
     IntermediateGather(IntermediateGather),
-    Forwarded(Forwarded),
+    FromRelay,
     Materialize,
     MaterializedScan(MaterializedScan),
     CollectKeys(CollectKeys),
     PerPart(PerPart),
     GatewayBroadcast(GatewayBroadcast),
-    Ring(Ring),
     Scan(Scan),
     RuntimeFilter(RuntimeFilter),
     Sink(Sink),
     Spilling,
     StageHead(StageHead),
-    Sealed(Sealed),
-    Socket,
 }
 
 impl Shipped {
     pub fn of(plan: &Plan) -> Option<Shipped> {
         (Concat::of(plan).map(|_| Shipped::Concat))
             .or_else(|| IntermediateGather::of(plan).cloned().map(Shipped::IntermediateGather))
-            .or_else(|| Forwarded::of(plan).cloned().map(Shipped::Forwarded))
+            .or_else(|| FromRelay::of(plan).map(|_| Shipped::FromRelay))
             .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
             .or_else(|| MaterializedScan::of(plan).cloned().map(Shipped::MaterializedScan))
             .or_else(|| CollectKeys::of(plan).cloned().map(Shipped::CollectKeys))
             .or_else(|| PerPart::of(plan).cloned().map(Shipped::PerPart))
             .or_else(|| GatewayBroadcast::of(plan).cloned().map(Shipped::GatewayBroadcast))
-            .or_else(|| Ring::of(plan).cloned().map(Shipped::Ring))
             .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
-            .or_else(|| Sealed::of(plan).cloned().map(Shipped::Sealed))
-            .or_else(|| Socket::of(plan).map(|_| Shipped::Socket))
             .or_else(|| RuntimeFilter::of(plan).cloned().map(Shipped::RuntimeFilter))
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
@@ -80,16 +76,13 @@ impl Shipped {
         match self {
             Shipped::Concat => Concat.in_place_of(placeholder, inputs),
             Shipped::IntermediateGather(operation) => operation.in_place_of(placeholder, inputs),
-            Shipped::Forwarded(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::FromRelay => FromRelay.in_place_of(placeholder, inputs),
             Shipped::Materialize => Materialize.in_place_of(placeholder, inputs),
             Shipped::MaterializedScan(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::CollectKeys(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::PerPart(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::GatewayBroadcast(operation) => operation.in_place_of(placeholder, inputs),
-            Shipped::Ring(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Scan(operation) => operation.in_place_of(placeholder, inputs),
-            Shipped::Sealed(operation) => operation.in_place_of(placeholder, inputs),
-            Shipped::Socket => Socket.in_place_of(placeholder, inputs),
             Shipped::RuntimeFilter(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Sink(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Spilling => Spilling.in_place_of(placeholder, inputs),
@@ -108,10 +101,25 @@ impl Codec {
         physical_plan_from_bytes_with_proto_converter(encoded, functions, self, &Nester::default())
     }
 
+    /// For a plan that also has the boundaries of `datafusion-distributed`.
+    pub fn write_stage(plan: &Plan) -> Result<Bytes> {
+        physical_plan_to_bytes_with_proto_converter(plan.clone(), &for_stages(), &Nester::default())
+    }
+
+    pub fn read_stage(encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
+        understudy_dialect::reserve(DECODED_GROWTH * encoded.len())?;
+        let (codec, nester) = (for_stages(), Nester::default());
+        physical_plan_from_bytes_with_proto_converter(encoded, functions, &codec, &nester)
+    }
+
     /// Equal only for plans that do the same to the same tables.
     pub fn fingerprint(plan: &Plan) -> Result<u128> {
         Ok(xxh3_128(&Codec::Whole.write(plan)?))
     }
+}
+
+fn for_stages() -> ComposedPhysicalExtensionCodec {
+    ComposedPhysicalExtensionCodec::new(vec![Arc::new(DistributedCodec), Arc::new(Codec::Whole)])
 }
 
 pub(super) fn garbled(error: impl std::error::Error) -> DataFusionError {

@@ -17,7 +17,7 @@ use crate::dispatch::Caller;
 use crate::failure::Failure;
 use crate::spool::Spooled;
 use crate::task_registry::TaskRegistry;
-use crate::transport::{CachedBroadcast, Count, FragmentId, Mailboxes, Task, TaskHandle};
+use crate::transport::{CachedBroadcast, Count, Task, TaskHandle};
 
 /// Runs a fragment on workers, for the [`Gather`] that reads it.
 pub(crate) trait RunFragment: Send + Sync {
@@ -35,7 +35,6 @@ pub(crate) struct RunningTask {
     pub worker: Worker,
     pub task: Task,
     pub cache: Arc<PartCache>,
-    pub mailboxes: Arc<Mailboxes>,
     pub broadcasts: Vec<Arc<CachedBroadcast>>,
     pub collected_keys: CollectedKeys,
     pub registry: Arc<TaskRegistry>,
@@ -44,11 +43,6 @@ pub(crate) struct RunningTask {
 }
 
 impl RunningTask {
-    /// The same task, for the part of its plan that is another fragment.
-    pub fn counting_as(&self, fragment: FragmentId) -> RunningTask {
-        RunningTask { task: Task { fragment, ..self.task.clone() }, ..self.clone() }
-    }
-
     pub fn count(&self, count: Count) {
         self.caller.row_counts.add([((self.task.fragment, self.worker.id()), count)]);
     }

@@ -92,6 +92,8 @@ impl fmt::Display for Gather {
 pub(crate) struct Exchange {
     pub fragment: Fragment,
     pub partitioning: RowPartitioning,
+    /// About how many rows the fragment gives.
+    pub rows: f64,
 }
 
 #[derive(Clone, Debug)]

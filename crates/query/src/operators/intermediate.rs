@@ -12,7 +12,7 @@ use understudy_placement::{Roles, SliceId};
 
 use super::{Operation, Plan, RunningTask, relabel};
 use crate::batches::Batches;
-use crate::dispatch::{Assignment, Job, RetryState, Scatter, TaskRequest};
+use crate::dispatch::{Job, RetryState, Scatter, TaskRequest};
 use crate::node::provided;
 
 /// Runs a job on a group of workers, and gives their rows for the aggregator to merge.
@@ -20,8 +20,6 @@ use crate::node::provided;
 pub(crate) struct IntermediateGather {
     pub job: Job,
     pub copies: BTreeMap<SliceId, Roles>,
-    /// Given if the aggregator may not choose among the copies.
-    pub assignments: Option<Vec<Assignment>>,
 }
 
 impl Operation for IntermediateGather {
@@ -35,10 +33,7 @@ impl Operation for IntermediateGather {
     ) -> Result<Batches> {
         let (running, retry_state) = (provided::<RunningTask>(&context)?, RetryState::default());
         let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
-        let assignments = self
-            .assignments
-            .clone()
-            .unwrap_or_else(|| retry_state.choose_copies(&running.caller.node, copies));
+        let assignments = retry_state.choose_copies(&running.caller.node, copies);
         let requests = assignments
             .into_iter()
             .map(|assignment| TaskRequest { assignment, aggregator_plan: None })

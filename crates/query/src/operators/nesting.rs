@@ -2,18 +2,12 @@
 //!
 //! The decoder stops at a hundred levels, which twenty joins or a key made of thirty columns can
 //! reach. So every few levels, [`Nester`] encodes what lies below as bytes, and the count starts
-//! again. The library that sends stages has an encoder of its own, and is given a deep stage
-//! already [`Sealed`].
+//! again.
 
 use std::cell::Cell;
-use std::fmt;
-use std::sync::Arc;
 
-use bytes::Bytes;
-use datafusion::arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
-use datafusion::execution::TaskContext;
+use datafusion::arrow::datatypes::Schema;
+use datafusion::common::{Result, not_impl_err};
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
 use datafusion_proto::physical_plan::{
     PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt,
@@ -25,14 +19,9 @@ use datafusion_proto::protobuf::{
     PhysicalExprNode, PhysicalExtensionExprNode, PhysicalExtensionNode, PhysicalPlanNode,
 };
 use prost::Message;
-use serde::{Deserialize, Serialize};
 
 use super::codec::garbled;
-use super::{
-    Codec, Exchange, Expression, Operation, Plan, RunningTask, for_this_worker, with_like_inputs,
-};
-use crate::batches::Batches;
-use crate::node::provided;
+use super::{Expression, Plan};
 
 /// A node or an expression takes two or three levels of a message.
 const LEVELS_IN_A_MESSAGE: usize = 24;
@@ -133,95 +122,5 @@ impl PhysicalProtoConverterExtension for Nester {
                 )
             })?
             .0)
-    }
-}
-
-/// An encoded fragment. Its inputs are the fragment's exchanges, in the order of the [`Socket`]s
-/// that stand for them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sealed(Bytes);
-
-#[derive(Debug)]
-pub(super) struct Socket;
-
-impl Sealed {
-    /// The same fragment, if it is shallow enough.
-    pub fn if_deep(fragment: &Plan) -> Result<Plan> {
-        if levels(fragment)? <= LEVELS_IN_A_MESSAGE {
-            return Ok(fragment.clone());
-        }
-        let mut exchanges = Vec::new();
-        let unplug = |node: Plan| {
-            if Exchange::of(&node).is_none() {
-                return Ok(Transformed::no(node));
-            }
-            exchanges.push(node.clone());
-            Ok(Transformed::yes(Socket.in_place_of(&node, Vec::new())))
-        };
-        let encoded = Codec::Whole.write(&fragment.clone().transform_up(unplug).data()?)?;
-        Ok(Sealed(encoded).in_place_of(fragment, exchanges))
-    }
-}
-
-fn levels(plan: &Plan) -> Result<usize> {
-    fn of_expression(expression: &Expression) -> usize {
-        1 + expression.children().into_iter().map(of_expression).max().unwrap_or(0)
-    }
-    let mut below = 0;
-    plan.apply_expressions(&mut |expression| {
-        below = below.max(of_expression(expression));
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(1 + plan
-        .children()
-        .into_iter()
-        .try_fold(below, |most, input| levels(input).map(|it| most.max(it)))?)
-}
-
-fn plug_in<'p>(plan: &Plan, inputs: &mut impl Iterator<Item = &'p Plan>) -> Result<Plan> {
-    if Socket::of(plan).is_some() {
-        return inputs
-            .next()
-            .cloned()
-            .ok_or_else(|| internal_datafusion_err!("a stage has more sockets than inputs"));
-    }
-    with_like_inputs(
-        plan,
-        plan.children().into_iter().map(|input| plug_in(input, inputs)).collect::<Result<_>>()?,
-    )
-}
-
-impl Operation for Sealed {
-    const NAME: &str = "Sealed";
-
-    fn run(
-        self: Arc<Self>,
-        inputs: &[Plan],
-        _: SchemaRef,
-        context: Arc<TaskContext>,
-    ) -> Result<Batches> {
-        let fragment = Codec::Whole
-            .read(&self.0, provided::<RunningTask>(&context)?.caller.node.functions())?;
-        Ok(Box::pin(for_this_worker(plug_in(&fragment, &mut inputs.iter())?)?.execute(0, context)?))
-    }
-}
-
-impl Operation for Socket {
-    const NAME: &str = "Socket";
-
-    fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
-        Err(internal_datafusion_err!("a socket is plugged before its stage runs"))
-    }
-}
-
-impl fmt::Display for Sealed {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(Self::NAME)
-    }
-}
-
-impl fmt::Display for Socket {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(Self::NAME)
     }
 }

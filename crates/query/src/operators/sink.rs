@@ -65,6 +65,9 @@ pub(crate) struct Sink {
     pub restarts: Option<Restarts>,
 }
 
+/// When a context provides this, its sink writes under it, in place of the grant in its plan.
+pub(crate) struct RenewedGrant(pub BulkGrant);
+
 impl Sink {
     pub fn over(self, input: Plan) -> Plan {
         self.plan(
@@ -108,7 +111,8 @@ impl Operation for Sink {
             while buffer_bytes > 0 && reservation.try_grow(buffer_bytes).is_err() {
                 buffer_bytes /= 2;
             }
-            let grant = self.grant.clone();
+            let renewed = context.session_config().get_extension::<RenewedGrant>();
+            let grant = renewed.map_or_else(|| self.grant.clone(), |renewed| renewed.0.clone());
             let writer = match provided::<RunningTask>(&context) {
                 Ok(task) => task.worker.bulk_writer(grant, buffer_bytes),
                 Err(_) => {

@@ -19,12 +19,12 @@ use datafusion::physical_plan::metrics::Time;
 use datafusion::physical_plan::repartition::BatchPartitioner;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use understudy_placement::{BUCKETS, Bucket, Hashing, Layout};
+use understudy_placement::{Bucket, Hashing, Layout};
 
 use super::{Expression, Operation, Plan, RunningTask, for_this_worker};
 use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::node::provided;
+use crate::node::{Node, provided};
 use crate::transport::FragmentId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,11 +47,6 @@ impl Routes {
         routes.dedup_by_key(|(_, token)| *token);
         assert!(routes.is_sorted() && routes[0].0 == Bucket(0));
         Ok(Routes(routes))
-    }
-
-    pub fn even(tasks: usize) -> Result<Routes> {
-        let first = |task: usize| Bucket((u64::from(BUCKETS) * task as u64 / tasks as u64) as u32);
-        Routes::new(tasks, (0..tasks).map(|task| (first(task), task)))
     }
 
     fn token_for(&self, bucket: Bucket) -> u32 {
@@ -123,11 +118,17 @@ impl Operation for StageHead {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let running = provided::<RunningTask>(&context)?;
-        // The library lets go of a plan some time after its query ends. A copy that only this
+        // Only the shuffle above this makes smaller batches.
+        let node = provided::<Node>(&context)?;
+        let batch_rows = node.state().config().batch_size();
+        let context = node.context(context.session_config().clone().with_batch_size(batch_rows));
+        // The shuffle keeps its plan until its last reader has finished. A copy that only this
         // stream holds frees its hash tables at once.
         let batches =
             for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
-        let layout = running.caller.node.council.map().layout.clone();
+        #[cfg(test)]
+        let batches = rationed(batches.boxed(), node.settings.rows_allowed.clone());
+        let layout = node.council.map().layout.clone();
         let mut batches = Some(batches.map(move |batch| self.label(batch?, &schema, &layout)));
         let mut closed = running.closed().boxed();
         Ok(futures::stream::poll_fn(move |context| match &mut batches {
@@ -148,4 +149,15 @@ impl fmt::Display for StageHead {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Stage of fragment {}", self.fragment)
     }
+}
+
+/// Takes a permit for each row.
+#[cfg(test)]
+fn rationed(batches: Batches, allowed: Arc<tokio::sync::Semaphore>) -> Batches {
+    let pay = move |batch: Result<RecordBatch>| {
+        let rows = batch.as_ref().map_or(0, RecordBatch::num_rows);
+        let permits = allowed.clone().acquire_many_owned(rows as u32);
+        permits.map(|permits| permits.expect("it is never closed").forget()).map(|()| batch)
+    };
+    batches.then(pay).boxed()
 }

@@ -37,6 +37,8 @@ pub(crate) struct PlanContext {
     pub executes: bool,
     /// True once an earlier attempt has run out of memory.
     pub spills_joins: bool,
+    /// True if a task that writes must have slices to itself, so that it can be replaced alone.
+    pub spools_exchanges: bool,
     /// Whether workers may cache partial aggregates.
     pub may_reuse: bool,
     /// Present if this attempt may read from the table cache and add to it.
@@ -53,13 +55,6 @@ pub(crate) struct PlanNotes {
 }
 
 impl PlanContext {
-    /// Whether the system is *wide*: it has too many workers for each to talk to all the others, or
-    /// for the gateway to send a table to each of them with every query.
-    pub fn is_wide(&self) -> bool {
-        self.layout.worker_count() > self.tuning.max_narrow_workers
-            && self.tuning.allows_direct_dispatch()
-    }
-
     /// How many tasks share a fragment that takes in this many rows, if it visits every slice.
     pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
         let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());

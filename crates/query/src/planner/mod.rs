@@ -29,6 +29,7 @@ mod join_order;
 mod likely_distribution;
 mod lineage;
 mod materialized;
+mod repeatability;
 mod semi_joins;
 mod statistics;
 
@@ -51,6 +52,7 @@ pub(crate) use context::{Executor, PlanContext};
 pub(crate) use distribute::distribute;
 pub(crate) use estimate::Estimator;
 pub(crate) use materialized::{Materializations, with_materializations};
+pub(crate) use repeatability::exchanges_repeat;
 pub(crate) use statistics::{TableSize, extrapolate};
 
 pub use table::{StoredTable, reads};

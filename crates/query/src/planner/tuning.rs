@@ -28,15 +28,18 @@ pub struct Tuning {
     pub read_twice: f64,
     /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
-    /// A system with more workers than this is *wide*: it uses multi-hop shuffles and cached
-    /// broadcasts.
-    pub max_narrow_workers: usize,
+    /// A query of small tables that would ask more workers than this is answered from the gateway's
+    /// table cache.
+    pub max_workers_for_small_tables: usize,
     /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a
-    /// cached broadcast.
+    /// cached broadcast. With few workers, the limit is several times higher.
     pub min_cached_broadcast_bytes: usize,
-    /// In a wide system, an exchange takes as many hops as keep each task to this many peers in
-    /// each.
-    pub max_peers: u32,
+    /// An exchange may have this many streams between its two sides, however few its rows.
+    pub min_streams: usize,
+    /// Beyond those it gets a stream for this many rows, which cost about as much to relay.
+    pub rows_per_stream: f64,
+    /// Spools exchanges from the first attempt, and not only after failures.
+    pub always_spools: bool,
     /// Runs even fragments without exchanges as stages, to measure what sending them straight
     /// saves.
     #[cfg(test)]
@@ -56,9 +59,11 @@ impl Default for Tuning {
             passing: 0.5,
             read_twice: 0.8,
             max_direct_tasks: 128,
-            max_narrow_workers: 32,
+            max_workers_for_small_tables: 32,
             min_cached_broadcast_bytes: 2048,
-            max_peers: 20,
+            min_streams: 1024,
+            rows_per_stream: 1000.0,
+            always_spools: false,
             #[cfg(test)]
             always_staged: false,
         }
@@ -91,5 +96,22 @@ impl Tuning {
             rows_per_task: 100.0,
             ..runtime_filters
         }
+    }
+
+    /// As [`exchanging`](Self::exchanging), with the relays and intermediate aggregators of the
+    /// largest system.
+    pub fn relaying() -> Tuning {
+        Tuning {
+            max_direct_tasks: 1,
+            min_streams: 4,
+            rows_per_stream: f64::MAX,
+            ..Tuning::exchanging()
+        }
+    }
+
+    /// As [`relaying`](Self::relaying), with the spooled exchanges of a query that has lost
+    /// workers.
+    pub fn spooling() -> Tuning {
+        Tuning { always_spools: true, ..Tuning::relaying() }
     }
 }

@@ -3,7 +3,7 @@
 use crate::Tuning;
 
 use super::shop;
-use super::system::{System, exchanging, forwarding, through_aggregators};
+use super::system::{System, exchanging, relaying, through_aggregators};
 
 const QUERIES: &[&str] = &[
     "SELECT 1 + 1",
@@ -124,14 +124,16 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("SELECT sku AS k FROM product", "SELECT store AS k FROM store", "a.k < b.k - 10"),
 ];
 
-fn tunings() -> [Tuning; 7] {
+fn tunings() -> [Tuning; 9] {
     let few_gateway_broadcasts = Tuning { gateway_broadcast_bytes: 1000.0, ..exchanging() };
     [
         Tuning::default(),
         Tuning::runtime_filters(),
         through_aggregators(),
         exchanging(),
-        forwarding(),
+        Tuning::relaying(),
+        relaying(),
+        Tuning::spooling(),
         few_gateway_broadcasts,
         Tuning { always_staged: true, ..Tuning::default() },
     ]

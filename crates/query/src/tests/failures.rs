@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use understudy_placement::WorkerId;
 
 use super::shop;
-use super::system::{System, exchanging, forwarding, text_of, through_aggregators};
+use super::system::{System, exchanging, relaying, text_of, through_aggregators};
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -61,9 +61,9 @@ async fn a_shuffle_survives_after_rows_were_sent() {
 }
 
 #[tokio::test]
-async fn a_forwarded_shuffle_survives_after_rows_were_sent() {
-    survives_midway(Fault::Kill, forwarding(), SHUFFLED).await;
-    survives_midway(Fault::Pause, forwarding(), SHUFFLED).await;
+async fn a_relayed_shuffle_survives_after_rows_were_sent() {
+    survives_midway(Fault::Kill, relaying(), SHUFFLED).await;
+    survives_midway(Fault::Pause, relaying(), SHUFFLED).await;
 }
 
 /// From the second loss on, the gateway holds each task's rows until the task has ended.

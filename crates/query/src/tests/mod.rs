@@ -2,12 +2,13 @@
 //! our binder, and their answers are compared with those of plain DataFusion over the same rows in
 //! memory.
 //!
-//! These tests are inside the crate so that the two switches that they need exist in no other
+//! These tests are inside the crate so that the switches that they need exist in no other
 //! build.
 
 mod answers;
 mod failures;
 mod limits;
+mod long_queries;
 mod measure;
 mod plans;
 mod shop;

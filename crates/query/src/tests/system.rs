@@ -17,10 +17,11 @@ use datafusion::physical_plan::collect;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use std::thread::JoinHandle;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use understudy_council::{Client, Config};
 use understudy_dialect::{
     Binder, Catalog, Relation, RelationColumn, SqlError, SqlType, optimize, parse_query,
@@ -37,6 +38,7 @@ pub struct System {
     pub engine: Engine,
     pub layout: Arc<Layout>,
     pub coordinator: Coordinator,
+    pub rows_allowed: Arc<Semaphore>,
     /// The same tables twice: on the workers, and in memory for the expected answers.
     stored: Tables,
     in_memory: Tables,
@@ -44,7 +46,7 @@ pub struct System {
     reference: SessionContext,
     shapes: HashMap<String, Arc<TableShape>>,
     workers: Vec<Serving>,
-    nodes: HashMap<NodeId, Process>,
+    nodes: Mutex<HashMap<NodeId, Process>>,
     _directory: TempDir,
 }
 
@@ -119,15 +121,15 @@ pub fn exchanging() -> Tuning {
 pub fn through_aggregators() -> Tuning {
     Tuning {
         max_direct_tasks: 1,
-        max_narrow_workers: 1,
+        max_workers_for_small_tables: 1,
         min_cached_broadcast_bytes: 0,
         ..Tuning::default()
     }
 }
 
-/// As in a wide system: every exchange takes several hops.
-pub fn forwarding() -> Tuning {
-    Tuning { max_narrow_workers: 1, min_cached_broadcast_bytes: 0, max_peers: 2, ..exchanging() }
+/// As in the largest system: exchanges go through relays, and broadcasts are cached.
+pub fn relaying() -> Tuning {
+    Tuning { min_cached_broadcast_bytes: 0, gateway_broadcast_bytes: 1000.0, ..Tuning::relaying() }
 }
 
 impl System {
@@ -166,6 +168,7 @@ impl System {
             names.iter().enumerate().map(|(nth, &node)| (node, address(nth))).collect();
         let peers = real::Peers { system: 1, addresses: Arc::new(addresses), tls: None };
 
+        let rows_allowed = Arc::new(Semaphore::new(usize::MAX >> 8));
         let (mut nodes, mut starting) = (HashMap::new(), Vec::new());
         for node in names {
             let process = Process::start();
@@ -177,6 +180,7 @@ impl System {
                 disk_reserve: 0,
                 threads: 2,
                 patient,
+                rows_allowed: rows_allowed.clone(),
             };
             starting.push(process.runtime.spawn(async move {
                 std::fs::create_dir_all(&path).unwrap();
@@ -210,12 +214,13 @@ impl System {
             engine,
             layout,
             coordinator,
+            rows_allowed,
             stored,
             in_memory,
             reference,
             shapes,
             workers,
-            nodes,
+            nodes: Mutex::new(nodes),
             _directory: directory,
         }
     }
@@ -224,13 +229,13 @@ impl System {
         self.workers.iter().map(Serving::memory_in_use).sum()
     }
 
-    pub fn kill(&mut self, node: impl Into<NodeId>) {
-        self.nodes.remove(&node.into()).unwrap();
+    pub fn kill(&self, node: impl Into<NodeId>) {
+        self.nodes.lock().remove(&node.into()).unwrap();
     }
 
     pub fn pause(&self, worker: WorkerId) -> Paused {
         let ((pause, resumed), (frozen, is_frozen)) = (mpsc::channel(), mpsc::channel());
-        self.nodes[&worker.into()].runtime.spawn(async move {
+        self.nodes.lock()[&worker.into()].runtime.spawn(async move {
             frozen.send(()).unwrap();
             let _ = resumed.recv();
         });

@@ -104,7 +104,7 @@ async fn a_commit_is_seen_while_a_worker_is_dead() {
 }
 
 #[tokio::test]
-async fn a_wide_system_answers_for_a_small_table_without_its_workers_and_sees_each_commit() {
+async fn a_large_system_answers_for_a_small_table_without_its_workers_and_sees_each_commit() {
     let system = shop().await;
     let engine = system.engine.tuned(through_aggregators());
     let some = "SELECT count(*), max(store) FROM store WHERE store > 3 AND region <> ''";

@@ -1,5 +1,5 @@
-//! The workers' cache of broadcast rows, which lets a wide system send a small table once and not
-//! with every query.
+//! The workers' cache of broadcast rows, which lets a gateway send a small table once and not with
+//! every query.
 //!
 //! The cache is content-addressed: an entry is named by a hash of its bytes, so it can never be
 //! stale. A task lists the hashes that it needs, and a worker that lacks one refuses the task. Its
@@ -82,6 +82,10 @@ impl BroadcastCache {
         let (broadcast, used) = cached.get_mut(&name).ok_or(Failure::BroadcastMissing)?;
         *used = Instant::now();
         Ok(broadcast.clone())
+    }
+
+    pub fn get_all(&self, names: &[BroadcastHash]) -> Result<Vec<Arc<CachedBroadcast>>, Failure> {
+        names.iter().map(|&name| self.get(name)).collect()
     }
 
     pub fn insert(&self, broadcast: Arc<CachedBroadcast>) {

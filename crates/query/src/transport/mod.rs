@@ -6,14 +6,12 @@
 
 mod broadcast_cache;
 mod hedge_budget;
-mod mailbox;
 mod pages;
 mod peers;
 mod protocol;
 
 pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
 pub(crate) use hedge_budget::HedgeBudget;
-pub(crate) use mailbox::{Address, Mailboxes, SequenceNumber};
-pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, encode_compressed, paginate};
+pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};
 pub(crate) use peers::Peers;
 pub(crate) use protocol::*;

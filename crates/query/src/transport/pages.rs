@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::ipc::CompressionType;
 use datafusion::arrow::ipc::reader::StreamReader;
-use datafusion::arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::Result;
 use futures::{Stream, StreamExt};
 use tokio::time::{Instant, timeout_at};
@@ -70,18 +69,6 @@ pub(crate) fn encode_batches<'b>(
 ) -> Result<Bytes> {
     let mut encoder = Encoder::default();
     batches.into_iter().try_for_each(|batch| encoder.push(batch))?;
-    encoder.finish()
-}
-
-/// For rows that cross the network several times.
-pub(crate) fn encode_compressed(batch: &RecordBatch) -> Result<Bytes> {
-    const MIN_ROWS_TO_COMPRESS: usize = 256;
-    let compression =
-        (batch.num_rows() >= MIN_ROWS_TO_COMPRESS).then_some(CompressionType::LZ4_FRAME);
-    let options = IpcWriteOptions::default().try_with_compression(compression)?;
-    let mut encoder =
-        Encoder(Some(StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?));
-    encoder.push(batch)?;
     encoder.finish()
 }
 

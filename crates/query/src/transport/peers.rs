@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
-use understudy_host::{Host, NetworkError, Service};
+use understudy_host::{Host, Service};
 use understudy_placement::{NodeId, WorkerId};
 
 use super::{Answer, Request};
@@ -36,9 +36,6 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
 const PROBE_LIMIT: Duration = Duration::from_secs(10);
-
-const MAX_RESENDS: usize = 4;
-const RESEND_PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Peers {
     host: Host,
@@ -76,20 +73,6 @@ impl Peers {
             drop(peers.probe(worker, Duration::ZERO));
             Err(Failure::Lost(worker))
         })
-    }
-
-    /// For a request that may arrive twice, to a worker that somebody else is watching.
-    pub async fn call_with_resends(&self, worker: WorkerId, request: &Request) -> Answer {
-        for _ in 0..MAX_RESENDS {
-            match self.host.call(worker.into(), Service::Query, request).await {
-                Ok(answer) => return answer,
-                Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => {
-                    sleep(RESEND_PAUSE).await
-                }
-                Err(_) => break,
-            }
-        }
-        Err(Failure::Lost(worker))
     }
 
     async fn until_lost(self: &Arc<Self>, worker: WorkerId) {

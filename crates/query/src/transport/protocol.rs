@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
 use understudy_rows::{ColumnId, TableShape, Value};
-use understudy_transaction::ReadView;
+use understudy_transaction::{BulkGrant, ReadView};
 
-use super::{Address, BroadcastHash, SequenceNumber};
+use super::BroadcastHash;
 use crate::UserId;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
@@ -48,19 +48,34 @@ pub(crate) struct Task {
 }
 
 /// A task, as `datafusion-distributed` names it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct StageTask {
     pub run: u128,
-    pub stage: usize,
+    pub stage: FragmentId,
     pub number: usize,
 }
 
-/// How a stage partitions its rows to the next.
+/// What a task of a stage runs, and how it hands out its rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Head {
-    Whole,
-    Broadcast { partitions: usize },
-    Repartition { encoded: Bytes },
+pub(crate) struct StagePlan {
+    /// It has a partition for each of the task's readers.
+    pub encoded: Bytes,
+    pub broadcasts: Vec<BroadcastHash>,
+    /// How many tasks the stage has.
+    pub tasks: usize,
+    pub page_bytes: usize,
+    /// Whether the run's exchanges are spooled.
+    pub spools: bool,
+    /// For a task that replaces one whose writes have been undone.
+    pub grant: Option<BulkGrant>,
+}
+
+/// Where one run of a stage's task is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TaskLocation {
+    pub worker: WorkerId,
+    /// How many runs came before it.
+    pub replacements: u32,
 }
 
 /// From a gateway or a worker, to a worker.
@@ -79,17 +94,13 @@ pub(crate) enum Request {
         handle: TaskHandle,
         task: Task,
         key: StageTask,
-        task_count: usize,
-        plan: Bytes,
+        plan: StagePlan,
     },
     /// Gives the first page of one partition of an installed plan.
     Open {
         handle: TaskHandle,
         key: StageTask,
-        head: Head,
         partition: usize,
-        pool: PriorityPool,
-        page_bytes: usize,
     },
     /// Gives the first page of some columns of the materialized rows that are kept under `rows`.
     ReadMaterialized {
@@ -98,14 +109,13 @@ pub(crate) enum Request {
         columns: Vec<usize>,
         pool: PriorityPool,
     },
-    /// Rows for a running task. They may be sent again.
-    Post {
-        address: Address,
-        sequence: SequenceNumber,
-        batches: Bytes,
-    },
     HasBroadcast(BroadcastHash),
     CacheBroadcast(Bytes),
+    /// Has the worker send these cached broadcasts to another.
+    PassBroadcasts {
+        names: Vec<BroadcastHash>,
+        to: WorkerId,
+    },
     Next(TaskHandle),
     Close(TaskHandle),
     Sample {
@@ -126,8 +136,29 @@ pub(crate) enum Reply {
 
 pub(crate) type Answer = Result<Reply, Failure>;
 
-/// From a worker to a gateway, which answers with those of the queries that have ended.
+/// From a worker to the gateway of some of its tasks.
 #[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToGateway {
+    WhichEnded(WhichEnded),
+    Replace(Replace),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum FromGateway {
+    Ended(Vec<QueryId>),
+    Replaced(Result<TaskLocation, Failure>),
+}
+
+/// Says that one run of a task has failed its reader, and asks where to read instead.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Replace {
+    pub task: StageTask,
+    pub lost: TaskLocation,
+    pub failure: Failure,
+}
+
+/// Asks which of some queries have ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct WhichEnded {
     pub queries: Vec<QueryId>,
     /// Whether queries hold more than half of the worker's memory for them.

@@ -26,8 +26,7 @@ use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask};
 use crate::pools::PriorityPool;
 use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
-    Answer, CachedBroadcast, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, TaskHandle,
-    paginate,
+    Answer, CachedBroadcast, FragmentId, PAGE_BYTES, Reply, Request, Task, TaskHandle, paginate,
 };
 use stages::Stages;
 
@@ -49,12 +48,11 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
             worker.council().map().layout.worker_count() as u32,
         ),
         node,
-        mailboxes: Mailboxes::new(worker.id()),
         worker,
         cache_bytes,
         cache: OnceLock::new(),
         templates: OnceLock::new(),
-        stages: OnceLock::new(),
+        stages: Stages::default(),
     });
     let serving = Serving(server.node.clone());
     host.serve(Service::Query, move |_, request| server.handle(request));
@@ -76,11 +74,10 @@ struct Server {
     node: Arc<Node>,
     worker: Worker,
     registry: Arc<TaskRegistry>,
-    mailboxes: Arc<Mailboxes>,
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
     templates: OnceLock<PlanTemplates>,
-    stages: OnceLock<Stages>,
+    stages: Stages,
 }
 
 impl Server {
@@ -89,21 +86,11 @@ impl Server {
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
             Request::Run { handle, task, plan, broadcasts, page_bytes } => {
-                match broadcasts
-                    .into_iter()
-                    .map(|name| self.node.broadcast_cache.get(name))
-                    .collect()
-                {
+                match self.node.broadcast_cache.get_all(&broadcasts) {
                     Ok(broadcasts) => self.run(handle, task, plan, broadcasts, page_bytes),
                     Err(missing) => futures::future::err(missing).boxed(),
                 }
             }
-            Request::Post { address, sequence, batches } => self
-                .mailboxes
-                .clone()
-                .deliver(address, sequence, batches)
-                .map_ok(|()| Reply::Done)
-                .boxed(),
             Request::HasBroadcast(name) => {
                 std::future::ready(self.node.broadcast_cache.get(name).map(|_| Reply::Done)).boxed()
             }
@@ -111,16 +98,18 @@ impl Server {
                 self.node.broadcast_cache.insert(CachedBroadcast::new(encoded));
                 futures::future::ok(Reply::Done).boxed()
             }
-            Request::Install { handle, task, key, task_count, plan } => {
-                self.install(handle, task, key, task_count, plan)
+            Request::PassBroadcasts { names, to } => {
+                let node = self.node.clone();
+                let passing = async move {
+                    let broadcasts = node.broadcast_cache.get_all(&names)?;
+                    node.broadcast_cache.send_missing(&node.peers, to, &broadcasts).await
+                };
+                passing.map_ok(|()| Reply::Done).boxed()
             }
-            Request::Open { handle, key, head, partition, pool, page_bytes } => {
-                let server = self.clone();
-                let batches = async move { server.stages().open(key, head, partition).await };
-                let (held, batches) =
-                    (self.registry.hold(handle), batches.try_flatten_stream().boxed());
-                self.start(held, key.stage as FragmentId, pool, page_bytes, batches)
+            Request::Install { handle, task, key, plan } => {
+                std::future::ready(self.install(handle, task, key, plan)).boxed()
             }
+            Request::Open { handle, key, partition } => self.open(handle, key, partition),
             Request::ReadMaterialized { handle, rows, columns, pool } => {
                 let rows = self.registry.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
                 let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
@@ -199,15 +188,10 @@ impl Server {
             worker: self.worker.clone(),
             task,
             cache,
-            mailboxes: self.mailboxes.clone(),
             broadcasts,
             collected_keys: CollectedKeys::default(),
             registry: self.registry.clone(),
             open,
         })
-    }
-
-    fn stages(&self) -> &Stages {
-        self.stages.get_or_init(|| Stages::new(&self.node))
     }
 }

@@ -1,102 +1,66 @@
-//! A worker of `datafusion-distributed`, behind our messages.
+//! The tasks of `datafusion-distributed`'s stages, from their installation until they are closed.
+//!
+//! The library's own registry of tasks is not used. It builds a whole session for each, gives up on
+//! a plan that is ten seconds late, and forgets one that has waited ten minutes to be read. None of
+//! that suits a busy system or a long query.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use datafusion::common::Result;
-use datafusion::execution::SessionState;
-use datafusion_distributed::{
-    DistributedExt, ExecuteTaskRequest, MaybeEncoded, ProducerHead, SetPlanRequest,
-    WorkerQueryContext,
-};
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
-use http::HeaderMap;
-use understudy_placement::NodeId;
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion_distributed::{DistributedExt, DistributedTaskContext};
+use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use understudy_host::Service;
+use understudy_placement::WorkerId;
 
 use super::Server;
 use crate::batches::Batches;
-use crate::dispatch::{Channels, url_of};
+use crate::dispatch::{Caller, Channels, Producers, spool_stream};
 use crate::failure::Failure;
-use crate::node::Node;
-use crate::operators::{Codec, RunningTask};
+use crate::operators::{Codec, Plan, RenewedGrant, RunningTask};
 use crate::pools::PriorityPool;
-use crate::transport::{Answer, Head, Reply, StageTask, Task, TaskHandle};
+use crate::spool::Spooled;
+use crate::transport::{
+    Answer, FromGateway, Replace, Reply, StagePlan, StageTask, Task, TaskHandle, TaskLocation,
+    ToGateway,
+};
 
-/// The library's cache of plans tidies itself when it is used, but no more often than this.
-const TIDYING_INTERVAL: Duration = Duration::from_millis(400);
+/// A shuffle fills a batch for each reader before it sends it. About this many rows wait in all.
+const ROWS_BEING_BATCHED: usize = 128 << 10;
+const MIN_BATCH_ROWS: usize = 256;
 
-tokio::task_local! {
-    /// The library asks for a task's session from inside the call that installs it.
-    static INSTALLING: Arc<RunningTask>;
+const RESEND_PAUSE: Duration = Duration::from_millis(200);
+
+/// One worker's installed tasks.
+#[derive(Default)]
+pub(super) struct Stages(Mutex<HashMap<StageTask, Arc<Installed>>>);
+
+struct Installed {
+    pool: PriorityPool,
+    page_bytes: usize,
+    /// The first reader to ask for a partition starts the task.
+    partitions: Shared<BoxFuture<'static, Result<Arc<[Partition]>, Failure>>>,
 }
 
-pub(super) struct Stages {
-    library: datafusion_distributed::Worker,
-    node: NodeId,
+/// A task's rows for one reader.
+enum Partition {
+    /// They can be read once.
+    Pipelined(Mutex<Option<Batches>>),
+    Spooled(Arc<Spooled>),
 }
 
-impl Stages {
-    pub fn new(node: &Node) -> Stages {
-        let library = datafusion_distributed::Worker::from_session_builder(session_for_task);
-        Stages {
-            library: library.with_runtime_env(node.state().runtime_env().clone()),
-            node: node.host.node,
-        }
-    }
-
-    pub async fn open(&self, key: StageTask, head: Head, partition: usize) -> Result<Batches> {
-        let producer_head = match head {
-            Head::Whole => ProducerHead::None,
-            Head::Broadcast { partitions } => {
-                ProducerHead::BroadcastExec { output_partitions: partitions }
-            }
-            Head::Repartition { encoded } => ProducerHead::RepartitionExec {
-                partitioning: MaybeEncoded::Encoded(encoded.into()),
-            },
+impl Installed {
+    async fn read(self: Arc<Self>, partition: usize) -> Result<Batches, Failure> {
+        let batches = match self.partitions.clone().await?.get(partition) {
+            Some(Partition::Pipelined(batches)) => batches.lock().take(),
+            Some(Partition::Spooled(spooled)) => Some(spooled.clone().read_all()?),
+            None => None,
         };
-        let request = ExecuteTaskRequest {
-            task_key: key.into(),
-            target_partition_start: partition,
-            target_partition_end: partition + 1,
-            producer_head,
-        };
-        match (self.library.execute_task(request).await, self.node) {
-            (Ok((mut streams, _)), _) => Ok(streams.swap_remove(0).boxed()),
-            // The plan never came, or came to an earlier run of this process.
-            (Err(error), NodeId::Worker(me))
-                if error.to_string().contains("waiting for the plan") =>
-            {
-                Err(Failure::Lost(me).into())
-            }
-            (Err(error), _) => Err(error),
-        }
+        batches.ok_or_else(|| Failure::internal("a partition is missing, or was read twice"))
     }
-
-    /// Makes the library drop the plans of closed tasks, and the rows still queued in them, by
-    /// asking it for a task that does not exist.
-    async fn tidy(&self) {
-        for _ in 0..2 {
-            tokio::time::sleep(TIDYING_INTERVAL).await;
-            let nothing = self.open(StageTask { run: 0, stage: 0, number: 0 }, Head::Whole, 0);
-            let _ = tokio::time::timeout(Duration::from_millis(10), nothing).await;
-        }
-    }
-}
-
-async fn session_for_task(mut given: WorkerQueryContext) -> Result<SessionState> {
-    let running = INSTALLING.get();
-    let (caller, node) = (running.caller.clone(), running.caller.node.clone());
-    let mut state = node.state().clone();
-    let mut config = given.builder.config().take().unwrap_or_default();
-    *config.options_mut() = state.config().options().as_ref().clone();
-    *state.config_mut() = config
-        .with_distributed_user_codec(Codec::Whole)
-        .with_distributed_channel_resolver(Channels::for_task(caller, running.task.pool))
-        .with_extension(node)
-        .with_extension(running);
-    Ok(state)
 }
 
 impl Server {
@@ -105,41 +69,131 @@ impl Server {
         handle: TaskHandle,
         task: Task,
         key: StageTask,
-        task_count: usize,
-        plan: Bytes,
+        plan: StagePlan,
+    ) -> Answer {
+        let broadcasts = self.node.broadcast_cache.get_all(&plan.broadcasts)?;
+        let (pool, page_bytes, spools) = (task.pool, plan.page_bytes, plan.spools);
+        let running = self.running(task, broadcasts, self.registry.hold(handle));
+        let closed = running.closed();
+        let partitions = self.clone().start_stage(running, key, plan).boxed().shared();
+        let installed = Arc::new(Installed { pool, page_bytes, partitions });
+        self.stages.0.lock().insert(key, installed.clone());
+
+        let server = self.clone();
+        self.node.host.spawn(async move {
+            closed.await;
+            // The task may have been installed here again, as its own replacement.
+            server.stages.0.lock().retain(|_, other| !Arc::ptr_eq(other, &installed));
+            if spools {
+                // Removing its files must not hold up commits.
+                let removing = async move { drop(installed) };
+                _ = server.node.pools.run(pool, removing.map(Ok)).await;
+            }
+        });
+        Ok(Reply::Done)
+    }
+
+    pub(super) fn open(
+        &self,
+        handle: TaskHandle,
+        key: StageTask,
+        partition: usize,
     ) -> BoxFuture<'static, Answer> {
-        let (held, server, pools) =
-            (self.registry.hold(handle), self.clone(), self.node.pools.clone());
-        let budget = held.budget.clone();
-        let installing = async move {
-            let running = server.running(task, Vec::new(), held);
-            let request = SetPlanRequest {
-                task_key: key.into(),
-                task_count,
-                plan: MaybeEncoded::Encoded(plan.into()),
-                work_unit_feed_declarations: Vec::new(),
-                target_worker_url: url_of(server.worker.id()),
-                query_start_time_ns: 0,
-            };
-            let tidier = server.clone();
-            let closed =
-                running.closed().map(|_| tokio::spawn(async move { tidier.stages().tidy().await }));
-            let until_closed = closed.into_stream().filter_map(async |_| None).boxed();
-            let installing = server.stages().library.coordinator_channel(
-                HeaderMap::new(),
-                request,
-                until_closed,
-            );
-            drop(INSTALLING.scope(running, installing).await?);
-            Ok(Reply::Done)
+        let installed = match self.installed(key) {
+            Ok(installed) => installed,
+            Err(lost) => return futures::future::err(lost).boxed(),
         };
-        budget
-            .attach(
-                handle
-                    .query
-                    .user
-                    .attach(async move { pools.run(PriorityPool::Quick, installing).await }),
-            )
-            .boxed()
+        let (pool, page_bytes) = (installed.pool, installed.page_bytes);
+        let batches = installed.read(partition).err_into().try_flatten_stream().boxed();
+        self.start(self.registry.hold(handle), key.stage, pool, page_bytes, batches)
+    }
+
+    /// A task that is missing has been closed, or was given to an earlier run of this process.
+    fn installed(&self, key: StageTask) -> Result<Arc<Installed>, Failure> {
+        self.stages.0.lock().get(&key).cloned().ok_or(Failure::Lost(self.worker.id()))
+    }
+
+    async fn start_stage(
+        self: Arc<Self>,
+        running: Arc<RunningTask>,
+        key: StageTask,
+        StagePlan { encoded, tasks, spools, grant, .. }: StagePlan,
+    ) -> Result<Arc<[Partition]>, Failure> {
+        let (node, pool) = (self.node.clone(), running.task.pool);
+        let plan = Codec::read_stage(&encoded, node.functions())?;
+        let count = plan.output_partitioning().partition_count();
+        let inputs = Arc::new(Inputs { server: self, caller: running.caller.clone() });
+        let batch_rows =
+            (ROWS_BEING_BATCHED / count).clamp(MIN_BATCH_ROWS, node.state().config().batch_size());
+        let mut config = node
+            .config()
+            .with_batch_size(batch_rows)
+            .with_distributed_channel_resolver(Channels::new(node.clone(), inputs, spools))
+            .with_extension(running)
+            .with_extension(Arc::new(DistributedTaskContext {
+                task_index: key.number,
+                task_count: tasks,
+            }));
+        if let Some(grant) = grant {
+            config.set_extension(Arc::new(RenewedGrant(grant)));
+        }
+        let context = node.context(config);
+        let streams = (0..count).map(|partition| plan.execute(partition, context.clone()));
+        let streams = streams.collect::<Result<Vec<_>, _>>()?.into_iter().map(StreamExt::boxed);
+        if !spools {
+            return Ok(streams.map(|rows| Partition::Pipelined(Some(rows).into())).collect());
+        }
+        // It runs on by itself, so that the loss of a reader does not interrupt it.
+        let pools = node.pools.clone();
+        let spooling = async move {
+            let spooled = try_join_all(streams.map(|rows| spool_stream(&node, rows))).await?;
+            Ok(spooled.into_iter().map(Partition::Spooled).collect())
+        };
+        pools.run(pool, spooling).await
+    }
+}
+
+/// The tasks that one task reads.
+struct Inputs {
+    server: Arc<Server>,
+    caller: Caller,
+}
+
+impl Producers for Inputs {
+    fn install(self: Arc<Self>, _: StageTask, _: Plan) -> BoxFuture<'static, ()> {
+        unreachable!("only a gateway's plan has stages that are still to be sent")
+    }
+
+    fn open(
+        self: Arc<Self>,
+        worker: WorkerId,
+        task: StageTask,
+        partition: usize,
+    ) -> BoxFuture<'static, Result<Batches, Failure>> {
+        async move {
+            if worker == self.server.worker.id() {
+                self.server.installed(task)?.read(partition).await
+            } else {
+                self.caller.open_partition(worker, task, partition).await
+            }
+        }
+        .boxed()
+    }
+
+    /// If the gateway has gone, this ends when the task registry finds that out.
+    fn replace(
+        self: Arc<Self>,
+        request: Replace,
+    ) -> BoxFuture<'static, Result<TaskLocation, Failure>> {
+        async move {
+            let (Caller { node, query, .. }, request) = (&self.caller, ToGateway::Replace(request));
+            loop {
+                match node.host.call(query.gateway, Service::Query, &request).await {
+                    Ok(FromGateway::Replaced(location)) => return location,
+                    _ => tokio::time::sleep(RESEND_PAUSE).await,
+                }
+            }
+        }
+        .boxed()
     }
 }

@@ -64,6 +64,8 @@ impl StatementContext<'_> {
         let engine = match self.client.variables.changed("force_plan_shape") {
             Some("sifting") => &self.services.engine().tuned(Tuning::runtime_filters()),
             Some("exchanging") => &self.services.engine().tuned(Tuning::exchanging()),
+            Some("relaying") => &self.services.engine().tuned(Tuning::relaying()),
+            Some("spooling") => &self.services.engine().tuned(Tuning::spooling()),
             _ => self.services.engine(),
         };
         let queueing =

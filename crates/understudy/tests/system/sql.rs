@@ -116,15 +116,22 @@ async fn with_a_worker_down_in_each_cluster() {
 
 /// Past 32 workers, tables as small as these are read from the gateway's cache.
 #[tokio::test]
-async fn on_a_wide_system() {
+async fn on_33_workers() {
     run_on_understudy(&["--workers", "33", "--cluster-size", "3"], &[], "").await;
 }
 
-/// Past 32 workers, another exchange runs. It takes the setting to make small tables use it.
+/// It takes a setting to make such small tables use the exchanges of the largest system.
 #[tokio::test]
-async fn on_a_wide_system_that_exchanges_all_rows() {
-    let exchanging = "?options=-c%20force_plan_shape%3Dexchanging";
-    run_on_understudy(&["--workers", "33", "--cluster-size", "3"], &[], exchanging).await;
+async fn on_33_workers_that_relay_all_rows() {
+    let relaying = "?options=-c%20force_plan_shape%3Drelaying";
+    run_on_understudy(&["--workers", "33", "--cluster-size", "3"], &[], relaying).await;
+}
+
+/// As a query runs once it has lost two attempts.
+#[tokio::test]
+async fn with_spooled_exchanges() {
+    let spooling = "?options=-c%20force_plan_shape%3Dspooling";
+    run_on_understudy(&["--workers", "4"], &[], spooling).await;
 }
 
 #[tokio::test]

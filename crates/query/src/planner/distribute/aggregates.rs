@@ -16,14 +16,10 @@ use super::placement::{Place, Placed, is_hashable};
 use crate::operators::{Codec, Expression, Operation, PerPart, Plan, RowPartitioning, nodes_of};
 use crate::planner::early_aggregate::{is_simple_partial, reduce};
 use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
-use crate::planner::merge_again;
+use crate::planner::{Tuning, merge_again};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
 pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
-
-/// A wide system's exchange costs dozens of messages for each worker, so this many times more rows
-/// are gathered instead.
-const WIDE_GATHER: f64 = 8.0;
 
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
@@ -62,16 +58,17 @@ impl Distributor<'_> {
         };
         let groups = aggregate.group_expr().input_exprs();
         let rows = self.estimator.of(below).rows;
-        if self.context.is_wide() && states.is_on_workers() && !states.keeps_together(&groups) {
+        let Tuning { max_direct_tasks, gather_rows, .. } = self.context.tuning;
+        if self.estimator.workers > max_direct_tasks
+            && states.is_on_workers()
+            && !states.keeps_together(&groups)
+        {
             // Intermediate aggregators merge their groups' states, so the gateway gets each group
             // once from each of them.
             let merges = merge_again(&states.plan, states.plan.clone())
                 .is_ok_and(|merged| merged.is::<AggregateExec>());
-            let merges = merges && self.estimator.workers > self.context.tuning.max_direct_tasks;
             let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
-            if (if merges { rows.min(merged) } else { rows })
-                <= self.context.tuning.gather_rows * WIDE_GATHER
-            {
+            if merges && merged <= gather_rows {
                 self.context.expect_work(rows);
                 return self.gather(states, None).under(node);
             }

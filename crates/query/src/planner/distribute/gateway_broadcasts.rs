@@ -1,12 +1,12 @@
 //! Gateway broadcasts: small inputs that the gateway computes while planning, and sends to every
 //! task.
 //!
-//! An *inline* broadcast travels inside the fragment's plan. In a wide system a small table goes as
-//! a *cached* broadcast instead, which workers keep, so that only its hash travels.
+//! An *inline* broadcast travels inside the fragment's plan. Unless it is tiny, a table goes as a
+//! *cached* broadcast instead, which workers keep, so that only its hash travels.
 //!
 //! An input that only filters and projects a table also goes into the [table
-//! cache](crate::planner::TableCache). In a wide system, a query that reads nothing but small
-//! tables is answered from that cache, and contacts no worker.
+//! cache](crate::planner::TableCache). Among many workers, a query that reads nothing but small
+//! tables is answered from that cache, and contacts none of them.
 
 use std::sync::Arc;
 
@@ -34,14 +34,19 @@ use crate::transport::{CachedBroadcast, encode_batches};
 /// The most that a gateway broadcast is expected to carry to all tasks together.
 const MAX_TOTAL_INLINE_BYTES: f64 = (256 << 20) as f64;
 
-/// A cached broadcast is sent only once, so it may be this many times as large as an inline one.
-const CACHED_ALLOWANCE: f64 = 4.0;
+/// The more workers there are, the more an exchange costs. So for each this many, a cached
+/// broadcast may be as large again as an inline one, up to a limit.
+const WORKERS_PER_ALLOWANCE: f64 = 16.0;
+const MAX_CACHED_ALLOWANCE: f64 = 4.0;
+
+/// With fewer workers than this, an inline broadcast may be larger in proportion.
+const WORKERS_AT_MIN_INLINE: usize = 128;
 
 /// A broadcast is abandoned if its rows turn out this many times as large as the planner allows.
 const MAX_OVERRUN: f64 = 4.0;
 
-/// The gateway alone gets through this many rows in less time than it takes to ask every worker of
-/// a wide system.
+/// The gateway alone gets through this many rows in less time than it takes to ask dozens of
+/// workers.
 const SMALL_TABLE_ROWS: f64 = 50e3;
 
 /// The operator that gives a broadcast's rows to a task, and those rows.
@@ -62,9 +67,8 @@ impl Distributor<'_> {
     /// Whether to answer from the table cache alone. That is not worth it if every scan is
     /// restricted to some slices, since the query then contacts few workers anyway.
     pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
-        let Some(table_cache) =
-            self.context.table_cache.as_deref().filter(|_| self.context.is_wide())
-        else {
+        let has_many = self.estimator.workers > self.context.tuning.max_workers_for_small_tables;
+        let Some(table_cache) = self.context.table_cache.as_deref().filter(|_| has_many) else {
             return false;
         };
         let (layout, scans) = (&self.context.layout, || nodes_of(plan).filter_map(Scan::of));
@@ -106,15 +110,15 @@ impl Distributor<'_> {
 
     /// Whether workers would keep these rows, so that broadcasting them again sends nothing.
     pub(super) fn is_cached_by_workers(&self, placed: &Placed) -> bool {
-        self.context.is_wide()
-            && scanned_row_by_row(&placed.plan).is_some()
-            && nodes_of(&placed.plan).all(is_deterministic)
+        scanned_row_by_row(&placed.plan).is_some() && nodes_of(&placed.plan).all(is_deterministic)
     }
 
     /// The most of these rows that may be broadcast.
     pub(super) fn gateway_broadcast_bytes(&self, placed: &Placed) -> f64 {
         if self.is_cached_by_workers(placed) {
-            return self.context.tuning.gateway_broadcast_bytes * CACHED_ALLOWANCE;
+            let allowance = self.estimator.workers as f64 / WORKERS_PER_ALLOWANCE;
+            return self.context.tuning.gateway_broadcast_bytes
+                * allowance.clamp(1.0, MAX_CACHED_ALLOWANCE);
         }
         self.inline_bytes()
     }
@@ -155,8 +159,9 @@ impl Distributor<'_> {
         };
         let Some(fetched) = fetched else { return Ok(None) };
         let (schema, rows) = (source.schema(), fetched.rows.num_rows() as f64);
-        let is_worth_caching =
-            fetched.broadcast.encoded().len() > self.context.tuning.min_cached_broadcast_bytes;
+        let max_inline = self.context.tuning.min_cached_broadcast_bytes
+            * WORKERS_AT_MIN_INLINE.div_ceil(self.estimator.workers);
+        let is_worth_caching = fetched.broadcast.encoded().len() > max_inline;
         let payload = match self.is_cached_by_workers(placed) && is_worth_caching {
             true => Payload::Cached(fetched.broadcast.name, Some(fetched.broadcast.clone())),
             false => Payload::Inline(fetched.broadcast.encoded().clone()),

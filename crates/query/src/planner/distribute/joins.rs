@@ -22,9 +22,9 @@ use crate::planner::estimate::Estimate;
 use crate::planner::lineage::Join;
 use crate::planner::{Tuning, merge_again};
 
-/// The relative cost of a cached broadcast. Workers hash it but are not sent it, while the exchange
-/// that it is compared with would cross the network in several hops.
-const CACHED_BROADCAST_COST: f64 = 0.02;
+/// A cached broadcast costs as much as this many copies, at most. Workers are not sent it, and all
+/// hash it at the same time.
+const MAX_CACHED_COPIES: f64 = 16.0;
 
 #[derive(Clone)]
 enum Strategy {
@@ -135,7 +135,7 @@ impl Distributor<'_> {
                 2.0 * bytes[side] * self.context.tasks_for(sides[1 - side].rows, true) as f64;
             if bytes[side] <= self.gateway_broadcast_bytes(&sides[side]) {
                 let copies = if self.is_cached_by_workers(&sides[side]) {
-                    copies * CACHED_BROADCAST_COST
+                    copies.min(2.0 * bytes[side] * MAX_CACHED_COPIES)
                 } else {
                     copies
                 };

@@ -64,8 +64,10 @@ pub(crate) async fn distribute(
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
         if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
-            sink.restarts = None;
             placed = distributor.bring_to_slices(placed, &sink, estimator.of(plan).rows);
+        }
+        if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
+            sink.restarts = None;
         }
         placed.plan = sink.over(placed.plan);
     }
@@ -162,8 +164,8 @@ impl Distributor<'_> {
         Distributor { ordered: true, ..*self }
     }
 
-    /// In a wide system, shuffles many rows to the workers that will store them. Otherwise each
-    /// task would write a few rows to every slice.
+    /// Shuffles rows to the workers that will store them. Otherwise each task writes to every
+    /// slice, which among many workers takes too many streams, and cannot be undone task by task.
     fn bring_to_slices(&self, placed: Placed, sink: &Sink, rows: f64) -> Placed {
         let table = &sink.grant.table;
         let column = |&position: &usize| {
@@ -176,9 +178,10 @@ impl Distributor<'_> {
                 .filter(|key| agreed && is_hashable(key, &placed.plan))
         };
         let keys = table.distribution.iter().map(column).collect::<Option<Vec<_>>>();
-        let pays = self.context.is_wide()
-            && placed.is_on_workers()
-            && rows > self.context.tuning.rows_per_task;
+        let tuning = &self.context.tuning;
+        let saves_streams =
+            self.estimator.workers.pow(2) > tuning.min_streams && rows > tuning.rows_per_task;
+        let pays = placed.is_on_workers() && (saves_streams || self.context.spools_exchanges);
         match keys.filter(|keys| pays && !keys.is_empty()) {
             Some(keys) => {
                 self.exchange(placed, RowPartitioning::Shuffle(keys, Hashing::of(table)), rows)
@@ -299,7 +302,8 @@ impl Distributor<'_> {
             }
         };
         let schema = placed.plan.schema();
-        let plan = Exchange { fragment: self.close(placed), partitioning }.plan(schema, Vec::new());
+        let plan =
+            Exchange { fragment: self.close(placed), partitioning, rows }.plan(schema, Vec::new());
         Placed { plan, place: Place::Workers(key), rows }
     }
 }

@@ -1,0 +1,106 @@
+//! A statement finishes although workers die more often than it could run from its start.
+//!
+//! Time is measured in work, so that these tests mean the same on any machine. The stages may pass
+//! only a fifth of the statement's rows, and then a worker dies before they may pass more.
+
+use std::pin::pin;
+
+use understudy_placement::WorkerId;
+
+use super::shop;
+use super::system::{System, eventually};
+use crate::Tuning;
+
+/// Each loses one of its two workers, since none is started again.
+const CLUSTERS: u32 = 16;
+const DEATHS_IN_A_HEALTHY_RUN: usize = 5;
+
+async fn shop() -> System {
+    let mut system = System::start(2 * CLUSTERS as usize, 2).await;
+    shop::stock(&mut system, 20_000).await;
+    system
+}
+
+/// How many rows pass between stages while `statement` runs.
+async fn work_of(system: &System, statement: impl Future) -> usize {
+    let before = system.rows_allowed.available_permits();
+    statement.await;
+    before - system.rows_allowed.available_permits()
+}
+
+async fn while_workers_die<T>(
+    system: &System,
+    work: usize,
+    statement: impl Future<Output = T>,
+) -> T {
+    let (allowed, mut statement) = (&system.rows_allowed, pin!(statement));
+    allowed.forget_permits(usize::MAX);
+    for deaths in 0..CLUSTERS {
+        allowed.add_permits(work / DEATHS_IN_A_HEALTHY_RUN);
+        tokio::select! {
+            outcome = &mut statement => {
+                assert!(deaths >= 4, "only {deaths} workers died");
+                allowed.add_permits(usize::MAX >> 8);
+                return outcome;
+            }
+            () = eventually("progress", async || allowed.available_permits() == 0) => {}
+        }
+        // A stride that visits every cluster, and both places in one.
+        let victim = WorkerId(deaths * 5 % CLUSTERS * 2 + deaths % 2);
+        system.kill(victim);
+        let is_evicted = async || {
+            let map = system.coordinator.council().refresh_map().await.unwrap();
+            let mut copies =
+                system.layout.slices_on(victim).flat_map(|it| map.roles(it.id).copies());
+            copies.all(|copy| copy.worker != victim)
+        };
+        eventually("an eviction", is_evicted).await;
+    }
+    panic!("it had not finished after {CLUSTERS} deaths");
+}
+
+#[tokio::test]
+async fn a_query_with_two_shuffles() {
+    let system = shop().await;
+    let engine = system.engine.tuned(Tuning::exchanging());
+    let sql = "SELECT customer, count(*), max(note) FROM line JOIN receipt USING (receipt) \
+               GROUP BY customer ORDER BY customer";
+    let work = work_of(&system, system.check(&engine, sql)).await;
+    let found = while_workers_die(&system, work, system.ask(&engine, sql)).await;
+    assert_eq!(found.unwrap(), system.expected(sql).await);
+}
+
+#[tokio::test]
+async fn an_insert_of_rows_that_change_workers() {
+    let mut system = shop().await;
+    let sql = "SELECT receipt * 4 + number AS id, note, random() AS noise FROM line";
+    for table in ["rehearsal", "copy"] {
+        system.create_as(table, 1, &[0], &format!("{sql} WHERE receipt < 0")).await;
+    }
+    let engine = system.engine.tuned(Tuning { min_streams: 256, ..Tuning::exchanging() });
+    let work = work_of(&system, system.insert(&engine, "rehearsal", sql)).await;
+    let written = while_workers_die(&system, work, system.insert(&engine, "copy", sql)).await;
+    assert_eq!(written.unwrap(), 20_000);
+    let summary = |rows: &str| format!("SELECT id, note FROM ({rows}) ORDER BY id");
+    let found = system.ask(&system.engine, &summary("SELECT * FROM copy")).await.unwrap();
+    assert!(found == system.expected(&summary(sql)).await);
+}
+
+#[tokio::test]
+async fn rows_that_might_go_elsewhere_are_never_computed_twice() {
+    let mut system = System::start(2, 2).await;
+    shop::stock(&mut system, 100).await;
+    for (repeats, sql) in [
+        (true, "SELECT sku, sum(amount::float8), random() FROM line GROUP BY 1 ORDER BY 2 LIMIT 3"),
+        (false, "SELECT count(*) FROM line GROUP BY (random() * 10)::int"),
+        (false, "SELECT note FROM line JOIN product ON (line.sku * random())::int = product.sku"),
+        (
+            false,
+            "SELECT n, count(*) FROM (SELECT row_number() OVER (PARTITION BY sku) + receipt AS n \
+             FROM line) GROUP BY n",
+        ),
+    ] {
+        let (plan, ..) = system.prepare(sql).await;
+        assert_eq!(crate::planner::exchanges_repeat(&plan, None).unwrap(), repeats, "{sql}");
+    }
+}
