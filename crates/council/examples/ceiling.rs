@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use tokio::runtime::Builder;
-use understudy_council::{Client, CommitDecision, Config, Proposal, When, serve};
+use understudy_council::{Client, CommitDecision, Config, Proposal, Settled, When, serve};
 use understudy_host::Host;
 use understudy_host::real::{self, Peers};
 use understudy_placement::{
@@ -165,7 +165,11 @@ impl Gateway {
             .commit(Proposal { transaction, participants, used: Vec::new(), when })
             .await?;
         anyhow::ensure!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
-        self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MAX_OPEN), []));
+        self.client.report_settled(Settled {
+            by: (self.id, self.incarnation),
+            transactions: vec![transaction],
+            watermark: Watermark::new(sequence.saturating_sub(MAX_OPEN), []),
+        });
         Ok(())
     }
 }

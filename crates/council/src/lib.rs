@@ -15,6 +15,7 @@
 //!
 //! - the timestamp oracle, in `member/leader_state.rs`;
 //! - the record of commit decisions, in `state/decisions.rs`;
+//! - the list of unsettled transactions that snapshots carry, in `state/unsettled.rs`;
 //! - Raft's recovery from an untrusted disk, in `member/recovery.rs`;
 //! - the failure detector, in `member/detector.rs`.
 //!
@@ -37,10 +38,11 @@ mod state;
 pub use catalog::{
     Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes,
 };
-pub use client::{Client, Hold, ProposalVisibility};
+pub use client::{Client, Hold};
 pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
-    Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, Resource, When,
+    Change, ChangeResult, CommitDecision, Decision, GatewayProcess, Outcomes, Proposal, Refusal,
+    Resource, Settled, Stamp, When,
 };

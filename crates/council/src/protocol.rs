@@ -72,9 +72,8 @@ pub(crate) enum Question {
     Witnessed(SliceId),
     /// Gives a [`Decision`](crate::Decision).
     Outcome(TransactionId),
-    /// Gives the [`Commit`](crate::Commit)s that are kept for this gateway's earlier incarnations,
-    /// each with its transaction.
-    UnfinishedCommits(GatewayProcess),
+    /// Gives the slice's `Epoch` and its [`Outcomes`](crate::Outcomes).
+    Outcomes(SliceId),
     /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after
     /// this one.
     GatewaysActiveSince(Timestamp),
@@ -82,18 +81,18 @@ pub(crate) enum Question {
     CanBackdate(TransactionId, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),
+    /// Gives the encoding of what the command gives, and an `Update` from after it was applied.
+    ProposeAndUpdate { command: Command, known: Cursor },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TimestampRequest {
     pub count: u32,
     pub known: Cursor,
-    /// Commits to these tables may use them.
-    pub changing: Vec<TableId>,
     /// The reply says when each of these last changed.
     pub watched: Vec<TableId>,
-    /// A gateway also asks for its own commits after this timestamp.
-    pub commits: Option<(GatewayProcess, Timestamp)>,
+    /// Who is asking, if it is a gateway.
+    pub gateway: Option<GatewayProcess>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,7 +100,6 @@ pub(crate) struct TimestampReply {
     /// The first of the consecutive timestamps that were asked for.
     pub first: Timestamp,
     pub update: Update,
-    pub commits: Vec<(u64, Timestamp)>,
     /// For each watched table, a timestamp above which none has been given to a commit to it.
     pub last_changed: Vec<Timestamp>,
     pub under: Vote,
@@ -161,6 +159,6 @@ pub struct MemberStatus {
     pub term: u64,
     /// How many entries of the council's log it has applied.
     pub applied: u64,
-    /// Commits that some participant may not have logged.
+    /// Commits whose records it keeps, because a participant or their gateway may yet ask.
     pub kept_commits: usize,
 }

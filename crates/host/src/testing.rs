@@ -18,10 +18,14 @@ pub enum Bug {
     /// A last copy does not wait for the third worker, so an evicted copy may take over without its
     /// commits.
     AcknowledgeBeforeThirdCopy,
+    /// A commit leaves the council's list before its slices have logged it.
+    UnlistBeforeSettling,
+    /// A reader does not wait for a transaction that is validating at an earlier timestamp.
+    IgnoreUndecidedStamps,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 9] = [
+    pub const ALL: [Bug; 11] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
@@ -31,6 +35,8 @@ impl Bug {
         Bug::IgnoreReadSets,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,
+        Bug::UnlistBeforeSettling,
+        Bug::IgnoreUndecidedStamps,
     ];
 }
 

@@ -105,6 +105,16 @@ fn catches_a_catalog_that_stays_behind_the_snapshot() {
 }
 
 #[test]
+fn catches_unlisting_a_commit_before_it_is_settled() {
+    catches(Bug::UnlistBeforeSettling);
+}
+
+#[test]
+fn catches_reading_past_an_undecided_stamp() {
+    catches(Bug::IgnoreUndecidedStamps);
+}
+
+#[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
 }

@@ -10,9 +10,9 @@
 //!
 //! The serial order is the order of commit timestamps. Three invariants keep it so:
 //!
-//! 1. A transaction gets its timestamp only after its writes are prepared on every current copy. A
-//!    reader may therefore skip whatever is not prepared, and need only learn the outcome of what
-//!    is.
+//! 1. A transaction gets its timestamp only after its writes are prepared on every current copy. The
+//!    council lists it from then until every slice has logged its outcome, and a read carries that
+//!    list. A reader may therefore skip every uncommitted row whose writer is not listed.
 //! 2. What a transaction read is unchanged at that timestamp. Either it held a lock, which it
 //!    proves that it still has when it prepares, or it validated the read against the undo journal.
 //! 3. The outcome is decided in one place, the council, and the first decision stands. Anybody may
@@ -24,6 +24,7 @@
 //! Each protocol is explained at the top of one file:
 //!
 //! - two-phase commit, in `coordinator/commit.rs`;
+//! - settlement, its second phase, in `coordinator/settling.rs`;
 //! - snapshots and optimistic validation, in `coordinator/reading.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
@@ -38,7 +39,6 @@ mod bulk;
 mod coordinator;
 mod error;
 pub mod fuzzing;
-mod outcomes;
 mod participant;
 mod protocol;
 mod router;
@@ -48,8 +48,7 @@ pub use coordinator::{
     Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, Savepoint, Transaction,
 };
 pub use error::{Result, TransactionError};
-pub use outcomes::Outcomes;
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};
-pub use understudy_council::{CatalogEntry, CatalogVersion, CouncilError};
+pub use understudy_council::{CatalogEntry, CatalogVersion, CouncilError, Outcomes};
 pub use understudy_storage::{BulkAction, TableSize};

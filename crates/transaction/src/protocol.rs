@@ -10,15 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_council::Resource;
+use understudy_council::{GatewayProcess, Outcomes, Resource};
 use understudy_host::Service;
 use understudy_placement::{
-    Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
+    Epoch, Incarnation, Member, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
 use understudy_rows::{Filter, Key, Row, TableShape};
 use understudy_storage::{BulkAction, Edit};
-
-use crate::Outcomes;
 
 /// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take
 /// the epochs from the gateway's map *after* getting the view.
@@ -28,7 +26,7 @@ pub struct ReadView {
     pub snapshot: Timestamp,
     /// If the transaction has written: it sees its own changes from before this statement.
     pub own: Option<(TransactionId, Statement)>,
-    /// What the reader's gateway knows of the commits that are in progress.
+    /// The transactions up to the snapshot whose outcomes some slice may not have logged.
     pub outcomes: Outcomes,
 }
 
@@ -96,12 +94,8 @@ pub enum Request {
         from: Statement,
         next: Statement,
     },
-    /// Tells a participant the outcome, and which of the gateway's other transactions are over.
-    Resolve {
-        transaction: TransactionId,
-        outcome: Outcome,
-        watermark: Watermark,
-    },
+    /// Answered with [`Answer::Settled`].
+    Settle(Settlement),
     Get {
         view: ReadView,
         table: Arc<TableShape>,
@@ -118,6 +112,7 @@ pub enum Request {
         checker: Option<TransactionId>,
         after: Timestamp,
         upto: Timestamp,
+        outcomes: Outcomes,
         reads: Vec<TableReads>,
     },
 }
@@ -207,8 +202,19 @@ pub struct ReadSet {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepared {
-    /// A timestamp issued before the prepare. Snapshots up to it need not ask for the outcome.
-    pub floor: Timestamp,
+    /// It will validate its reads at an undecided stamp, so readers may have to wait for it.
+    pub takes_early_stamp: bool,
+}
+
+/// Tells a slice what became of its transactions.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Settlement {
+    /// The slice's whole part of the council's list, as of some moment.
+    pub listed: Outcomes,
+    /// The council need not hear of an abort, so the sender names its own.
+    pub aborted: Vec<TransactionId>,
+    /// Which other transactions of the sending gateway are over.
+    pub watermark: Option<(GatewayProcess, Watermark)>,
 }
 
 /// Names one batch of one bulk writer.
@@ -260,6 +266,10 @@ pub enum Answer {
     Scanned(Option<Vec<Row>>),
     /// How many rows a batch changed.
     Written(u64),
+    /// All that was listed is durably settled, except for these.
+    Settled {
+        held_back: Vec<TransactionId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -272,8 +282,8 @@ pub struct Blocker {
 /// A question to a gateway about its transactions.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum GatewayRequest {
-    /// Answered with a [`Visibility`] for each, for a reader at this snapshot.
-    Visibilities(Vec<TransactionId>, Timestamp),
+    /// Answered, for each, with whether the gateway will still see it through.
+    Knows(Vec<TransactionId>),
     /// Answered with a bound on the snapshots at which others have read these resources through
     /// this run of the gateway, or with nothing if that is unknown.
     LastRead { incarnation: Incarnation, resources: BTreeSet<Resource>, except: TransactionId },
@@ -284,20 +294,6 @@ pub enum GatewayRequest {
     Enlist { transaction: TransactionId, statement: Statement, slices: Vec<SliceId>, rows: u64 },
     /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
-}
-
-/// Whether a transaction is visible at the asker's snapshot, as far as its gateway knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Visibility {
-    /// It commits after the asker's snapshot, if at all.
-    Later,
-    /// It is asking for a timestamp.
-    AwaitingTimestamp,
-    /// It commits at this timestamp, if at all.
-    Timestamped(Timestamp),
-    Ended(Outcome),
-    /// The gateway has done all that it will for the transaction: the council knows the rest.
-    Unknown,
 }
 
 /// A transaction that is waiting for others.

@@ -12,11 +12,13 @@ use super::reservations::Reservations;
 use super::watched::WatchedTables;
 use crate::catalog::Catalog;
 use crate::quarantine::Quarantine;
+use crate::state::Unsettled;
 use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
 
 pub(super) struct StateCache {
     pub map: watch::Sender<Arc<Map>>,
     pub catalog: RwLock<Catalog>,
+    pub unsettled: RwLock<Unsettled>,
     pub reservations: Mutex<Reservations>,
     pub watched: Mutex<WatchedTables>,
     pub rest: RwLock<OtherState>,
@@ -40,6 +42,7 @@ impl StateCache {
         StateCache {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
             catalog: RwLock::default(),
+            unsettled: RwLock::default(),
             reservations: Mutex::default(),
             watched: Mutex::default(),
             rest: RwLock::default(),
@@ -50,6 +53,7 @@ impl StateCache {
         let whole_map = self.map.borrow().version;
         let catalog = self.catalog.read().version();
         let reservations = self.reservations.lock().version();
+        let unsettled = self.unsettled.read().version();
         let rest = self.rest.read();
         let map = if let Subscription::Worker(_) = subscription {
             whole_map.max(rest.own_slices)
@@ -64,6 +68,7 @@ impl StateCache {
             gateways: rest.gateway_changes,
             dropped: rest.dropped_count,
             quarantine,
+            unsettled,
         }
     }
 
@@ -75,9 +80,12 @@ impl StateCache {
         catalog.into_iter().for_each(|delta| known.learn(delta));
         known.advance_horizon(horizon);
         drop(known);
+        if let Some(unsettled) = update.unsettled {
+            // After the map: a commit leaves the list without waiting for an evicted copy.
+            self.unsettled.write().learn(cursor.unsettled, unsettled);
+        }
         if subscription == Subscription::MapAndCatalog {
-            // After the map and the catalog: a reader that finds a reservation gone needs its
-            // commit.
+            // After all of those: a reader that finds a reservation gone needs its commit.
             self.reservations.lock().learn(cursor.reservations, reservations);
         }
         let mut rest = self.rest.write();

@@ -1,84 +1,61 @@
-//! A gateway's commits, which are proposed in batches, and what it has heard of them.
-//!
-//! Every timestamp arrives with a list of the gateway's own commits below it. So the gateway can
-//! tell a reader whether a proposal is visible at its snapshot, without waiting for the decision. A
-//! proposal that is not listed can only commit later.
+//! A gateway's commits, which are proposed in batches, and its copy of the list of unsettled
+//! transactions.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use understudy_host::Host;
-use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId, Watermark};
+use understudy_host::{Host, codec};
+use understudy_placement::{Epoch, GatewayId, SliceId, Timestamp, TransactionId};
 
 use super::Client;
+use super::cache::StateCache;
 use super::link::Link;
 use crate::batcher::Batcher;
 use crate::protocol::Question;
-use crate::state::{Command, GatewayProcess};
-use crate::{Commit, CommitDecision, CouncilError, Proposal};
+use crate::state::updates::Subscription;
+use crate::state::{Command, Settled};
+use crate::{CommitDecision, CouncilError, Outcomes, Proposal};
 
 pub(super) struct Commits {
     proposals: Batcher<Proposal, CommitDecision>,
-    /// The commits that the council may forget, each with the gateway's watermark when it finished.
-    /// They are sent with the next batch of proposals.
-    finished: Arc<Mutex<Vec<(TransactionId, Watermark)>>>,
-    known: Mutex<KnownCommits>,
-}
-
-#[derive(Default)]
-struct KnownCommits {
-    process: Option<GatewayProcess>,
-    /// Every commit up to here is in `committed`, unless it has been forgotten.
-    upto: Timestamp,
-    committed: BTreeMap<u64, Timestamp>,
-}
-
-/// Whether a proposed commit is visible at a snapshot, as far as this client has heard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ProposalVisibility {
-    /// It has committed at this timestamp, which may be on either side of the snapshot.
-    Committed(Timestamp),
-    /// It commits after the snapshot, if at all.
-    Later,
-    /// The snapshot is newer than any timestamp that this client has obtained.
-    Unknown,
+    /// These wait to travel with the next batch of proposals.
+    settled: Arc<Mutex<Vec<Settled>>>,
 }
 
 impl Commits {
-    pub fn start(host: &Host, link: Arc<Link>) -> Commits {
-        let finished = Arc::<Mutex<Vec<_>>>::default();
+    pub fn start(host: &Host, link: Arc<Link>, cache: Arc<StateCache>) -> Commits {
+        let settled = Arc::<Mutex<Vec<_>>>::default();
         let proposals = Batcher::start(host, {
-            let finished = finished.clone();
+            let settled = settled.clone();
             move |proposals| {
-                let (link, forget) = (link.clone(), std::mem::take(&mut *finished.lock()));
-                let command = Command::Commit { proposals, forget };
-                async move { link.ask(Question::Propose(command)).await }
+                let (link, cache) = (link.clone(), cache.clone());
+                let settled = std::mem::take(&mut *settled.lock());
+                async move { propose(&link, &cache, proposals, settled).await }
             }
         });
-        Commits { proposals, finished, known: Mutex::default() }
+        Commits { proposals, settled }
     }
+}
 
-    pub fn belong_to(&self, process: GatewayProcess) {
-        self.known.lock().process = Some(process);
-    }
-
-    /// What to ask for along with timestamps.
-    pub fn wanted(&self) -> Option<(GatewayProcess, Timestamp)> {
-        let known = self.known.lock();
-        known.process.map(|process| (process, known.upto))
-    }
-
-    pub fn learn(&self, committed: Vec<(u64, Timestamp)>, upto: Timestamp) {
-        let mut known = self.known.lock();
-        known.committed.extend(committed);
-        known.upto = upto;
-    }
+async fn propose(
+    link: &Link,
+    cache: &StateCache,
+    proposals: Vec<Proposal>,
+    settled: Vec<Settled>,
+) -> Vec<CommitDecision> {
+    let command = Command::Commit { proposals, settled };
+    let known = cache.cursor(Subscription::MapAndCatalog);
+    let (decisions, update): (Bytes, _) =
+        link.ask(Question::ProposeAndUpdate { command, known }).await;
+    cache.learn(Subscription::MapAndCatalog, update);
+    codec::decode(&decisions).unwrap_or_default()
 }
 
 impl Client {
     /// Proposes a commit. The proposal is queued before this returns, so proposals keep their
-    /// order. After an error it may still commit, at any later time.
+    /// order. After an error it may still commit, at any later time. With a decision, the map, the
+    /// catalog and the list of unsettled transactions are at least as new as that decision.
     pub fn commit(
         &self,
         proposal: Proposal,
@@ -87,50 +64,54 @@ impl Client {
         async move { link.bounded(decision).await }
     }
 
-    /// For a transaction that this client has proposed, and not yet told the council to forget.
-    pub fn visibility_of(
-        &self,
-        transaction: TransactionId,
-        snapshot: Timestamp,
-    ) -> ProposalVisibility {
-        let known = self.commits.known.lock();
-        match known.committed.get(&transaction.sequence) {
-            Some(&timestamp) => ProposalVisibility::Committed(timestamp),
-            None if known.upto >= snapshot => ProposalVisibility::Later,
-            None => ProposalVisibility::Unknown,
+    /// Takes back an undecided stamp, so that later readers do not wait for the transaction.
+    pub async fn withdraw_stamp(&self, transaction: TransactionId) -> Result<(), CouncilError> {
+        self.propose(Command::WithdrawStamp(transaction)).await
+    }
+
+    /// The unsettled transactions with timestamps up to `upto`, on one slice or on all. None is
+    /// missing up to the newest timestamp or decision that this client has obtained. A request that
+    /// carries them must take its epochs from the map *afterwards*.
+    pub fn outcomes(&self, slice: Option<SliceId>, upto: Timestamp) -> Outcomes {
+        self.cache.unsettled.read().outcomes(slice, upto)
+    }
+
+    /// For a worker, which keeps no copy of the list: all the unsettled transactions of one slice,
+    /// and the slice's epoch at the same moment.
+    pub async fn fetch_outcomes(&self, slice: SliceId) -> Result<(Epoch, Outcomes), CouncilError> {
+        self.ask(Question::Outcomes(slice)).await
+    }
+
+    /// The unsettled commits of gateways that have gone, if it falls to `gateway` to settle them,
+    /// each with a superset of its slices. It falls to the first gateway that has not expired.
+    pub fn commits_to_adopt(&self, gateway: GatewayId) -> Vec<(TransactionId, Vec<SliceId>)> {
+        let is_first = {
+            let gateways = &self.cache.rest.read().gateways;
+            gateways.iter().find(|(_, it)| !it.expired).is_some_and(|(first, _)| *first == gateway)
+        };
+        if !is_first {
+            return Vec::new();
         }
+        let (map, listed) = (self.map(), Vec::from_iter(self.cache.unsettled.read().iter()));
+        let slices = || map.layout.slices().iter().map(|slice| slice.id);
+        listed
+            .into_iter()
+            .filter(|(transaction, it)| it.stamp.is_decided && self.is_orphan(*transaction))
+            .map(|(id, it)| (id, slices().filter(|&slice| it.slices.may_include(slice)).collect()))
+            .collect()
     }
 
-    /// Lets the council drop a commit's record, once every participant has logged it. Only its
-    /// gateway may call this, and it thereby promises to propose nothing more for the transactions
-    /// that `watermark` covers.
-    pub fn forget(&self, transaction: TransactionId, watermark: Watermark) {
-        let mut known = self.commits.known.lock();
-        if known.process == Some((transaction.gateway, transaction.incarnation)) {
-            known.committed.remove(&transaction.sequence);
-            // An update that was on its way may have brought back some that were forgotten earlier.
-            known.committed.retain(|&sequence, _| !watermark.covers(sequence));
-        }
-        drop(known);
-        self.commits.finished.lock().push((transaction, watermark));
+    /// Lets the council take transactions off its list. The report waits for the next proposal, or
+    /// for half a second.
+    pub fn report_settled(&self, settled: Settled) {
+        self.commits.settled.lock().push(settled);
     }
 
-    /// The commits whose second phase the gateway's earlier incarnations did not finish. No more
-    /// can follow once it has registered.
-    pub async fn unfinished_commits(
-        &self,
-        gateway: GatewayId,
-        incarnation: Incarnation,
-    ) -> Vec<(TransactionId, Commit)> {
-        self.link.ask(Question::UnfinishedCommits((gateway, incarnation))).await
-    }
-
-    /// Sends what [`forget`](Self::forget) has left waiting for a proposal to travel with.
-    pub async fn finish_forgetting(&self) {
-        let forget = std::mem::take(&mut *self.commits.finished.lock());
-        if !forget.is_empty() {
-            let command = Command::Commit { proposals: Vec::new(), forget };
-            self.link.ask::<Vec<CommitDecision>>(Question::Propose(command)).await;
+    /// Sends the reports that are waiting for a proposal to travel with.
+    pub async fn flush_reports(&self) {
+        let settled = std::mem::take(&mut *self.commits.settled.lock());
+        if !settled.is_empty() {
+            propose(&self.link, &self.cache, Vec::new(), settled).await;
         }
     }
 }

@@ -12,7 +12,7 @@ mod reservations;
 mod watched;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,7 +29,6 @@ use understudy_rows::TableId;
 
 use self::cache::StateCache;
 use self::commits::Commits;
-pub use self::commits::ProposalVisibility;
 use self::fast_path::FastPath;
 pub use self::holds::Hold;
 use self::holds::Holds;
@@ -40,7 +39,7 @@ use crate::protocol::{
     WATCH_HOLD,
 };
 use crate::state::updates::Subscription;
-use crate::state::{Command, Registration, fingerprint};
+use crate::state::{Command, GatewayProcess, Registration, fingerprint};
 use crate::{
     CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Decision,
     IssuedTimestamp, MemberStatus, Suspicion,
@@ -57,7 +56,9 @@ pub struct Client {
     holds: Holds,
     /// Tells this process's registration from another's, however often it is sent.
     process: u64,
-    stamps: Arc<Batcher<Vec<TableId>, IssuedTimestamp>>,
+    /// Set once a gateway has registered.
+    gateway: Arc<OnceLock<GatewayProcess>>,
+    stamps: Arc<Batcher<(), IssuedTimestamp>>,
     commits: Arc<Commits>,
     positions: Arc<Batcher<(SliceId, Epoch, Position), bool>>,
 }
@@ -67,16 +68,17 @@ impl Client {
     pub fn new(host: &Host, config: Config) -> Client {
         let link = Arc::new(Link::new(host, &config));
         let cache = Arc::new(StateCache::new(config.layout));
-        let commits = Arc::new(Commits::start(host, link.clone()));
+        let commits = Arc::new(Commits::start(host, link.clone(), cache.clone()));
+        let gateway = Arc::<OnceLock<GatewayProcess>>::default();
         let stamps = Batcher::start(host, {
-            let (link, cache, commits) = (link.clone(), cache.clone(), commits.clone());
+            let (link, cache, gateway) = (link.clone(), cache.clone(), gateway.clone());
             let fast_path = Arc::new(FastPath::new(host, config.members));
             move |callers| {
                 fetch_timestamps(
                     link.clone(),
                     fast_path.clone(),
                     cache.clone(),
-                    commits.clone(),
+                    gateway.get().copied(),
                     callers,
                 )
             }
@@ -93,6 +95,7 @@ impl Client {
             cache,
             holds: Holds::default(),
             process: host.random(),
+            gateway,
             stamps: Arc::new(stamps),
             commits,
             positions: Arc::new(positions),
@@ -124,7 +127,7 @@ impl Client {
         host.spawn(self.clone().follow_updates());
         match host.node {
             NodeId::Gateway(gateway) => {
-                self.commits.belong_to((gateway, incarnation));
+                _ = self.gateway.set((gateway, incarnation));
                 host.spawn(self.clone().keep_reporting(gateway, incarnation));
             }
             _ => self.link.forward_for_peers(),
@@ -132,19 +135,10 @@ impl Client {
         Ok(incarnation)
     }
 
-    /// A timestamp above every one issued before this call began. On return the map and the catalog
-    /// are at least as new as the timestamp.
+    /// A timestamp above every one issued before this call began. On return the map, the catalog
+    /// and the list of unsettled transactions are at least as new as the timestamp.
     pub async fn timestamp(&self) -> Result<IssuedTimestamp, CouncilError> {
-        self.timestamp_for_changes(Vec::new()).await
-    }
-
-    /// A timestamp for a commit that is to be proposed [`At`](crate::When::At) it. `tables` must
-    /// name every table that the transaction has written to.
-    pub async fn timestamp_for_changes(
-        &self,
-        tables: Vec<TableId>,
-    ) -> Result<IssuedTimestamp, CouncilError> {
-        self.link.bounded(self.stamps.call(tables)).await
+        self.link.bounded(self.stamps.call(())).await
     }
 
     /// Keeps `snapshot` readable. Call this as soon as [`Client::timestamp`] returns, or while
@@ -392,14 +386,14 @@ impl Client {
     /// periods in which to hold it, however long the process was paused.
     async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
         let mut taken = [Timestamp::default(); 2];
-        while let Some(stamp) = self.stamps.call(Vec::new()).await {
+        while let Some(stamp) = self.stamps.call(()).await {
             let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
             let horizon = self.horizon();
             self.cache.reservations.lock().forget_before(horizon);
             taken = [taken[1], stamp.timestamp];
             let client = self.clone();
-            self.link.host.spawn(async move { client.finish_forgetting().await });
+            self.link.host.spawn(async move { client.flush_reports().await });
             sleep(REPORT_PERIOD).await;
         }
     }
@@ -409,22 +403,14 @@ async fn fetch_timestamps(
     link: Arc<Link>,
     fast_path: Arc<FastPath>,
     cache: Arc<StateCache>,
-    commits: Arc<Commits>,
-    callers: Vec<Vec<TableId>>,
+    gateway: Option<GatewayProcess>,
+    callers: Vec<()>,
 ) -> Vec<IssuedTimestamp> {
-    let (count, mut changing) = (callers.len() as u32, callers.concat());
-    changing.sort_unstable();
-    changing.dedup();
+    let count = callers.len() as u32;
     let known = cache.cursor(Subscription::MapAndCatalog);
     let watched = cache.watched.lock().wanted();
-    let wanted = TimestampRequest {
-        count,
-        known,
-        changing,
-        watched: watched.clone(),
-        commits: commits.wanted(),
-    };
-    let TimestampReply { first, update, commits: committed, last_changed, under } =
+    let wanted = TimestampRequest { count, known, watched: watched.clone(), gateway };
+    let TimestampReply { first, update, last_changed, under } =
         match fast_path.timestamps(wanted.clone()).await {
             Some(issued) => issued,
             None => link.ask(Question::Timestamps(wanted)).await,
@@ -432,7 +418,6 @@ async fn fetch_timestamps(
     fast_path.learn(under);
     cache.reservations.lock().note_start(first);
     let last = Timestamp(first.0 + u64::from(count) - 1);
-    commits.learn(committed, last);
     let changes = watched.into_iter().zip(last_changed);
     cache.watched.lock().learn(changes, last, update.cursor.reservations);
     let (map_version, catalog_version) = (update.cursor.map, update.cursor.catalog);

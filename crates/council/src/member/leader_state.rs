@@ -13,7 +13,8 @@
 //!
 //! 1. A timestamp is above every one that was issued before it was asked for, by any leader.
 //! 2. The leader issues timestamps only from within the range that the log has reserved.
-//! 3. A timestamp arrives with every change to the map and the catalog that was made below it.
+//! 3. A timestamp arrives with every change that was made below it to the map, the catalog and the
+//!    list of unsettled transactions.
 //!
 //! The oracle uses no lease and no clock, so a timestamp says nothing about the time of day.
 
@@ -42,7 +43,7 @@ use crate::batcher::Batcher;
 use crate::protocol::{Question, REPORT_PERIOD, TimestampReply, TimestampRequest};
 use crate::raft::{Commands, Vote, on_host};
 use crate::state::updates::{Cursor, Subscription};
-use crate::state::{Changes, Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE};
+use crate::state::{Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE};
 use crate::{Change, ChangeResult, Refusal, Suspicion};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,9 +59,6 @@ pub(super) struct LeaderState {
     pub vote: Vote,
     last_issued: AtomicU64,
     running_low: Notify,
-    /// The commits that took their timestamps from memory, and a bound on all those before this
-    /// leader began.
-    changes: Mutex<Changes>,
     /// The last timestamp that each incarnation of a gateway may have been issued, by this leader
     /// or another.
     issued_to: Mutex<BTreeMap<GatewayProcess, Timestamp>>,
@@ -132,9 +130,6 @@ impl LeaderState {
             vote,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
-            changes: Mutex::new(Changes::after(Timestamp(
-                context.machine.state().timestamps.floor,
-            ))),
             confirmations,
             proposals,
             detector,
@@ -172,13 +167,11 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().decisions.of(transaction)))
             }
-            Question::UnfinishedCommits((gateway, incarnation)) => {
+            Question::Outcomes(slice) => {
                 self.confirmations.call(()).await?;
                 let state = machine.state();
-                let commits = state.decisions.commits_of(gateway);
-                Some(encode(&Vec::from_iter(
-                    commits.filter(|(id, _)| id.incarnation < incarnation),
-                )))
+                let epoch = state.slices.roles(slice).map(|roles| roles.epoch).unwrap_or_default();
+                Some(encode(&(epoch, state.unsettled.outcomes(Some(slice), Timestamp(u64::MAX)))))
             }
             Question::GatewaysActiveSince(snapshot) => {
                 self.confirmations.call(()).await?;
@@ -198,6 +191,10 @@ impl LeaderState {
                 self.reconfigure(from, changes, suspicion).await
             }
             Question::Propose(ref command) => self.proposals.call(command.clone()).await,
+            Question::ProposeAndUpdate { ref command, known } => {
+                let answer = self.proposals.call(command.clone()).await?;
+                Some(encode(&(answer, machine.state().update(Subscription::MapAndCatalog, known))))
+            }
         }
     }
 
@@ -206,31 +203,20 @@ impl LeaderState {
         // One state gives both the timestamps and the update, which therefore holds every change
         // below them.
         let state = self.context.machine.state();
-        let commits_after = |((gateway, incarnation), since)| {
-            let commits = state.decisions.commits_of(gateway);
-            let new = commits
-                .filter(|(id, commit)| id.incarnation == incarnation && commit.timestamp > since);
-            new.map(|(id, commit)| (id.sequence, commit.timestamp)).collect()
-        };
         // Under one lock, so that whoever has a later timestamp and then asks finds these noted.
-        let mut changes = self.changes.lock();
+        let mut issued_to = self.issued_to.lock();
         let first = self.issue(&state, wanted.count.into())?;
         assert!(first.0 > state.timestamps.floor, "a timestamp is above every commit in the log");
         assert!(
             self.last_issued(&state).0 <= state.timestamps.ceiling,
             "timestamps come only from the reserved range"
         );
-        changes.note(&wanted.changing, self.last_issued(&state));
-        self.issued_to
-            .lock()
-            .extend(wanted.commits.map(|(process, _)| (process, self.last_issued(&state))));
-        let latest = |&table| state.changes.latest(table).max(changes.latest(table));
-        let last_changed = wanted.watched.iter().map(latest).collect();
-        drop(changes);
+        issued_to.extend(wanted.gateway.map(|process| (process, self.last_issued(&state))));
+        drop(issued_to);
+        let last_changed = wanted.watched.iter().map(|&it| state.changes.latest(it)).collect();
         let issued = TimestampReply {
             first,
             update: state.update(Subscription::MapAndCatalog, wanted.known),
-            commits: wanted.commits.map_or_else(Vec::new, commits_after),
             last_changed,
             under: self.vote,
         };

@@ -84,7 +84,8 @@ impl RaftStateMachine<Types> for StateMachine {
                 responder.send(answers);
             }
         }
-        let cursor = self.state().cursor();
+        // Every commit changes the list of unsettled transactions, which nobody watches.
+        let cursor = Cursor { unsettled: 0, ..self.state().cursor() };
         self.cursor.send_if_modified(|published| std::mem::replace(published, cursor) != cursor);
         Ok(())
     }

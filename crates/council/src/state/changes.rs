@@ -2,12 +2,10 @@
 //!
 //! A commit names its tables at the moment that it gets its timestamp, which is before any snapshot
 //! can lie above it. So a gateway can learn with each snapshot that its cached rows are still
-//! right, where otherwise it would have to ask every worker. The log records the commits to which
-//! it assigns timestamps, and the leader records those that take theirs from its memory.
+//! right, where otherwise it would have to ask every worker.
 //!
 //! The answer is an upper bound, which can only cause a needless cache miss. Tables share slots,
-//! aborted commits are included, and a new leader assumes that all tables changed just before it
-//! began.
+//! and a transaction that aborts after its early stamp is included.
 
 use std::collections::BTreeMap;
 
@@ -19,22 +17,16 @@ const SLOTS: u64 = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
-    began: Timestamp,
     slots: BTreeMap<u64, Timestamp>,
 }
 
 impl Changes {
-    /// Any table may have changed up to `began`.
-    pub fn after(began: Timestamp) -> Changes {
-        Changes { began, slots: BTreeMap::new() }
-    }
-
     /// `at` never falls.
     pub fn note(&mut self, tables: &[TableId], at: Timestamp) {
         self.slots.extend(tables.iter().map(|table| (table.0 % SLOTS, at)));
     }
 
     pub fn latest(&self, table: TableId) -> Timestamp {
-        self.slots.get(&(table.0 % SLOTS)).copied().unwrap_or(self.began)
+        self.slots.get(&(table.0 % SLOTS)).copied().unwrap_or_default()
     }
 }

@@ -10,6 +10,7 @@ mod nodes;
 mod proposals;
 mod slices;
 mod timestamps;
+mod unsettled;
 pub(crate) mod updates;
 mod usage;
 
@@ -21,21 +22,24 @@ use serde::{Deserialize, Serialize};
 use understudy_host::codec::encode;
 use understudy_placement::{
     Epoch, GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId, Watermark, WorkerId,
+    TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
-pub(crate) use self::changes::Changes;
+use self::changes::Changes;
 use self::decisions::Decisions;
-pub(crate) use self::decisions::GatewayProcess;
+pub use self::decisions::GatewayProcess;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
 pub use self::proposals::{
-    Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, When,
+    Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
 };
 use self::slices::Slices;
 pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
 use self::timestamps::TimestampRange;
+pub(crate) use self::unsettled::{ListUpdate, Unsettled};
+use self::unsettled::{Listed, SliceMask};
+pub use self::unsettled::{Outcomes, Stamp};
 use self::updates::{Cursor, Subscription, Update};
 pub(crate) use self::usage::Reservation;
 pub use self::usage::Resource;
@@ -71,8 +75,10 @@ pub(crate) enum Command {
     /// Gives a [`CommitDecision`] for each proposal.
     Commit {
         proposals: Vec<Proposal>,
-        forget: Vec<(TransactionId, Watermark)>,
+        settled: Vec<Settled>,
     },
+    /// Takes a transaction off the list of unsettled ones, if it is undecided.
+    WithdrawStamp(TransactionId),
     /// Reserves the targets of a transaction that may commit at its snapshot.
     Reserve(Reservation),
     /// A reader is about to use what these transactions have reserved.
@@ -98,6 +104,7 @@ pub(crate) struct State {
     pub quarantine: Quarantine,
     pub catalog: Catalog,
     pub decisions: Decisions,
+    pub unsettled: Unsettled,
     pub changes: Changes,
     pub usage: Usage,
     pub horizon: Timestamp,
@@ -115,6 +122,7 @@ impl State {
             quarantine: Quarantine::default(),
             catalog: Catalog::default(),
             decisions: Decisions::default(),
+            unsettled: Unsettled::default(),
             changes: Changes::default(),
             usage: Usage::default(),
             horizon: Timestamp::default(),
@@ -145,13 +153,16 @@ impl State {
             Command::Witness(positions) => return encode(&self.slices.witness(&positions)),
             Command::Abort(transaction) => return encode(&self.abort(transaction)),
             Command::AdvanceMapVersion => self.slices.advance_version(),
-            Command::Commit { proposals, forget } => {
+            Command::Commit { proposals, settled } => {
                 let decisions: Vec<_> =
                     proposals.into_iter().map(|proposal| self.decide_commit(proposal)).collect();
-                for (transaction, watermark) in forget {
-                    self.decisions.forget(transaction, &watermark);
-                }
+                settled.iter().for_each(|settled| self.note_settled(settled));
                 return encode(&decisions);
+            }
+            Command::WithdrawStamp(transaction) => {
+                if self.unsettled.get(transaction).is_some_and(|stamp| !stamp.is_decided) {
+                    self.unsettled.remove(transaction);
+                }
             }
             // A reservation that the horizon has passed must not come back, since it has missed the
             // reads made meanwhile.
@@ -162,7 +173,8 @@ impl State {
             }
             Command::DiscardTables(tables) => self.dropped.extend(tables),
             Command::SetExpired { gateway, incarnation, expired } => {
-                self.nodes.set_expired(gateway, incarnation, expired)
+                self.nodes.set_expired(gateway, incarnation, expired);
+                self.abort_orphaned_stamps(gateway);
             }
             Command::SetQuarantined { workers, quarantined } => {
                 self.quarantine.set(workers, quarantined)
@@ -184,6 +196,7 @@ impl State {
             gateways: self.nodes.gateway_changes(),
             dropped: self.dropped.len(),
             quarantine: self.quarantine.version,
+            unsettled: self.unsettled.version(),
         }
     }
 
@@ -206,6 +219,9 @@ impl State {
             dropped: dropped.unwrap_or_default().to_vec(),
             quarantine: (self.quarantine.version > known.quarantine)
                 .then(|| self.quarantine.clone()),
+            unsettled: wants_catalog
+                .then(|| self.unsettled.update_since(known.unsettled))
+                .flatten(),
         }
     }
 
@@ -230,8 +246,36 @@ impl State {
             (node, &registration)
         {
             self.decisions.begin_incarnation((gateway, *incarnation));
+            self.abort_orphaned_stamps(gateway);
+            for commit in Vec::from_iter(self.decisions.commits_of(gateway)) {
+                if self.unsettled.get(commit).is_none() {
+                    self.decisions.forget_if_replaced(commit);
+                }
+            }
         }
         registration
+    }
+
+    /// Nobody else would take the undecided stamps of a gateway that has gone off the list.
+    fn abort_orphaned_stamps(&mut self, gateway: GatewayId) {
+        let Some(status) = self.nodes.gateways().get(&gateway) else { return };
+        let orphans = self.unsettled.iter().filter(|&(transaction, listed)| {
+            transaction.gateway == gateway
+                && !listed.stamp.is_decided
+                && status.orphans(transaction)
+        });
+        for (transaction, _) in Vec::from_iter(orphans) {
+            _ = self.abort(transaction);
+            self.unsettled.remove(transaction);
+        }
+    }
+
+    fn note_settled(&mut self, Settled { by, transactions, watermark }: &Settled) {
+        self.decisions.forget(*by, transactions, watermark);
+        for &transaction in transactions {
+            self.unsettled.remove(transaction);
+            self.decisions.forget_if_replaced(transaction);
+        }
     }
 
     fn abort(&mut self, transaction: TransactionId) -> Result<Outcome, CouncilError> {
@@ -240,6 +284,7 @@ impl State {
             Decision::Forgotten => Err(CouncilError::Forgotten(transaction)),
             Decision::Undecided => {
                 self.decisions.decide(transaction, None);
+                self.unsettled.remove(transaction);
                 Ok(Outcome::Aborted)
             }
         }
@@ -265,10 +310,22 @@ impl State {
             Decision::Undecided => {}
         }
         if let Err(error) = self.validate(transaction, &used, &when) {
-            self.decisions.decide(transaction, None);
+            _ = self.abort(transaction);
             return CommitDecision::Refused(error);
         }
+        let slices = SliceMask::of(participants);
+        let listed =
+            |timestamp, is_decided| Listed { stamp: Stamp { timestamp, is_decided }, slices };
         let timestamp = match when {
+            When::Early { written } => {
+                if let Some(stamp) = self.unsettled.get(transaction) {
+                    return CommitDecision::Stamped(stamp.timestamp);
+                }
+                let timestamp = self.timestamps.stamp();
+                self.changes.note(&written, timestamp);
+                self.unsettled.insert(transaction, listed(timestamp, false));
+                return CommitDecision::Stamped(timestamp);
+            }
             When::At(timestamp) => timestamp,
             When::Now { written, catalog_changes, author, .. } => {
                 let timestamp = self.timestamps.stamp();
@@ -285,7 +342,8 @@ impl State {
             }
         };
         self.usage.note_commit(transaction, &used, timestamp);
-        self.decisions.decide(transaction, Some(Commit { timestamp, participants }));
+        self.decisions.decide(transaction, Some(timestamp));
+        self.unsettled.insert(transaction, listed(timestamp, true));
         CommitDecision::Committed(timestamp)
     }
 
@@ -299,6 +357,11 @@ impl State {
         match *when {
             When::At(timestamp) if self.usage.was_backdated_past(used, timestamp) => {
                 Err(CouncilError::Overtaken)
+            }
+            When::At(timestamp)
+                if self.unsettled.get(transaction).is_none_or(|it| it.timestamp != timestamp) =>
+            {
+                Err(CouncilError::Aborted(transaction))
             }
             When::AtSnapshot { snapshot, .. }
                 if !self.usage.can_backdate(transaction, snapshot) =>

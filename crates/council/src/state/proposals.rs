@@ -2,10 +2,10 @@
 //! slice's roles, or the commit of a transaction.
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Epoch, Outcome, Roles, SliceId, Timestamp, TransactionId};
+use understudy_placement::{Epoch, Outcome, Roles, SliceId, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
 
-use super::Resource;
+use super::{GatewayProcess, Resource};
 use crate::{CatalogChange, CouncilError};
 
 /// New roles for one slice, if its epoch is still `from_epoch`.
@@ -49,7 +49,7 @@ pub enum Refusal {
 pub struct Proposal {
     /// The transaction to decide. A repeated proposal gets the first decision again.
     pub transaction: TransactionId,
-    /// The slices that must log the outcome before the council may forget it.
+    /// The slices that must log the outcome before the council takes it off its list.
     pub participants: Vec<SliceId>,
     /// What it has read or written. No later commit to these may be backdated to before this one.
     pub used: Vec<Resource>,
@@ -73,8 +73,13 @@ pub enum When {
         /// Every table that it has written to.
         written: Vec<TableId>,
     },
-    /// It has checked its reads at this timestamp. It cannot change the catalog, which later
-    /// snapshots may have read already.
+    /// It needs a timestamp at which to check its reads, and is to be listed there as undecided.
+    Early {
+        /// Every table that it has written to.
+        written: Vec<TableId>,
+    },
+    /// It has checked its reads at this timestamp, its early stamp. It cannot change the catalog,
+    /// which later snapshots may have read already.
     At(Timestamp),
     /// It is backdated to its snapshot, if nobody has used the targets that it has reserved.
     AtSnapshot {
@@ -91,13 +96,16 @@ pub enum When {
     },
 }
 
-/// The record of a commit, which is kept until every participant has logged it.
+/// A gateway's report that every participant of some transactions has logged their outcomes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Commit {
-    /// The transaction's place in the serial order.
-    pub timestamp: Timestamp,
-    /// The slices to tell, should the gateway restart before it has told them.
-    pub participants: Vec<SliceId>,
+pub struct Settled {
+    /// The process that told the participants.
+    pub by: GatewayProcess,
+    /// Those that are its own are forgotten, and it will propose nothing more for them. The others
+    /// are commits that it has adopted.
+    pub transactions: Vec<TransactionId>,
+    /// It will propose nothing more for these either.
+    pub watermark: Watermark,
 }
 
 /// The council's answer to a [`Proposal`].
@@ -105,6 +113,8 @@ pub struct Commit {
 pub enum CommitDecision {
     /// It is durably committed, at this timestamp.
     Committed(Timestamp),
+    /// It is still undecided, and has this early stamp.
+    Stamped(Timestamp),
     /// It is aborted, for this reason.
     Refused(CouncilError),
     /// Another process has taken the gateway's place, and the outcome is no longer kept.

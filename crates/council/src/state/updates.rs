@@ -15,7 +15,7 @@ use understudy_rows::TableId;
 use crate::CatalogVersion;
 use crate::catalog::CatalogDelta;
 use crate::quarantine::Quarantine;
-use crate::state::Reservation;
+use crate::state::{ListUpdate, Reservation};
 
 /// Which parts of the state a client wants to hear of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub(crate) struct Cursor {
     pub dropped: usize,
     /// The version of the [`Quarantine`].
     pub quarantine: u64,
+    /// Counts the changes to the list of unsettled transactions.
+    pub unsettled: u64,
 }
 
 /// What the council knows of a gateway's newest incarnation.
@@ -69,11 +71,12 @@ pub(crate) struct Update {
     pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     pub dropped: Vec<TableId>,
     pub quarantine: Option<Quarantine>,
+    pub unsettled: Option<ListUpdate>,
 }
 
 impl Update {
-    /// The horizon always moves, and reservations matter only to later timestamps, which bring
-    /// them. So neither is worth waking anybody for.
+    /// The horizon always moves, and reservations and unsettled transactions matter only to later
+    /// timestamps, which bring them. So none of these is worth waking anybody for.
     pub fn is_empty(&self) -> bool {
         self.roles.is_empty()
             && self.catalog.is_none()

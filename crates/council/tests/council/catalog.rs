@@ -2,10 +2,10 @@
 
 use tokio::time::sleep;
 use understudy_council::{
-    CatalogChange, CatalogEntry, Client, CommitDecision, CouncilError, Decision, Proposal,
-    ProposalVisibility, When,
+    CatalogChange, CatalogEntry, Client, CommitDecision, CouncilError, Decision, Proposal, Settled,
+    Stamp, When,
 };
-use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId, Watermark};
+use understudy_placement::{GatewayId, Outcome, SliceId, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
 
 use crate::{seconds, simulate};
@@ -25,6 +25,17 @@ async fn now(client: &Client) -> Timestamp {
     client.timestamp().await.unwrap().timestamp
 }
 
+async fn settle(client: &Client, by: TransactionId, settled: TransactionId, watermark: Watermark) {
+    let by = (by.gateway, by.incarnation);
+    client.report_settled(Settled { by, transactions: vec![settled], watermark });
+    client.flush_reports().await;
+}
+
+async fn listed(client: &Client, transaction: TransactionId) -> Option<Stamp> {
+    let snapshot = now(client).await;
+    client.outcomes(None, snapshot).of(transaction)
+}
+
 async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
     let decision = propose(client, transaction, changing(now(client).await, changes)).await;
     assert!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
@@ -42,7 +53,7 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
 
 async fn propose(client: &Client, transaction: TransactionId, when: When) -> CommitDecision {
     client
-        .commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when })
+        .commit(Proposal { transaction, participants: vec![SliceId(1)], used: Vec::new(), when })
         .await
         .unwrap()
 }
@@ -181,8 +192,7 @@ fn a_forgotten_commit_is_never_read_as_an_abort() {
         let (gateway, transaction) = system.gateway(0).await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Undecided));
         commit(&gateway, transaction(1), Vec::new()).await;
-        gateway.forget(transaction(1), Watermark::default());
-        gateway.finish_forgetting().await;
+        settle(&gateway, transaction(1), transaction(1), Watermark::default()).await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Forgotten));
         assert_eq!(
             gateway.abort(transaction(1)).await,
@@ -199,13 +209,12 @@ fn a_commit_is_stamped_above_every_snapshot_that_was_issued_before_it() {
         let (decision, during) = tokio::join!(decision, now(&gateway));
         let CommitDecision::Committed(committed) = decision else { panic!("{decision:?}") };
         assert!(during < committed);
-        assert_eq!(gateway.visibility_of(transaction(1), during), ProposalVisibility::Later);
+        assert_eq!(gateway.outcomes(None, during).of(transaction(1)), None);
         let after = now(&gateway).await;
         assert!(committed < after);
-        assert_eq!(
-            gateway.visibility_of(transaction(1), after),
-            ProposalVisibility::Committed(committed)
-        );
+        let stamp = Stamp { timestamp: committed, is_decided: true };
+        assert_eq!(gateway.outcomes(Some(SliceId(1)), after).of(transaction(1)), Some(stamp));
+        assert_eq!(gateway.outcomes(Some(SliceId(2)), after).of(transaction(1)), None);
     });
 }
 
@@ -216,7 +225,7 @@ fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
         propose(&first, transaction(1), unconditionally()).await;
         system.world.kill(GatewayId(0));
         let (second, next) = system.gateway(0).await;
-        let left = second.unfinished_commits(GatewayId(0), next(1).incarnation).await;
+        let left = second.commits_to_adopt(next(1).gateway);
         assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
         assert_eq!(
             propose(&other, transaction(2), unconditionally()).await,
@@ -230,8 +239,7 @@ fn a_watermark_may_pass_a_transaction_that_is_still_open() {
     simulate(8, 3, |system| async move {
         let (gateway, transaction) = system.gateway(0).await;
         commit(&gateway, transaction(3), Vec::new()).await;
-        gateway.forget(transaction(3), Watermark::new(4, [1, 3]));
-        gateway.finish_forgetting().await;
+        settle(&gateway, transaction(3), transaction(3), Watermark::new(4, [1, 3])).await;
         for finished in [2, 3] {
             assert_eq!(
                 propose(&gateway, transaction(finished), unconditionally()).await,
@@ -239,5 +247,31 @@ fn a_watermark_may_pass_a_transaction_that_is_still_open() {
             );
         }
         commit(&gateway, transaction(1), Vec::new()).await;
+    });
+}
+
+#[test]
+fn an_adopted_commit_leaves_the_list_and_its_gateway_is_still_told_the_truth() {
+    simulate(9, 3, |system| async move {
+        let (paused, transaction) = system.gateway(0).await;
+        let (other, others) = system.gateway(1).await;
+        commit(&paused, transaction(1), Vec::new()).await;
+        let early = propose(&paused, transaction(2), When::Early { written: Vec::new() }).await;
+        let CommitDecision::Stamped(timestamp) = early else { panic!("{early:?}") };
+        let undecided = Stamp { timestamp, is_decided: false };
+        assert_eq!(listed(&other, transaction(2)).await, Some(undecided));
+        assert_eq!(other.commits_to_adopt(GatewayId(1)), []);
+
+        system.world.pause(GatewayId(0));
+        sleep(seconds(12)).await;
+        assert_eq!(listed(&other, transaction(2)).await, None);
+        assert_eq!(other.commits_to_adopt(GatewayId(1)), [(transaction(1), vec![SliceId(1)])]);
+        settle(&other, others(0), transaction(1), Watermark::default()).await;
+        assert_eq!(listed(&other, transaction(1)).await, None);
+
+        system.world.resume(GatewayId(0));
+        assert!(matches!(paused.abort(transaction(1)).await, Ok(Outcome::Committed(_))));
+        let refused = CommitDecision::Refused(CouncilError::Aborted(transaction(2)));
+        assert_eq!(propose(&paused, transaction(2), When::At(timestamp)).await, refused);
     });
 }

@@ -196,7 +196,13 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             [of(1).await, of(2).await]
         };
         let kept = reader.timestamp().await.unwrap().timestamp;
-        let commit = writer.timestamp_for_changes(vec![TableId(1)]).await.unwrap().timestamp;
+        let early = Proposal {
+            transaction: transaction(0),
+            participants: Vec::new(),
+            used: Vec::new(),
+            when: When::Early { written: vec![TableId(1)] },
+        };
+        let Ok(CommitDecision::Stamped(commit)) = writer.commit(early).await else { panic!() };
         let changes = last_changes().await;
         assert!(changes[0] >= commit && changes[1] <= kept, "{changes:?}");
 

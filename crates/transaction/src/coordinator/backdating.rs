@@ -70,9 +70,8 @@ pub(super) struct Backdating {
     pub listed_changes: BTreeSet<String>,
     reserved: BTreeSet<Resource>,
     has_too_many_targets: bool,
-    /// Each gives a bound on others' reads from before a reservation, or nothing if that is
-    /// unknown.
-    inquiries: Vec<oneshot::Receiver<Timestamp>>,
+    /// Each succeeds if nobody read its targets between the snapshot and their reservation.
+    inquiries: Vec<oneshot::Receiver<()>>,
     /// Its reads have been overwritten, so its snapshot can never move.
     pub is_pinned: bool,
     /// Its snapshot is another's commit timestamp, which its own commit must not share.
@@ -243,10 +242,9 @@ impl Transaction {
             let ((sender, receiver), snapshot, targets) =
                 (oneshot::channel(), self.snapshot, targets.clone());
             self.coordinator.host().spawn(async move {
-                if let Ok(Some(last)) =
-                    timeout(INQUIRY_TIMEOUT, coordinator.last_read(id, snapshot, targets)).await
-                {
-                    _ = sender.send(last);
+                let inquiry = coordinator.are_unread(id, snapshot, targets);
+                if timeout(INQUIRY_TIMEOUT, inquiry).await == Ok(true) {
+                    _ = sender.send(());
                 }
             });
             self.backdating.inquiries.push(receiver);
@@ -263,12 +261,17 @@ impl Transaction {
         if self.backdating.has_too_many_targets {
             return Ok(false);
         }
-        for inquiry in std::mem::take(&mut self.backdating.inquiries) {
-            if !inquiry.await.is_ok_and(|last_read| last_read <= self.snapshot) {
-                return Ok(false);
-            }
-        }
         let id = self.ensure_id();
+        // A reader that has revoked the reservation may be waiting for this transaction to end, and
+        // must not wait for a slow gateway's answer too.
+        if !self.backdating.inquiries.is_empty()
+            && !self.coordinator.council().can_backdate(id, self.snapshot).await?
+        {
+            return Ok(false);
+        }
+        if try_join_all(std::mem::take(&mut self.backdating.inquiries)).await.is_err() {
+            return Ok(false);
+        }
         Ok(self.coordinator.council().can_backdate(id, self.snapshot).await?)
     }
 }
@@ -283,33 +286,33 @@ pub(super) fn as_target_used(error: TransactionError) -> TransactionError {
 }
 
 impl Coordinator {
-    /// A bound on the snapshots after `since` at which others have read the resources, through any
-    /// gateway. `None` if a gateway that may have served such a read has died.
-    async fn last_read(
+    /// Whether no other transaction has read the resources at a snapshot after `since`, through any
+    /// gateway. False if a gateway that may have served such a read has died.
+    async fn are_unread(
         &self,
         except: TransactionId,
         since: Timestamp,
         resources: BTreeSet<Resource>,
-    ) -> Option<Timestamp> {
+    ) -> bool {
+        let unread = |last: Option<Timestamp>| last.filter(|&last| last <= since).ok_or(());
         let ask = async |(gateway, incarnation): (GatewayId, Incarnation)| {
             let question =
                 GatewayRequest::LastRead { incarnation, resources: resources.clone(), except };
             if self.host().node == gateway.into() {
-                return self.last_read_here(incarnation, &resources, except).await.ok_or(());
+                return unread(self.last_read_here(incarnation, &resources, except).await);
             }
             loop {
                 let answer: Result<Option<Timestamp>, _> =
                     self.host().call(gateway.into(), Service::Coordinator, &question).await;
                 match answer {
-                    Ok(answer) => return answer.ok_or(()),
+                    Ok(answer) => return unread(answer),
                     Err(NetworkError::Refused(_)) => return Err(()),
                     Err(_) => sleep(INQUIRY_RETRY_INTERVAL).await,
                 }
             }
         };
-        let gateways = self.council().gateways_active_since(since).await.ok()?;
-        let answers = try_join_all(gateways.into_iter().map(ask)).await.ok()?;
-        Some(answers.into_iter().fold(since, Timestamp::max))
+        let Ok(gateways) = self.council().gateways_active_since(since).await else { return false };
+        try_join_all(gateways.into_iter().map(ask)).await.is_ok()
     }
 
     /// `None` if the question is for another incarnation of this gateway, or the council is down.
@@ -319,7 +322,7 @@ impl Coordinator {
         resources: &BTreeSet<Resource>,
         except: TransactionId,
     ) -> Option<Timestamp> {
-        let is_this_incarnation = incarnation == self.registry().incarnation();
+        let is_this_incarnation = incarnation == self.registry().process().1;
         self.council().last_read(resources, except).await.ok().filter(|_| is_this_incarnation)
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! In the first phase the transaction is *prepared* on every slice that it touched: its rows become
 //! durable there, and the slice confirms that it still has its locks. The council then decides the
-//! commit, and the client is answered. The second phase, in `completion`, tells the slices.
+//! commit, and the client is answered. The second phase, in `settling`, tells the slices.
 //!
 //! How the timestamp is chosen depends on whether the transaction has *plain reads*, which are
 //! reads made without a lock. These must still hold at its commit timestamp.
 //!
 //! - If it has none, any timestamp will do, and the council assigns one and decides in one step.
-//! - If it has some and changes only rows, it takes a timestamp, validates the reads there, and
-//!   then has the council decide. Later snapshots that meet its rows wait for that decision.
+//! - If it has some and changes only rows, it takes an *early stamp*: a timestamp at which the
+//!   council lists it as undecided. It validates the reads there, and then has the council decide.
+//!   Later snapshots that meet its rows wait for that decision.
 //! - If it has some and changes the catalog, it must not take its timestamp early, because every
 //!   snapshot reads the catalog. It sends its read set with the prepare instead. The slices then
 //!   abort it if anybody is about to change those rows (forward validation), so the council can
@@ -36,8 +37,8 @@ use understudy_rows::TableId;
 
 use super::Transaction;
 use super::backdating::as_target_used;
-use super::completion::Completion;
-use super::phase::Phase;
+use super::registry::Phase;
+use super::settling::Completion;
 use crate::protocol::Prepared;
 use crate::{Result, TransactionError};
 
@@ -52,6 +53,9 @@ fn committed_at(
     match decision.map_err(unknown)? {
         CommitDecision::Committed(timestamp) => Ok(timestamp),
         CommitDecision::Refused(error) => Err(error.into()),
+        CommitDecision::Stamped(_) => {
+            unreachable!("only a request for a stamp leaves it undecided")
+        }
         CommitDecision::Forgotten => Err(unknown(CouncilError::Forgotten(id))),
     }
 }
@@ -91,11 +95,16 @@ impl Transaction {
             self.keep_tables_in_use();
         }
         let completion = self.completion().expect("the transaction has an id");
+        let coordinator = self.coordinator.clone();
         drop(self);
-        let answer_client = || drop(client.send(result));
-        match outcome {
-            Some(outcome) => completion.notify_participants(outcome, answer_client).await,
-            None => completion.recover_unknown_outcome(answer_client).await,
+        if let Some(outcome) = outcome {
+            coordinator.complete(completion, outcome);
+            _ = client.send(result);
+        } else {
+            // The slices then take the transaction for an orphan, and ask the council themselves.
+            coordinator.registry().remove(id);
+            _ = client.send(result);
+            coordinator.complete_unknown(completion).await;
         }
     }
 
@@ -130,17 +139,14 @@ impl Transaction {
             read_sets = self.reads.by_slice(&self.coordinator.council().map().layout);
             read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
         }
-        self.coordinator.registry().set_phase(id, Phase::Preparing);
-        let floor = if may_backdate {
-            Timestamp(self.snapshot.0 - 1)
-        } else {
-            self.coordinator.newest_timestamp()
-        };
-        let prepared = self.send_edits(edits, Some(Prepared { floor }), read_sets).await;
+        let takes_early_stamp = must_validate && !changes_catalog;
+        let prepared =
+            self.send_edits(edits, Some(Prepared { takes_early_stamp }), read_sets).await;
         prepared.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
+        self.coordinator.registry().set_phase(id, Phase::Proposed);
         if backdates {
             return Box::pin(self.backdate(id)).await.map(Some);
-        } else if must_validate && !validates_forward {
+        } else if takes_early_stamp {
             return Box::pin(self.check_and_decide(id, may_backdate)).await.map(Some);
         }
         if is_costly {
@@ -173,8 +179,6 @@ impl Transaction {
             author: self.catalog.author,
             written: self.written.iter().copied().collect(),
         };
-        // Readers must see the new phase before the council sees the proposal.
-        self.coordinator.registry().set_phase(id, Phase::Proposed);
         self.decide(id, when).await
     }
 
@@ -187,10 +191,14 @@ impl Transaction {
             self.catalog.own.is_empty(),
             "a change to the catalog never takes its timestamp early"
         );
-        self.coordinator.registry().set_phase(id, Phase::AwaitingTimestamp);
-        let timestamp =
-            self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
-        self.coordinator.registry().set_phase(id, Phase::Timestamped(timestamp));
+        self.has_early_stamp = true;
+        let early = When::Early { written: self.written.iter().copied().collect() };
+        let proposal = self.proposal(id, early);
+        let timestamp = match self.coordinator.council().commit(proposal).await? {
+            CommitDecision::Stamped(timestamp) => timestamp,
+            CommitDecision::Refused(error) => return Err(error.into()),
+            _ => return Err(CouncilError::Aborted(id).into()),
+        };
 
         self.check_catalog(timestamp)?;
         if !self.coordinator.host().planted(Bug::SkipReadCheck) {
@@ -198,7 +206,7 @@ impl Transaction {
                 Err(TransactionError::Conflict { .. }) if may_backdate => {
                     // Any reader of its targets now revokes its reservation and so aborts it.
                     // Readers therefore need not wait for it.
-                    self.coordinator.registry().set_phase(id, Phase::Preparing);
+                    self.coordinator.council().withdraw_stamp(id).await?;
                     return match self.ready_to_backdate().await? {
                         true => self.backdate(id).await,
                         false => Err(CouncilError::TargetUsed.into()),
@@ -216,7 +224,6 @@ impl Transaction {
             "a backdated commit does not reuse its snapshot from another commit"
         );
         probe!("transaction: a commit is backdated");
-        self.coordinator.registry().set_phase(id, Phase::Timestamped(self.snapshot));
         let when = When::AtSnapshot {
             snapshot: self.snapshot,
             catalog_keys: self.catalog.used(),
@@ -251,16 +258,20 @@ impl Transaction {
 
     fn completion(&mut self) -> Option<Completion> {
         self.close_grants();
-        let (coordinator, participants) =
-            (self.coordinator.clone(), self.slices.keys().copied().collect());
-        Some(Completion { coordinator, id: self.id.take()?, participants })
+        Some(Completion {
+            id: self.id.take()?,
+            participants: self.slices.keys().copied().collect(),
+            is_urgent: true,
+            is_listed: self.has_early_stamp,
+            is_aborted: false,
+        })
     }
 }
 
 impl Drop for Transaction {
     fn drop(&mut self) {
         if let Some(completion) = self.completion() {
-            self.coordinator.host().spawn(completion.notify_participants(Outcome::Aborted, || ()));
+            self.coordinator.complete(completion, Outcome::Aborted);
         }
         if !self.created.is_empty() {
             let (council, tables) =

@@ -8,27 +8,23 @@ mod backdating;
 mod buffer;
 mod catalog;
 mod commit;
-mod completion;
 mod deadlock;
 mod locking;
-mod phase;
 mod reading;
 mod registry;
+mod settling;
 mod transaction;
 mod writing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::timeout;
 use understudy_council::Client;
 use understudy_host::{Host, Service, codec};
-use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
-use understudy_rows::TableId;
+use understudy_placement::{Incarnation, NodeId, Timestamp};
 
 pub use backdating::LockPolicy;
 pub use catalog::Catalog;
@@ -37,17 +33,13 @@ pub use transaction::{Audience, Transaction};
 pub use writing::Savepoint;
 
 use crate::Result;
-use crate::protocol::{GatewayRequest, LockOrder, Visibility};
+use crate::protocol::{GatewayRequest, LockOrder};
 use crate::router::Router;
 use registry::Registry;
 
 /// How far a call that arrived out of order advances its gateway's logical clock, for each time
 /// that this has happened.
 const LOCK_ORDER_STEP: u64 = 256;
-
-/// How long another gateway's reader is kept waiting for the outcome of a commit, before it is told
-/// to ask again.
-const COMMIT_UPDATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Runs one gateway's transactions. Clones share everything.
 #[derive(Clone)]
@@ -56,6 +48,7 @@ pub struct Coordinator(Arc<Shared>);
 struct Shared {
     router: Router,
     registry: Mutex<Registry>,
+    unsettled: settling::Queue,
     newest_timestamp: AtomicU64,
     last_lock_order: AtomicU64,
 }
@@ -67,11 +60,13 @@ impl Coordinator {
         let coordinator = Coordinator(Arc::new(Shared {
             router: Router::new(host.clone(), council),
             registry: Mutex::new(Registry::new(gateway, incarnation)),
+            unsettled: settling::Queue::default(),
             newest_timestamp: AtomicU64::default(),
             last_lock_order: AtomicU64::default(),
         }));
         host.answer_pings();
-        host.spawn(coordinator.clone().finish_earlier_incarnations(gateway, incarnation));
+        host.spawn(coordinator.clone().settle_in_batches());
+        host.spawn(coordinator.clone().adopt_commits(gateway));
         let serving = coordinator.clone();
         host.network.serve(
             Service::Coordinator,
@@ -127,8 +122,9 @@ impl Coordinator {
 
     async fn answer(&self, question: GatewayRequest) -> Bytes {
         match question {
-            GatewayRequest::Visibilities(transactions, snapshot) => {
-                codec::encode(&self.visibilities(&transactions, snapshot).await)
+            GatewayRequest::Knows(transactions) => {
+                let registry = self.registry();
+                codec::encode(&Vec::from_iter(transactions.iter().map(|&it| registry.knows(it))))
             }
             GatewayRequest::LastRead { incarnation, resources, except } => {
                 codec::encode(&self.last_read_here(incarnation, &resources, except).await)
@@ -145,35 +141,8 @@ impl Coordinator {
         }
     }
 
-    async fn visibilities(
-        &self,
-        transactions: &[TransactionId],
-        snapshot: Timestamp,
-    ) -> Vec<Visibility> {
-        let look = || -> Vec<_> {
-            let registry = self.registry();
-            transactions
-                .iter()
-                .map(|&id| registry.visibility(self.council(), id, snapshot))
-                .collect()
-        };
-        let mut visibilities = look();
-        if visibilities.contains(&None) {
-            _ = timeout(COMMIT_UPDATE_TIMEOUT, self.timestamp()).await;
-            visibilities = look();
-        }
-        visibilities
-            .into_iter()
-            .map(|visibility| visibility.unwrap_or(Visibility::AwaitingTimestamp))
-            .collect()
-    }
-
     async fn timestamp(&self) -> Result<Timestamp> {
-        self.timestamp_for_changes(Vec::new()).await
-    }
-
-    async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<Timestamp> {
-        let timestamp = self.council().timestamp_for_changes(tables).await?.timestamp;
+        let timestamp = self.council().timestamp().await?.timestamp;
         self.0.newest_timestamp.fetch_max(timestamp.0, Ordering::Relaxed);
         self.0.last_lock_order.fetch_max(timestamp.0, Ordering::Relaxed);
         Ok(timestamp)

@@ -124,11 +124,12 @@ impl Transaction {
         if let Some(rows) = self.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }
-        let view = self.view_before(self.statement.next(), &[table.id]).await?;
+        self.ready_snapshot_for(&[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let get = |(slice, keys)| {
-            (slice, Request::Get { view: view.clone(), table: table.clone(), keys })
+            let view = self.view_before(self.statement.next(), Some(slice));
+            (slice, Request::Get { view, table: table.clone(), keys })
         };
         let requests = keys_by_slice.parts().map(get).collect();
         let mut rows = vec![None; keys.len()];
@@ -150,14 +151,14 @@ impl Transaction {
         limit: usize,
     ) -> Result<Option<Vec<Row>>> {
         self.ready_to_scan(table, filter).await?;
-        let view = self.view_before(self.statement.next(), &[table.id]).await?;
+        self.ready_snapshot_for(&[table.id]).await?;
         self.note_read(table, filter);
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let scan = |slice| {
             (
                 slice,
                 Request::Scan {
-                    view: view.clone(),
+                    view: self.view_before(self.statement.next(), Some(slice)),
                     table: table.clone(),
                     filter: filter.clone(),
                     limit,
@@ -183,9 +184,9 @@ impl Transaction {
             self.ready_to_scan(table, filter).await?;
         }
         let tables = Vec::from_iter(reads.iter().map(|(table, _)| table.id));
-        let view = self.view_before(self.statement_began, &tables).await?;
+        self.ready_snapshot_for(&tables).await?;
         reads.iter().for_each(|(table, filter)| self.note_read(table, filter));
-        Ok(view)
+        Ok(self.view_before(self.statement_began, None))
     }
 
     async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
@@ -199,7 +200,7 @@ impl Transaction {
         Ok(())
     }
 
-    async fn view_before(&mut self, statement: Statement, tables: &[TableId]) -> Result<ReadView> {
+    async fn ready_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
         self.prepare_snapshot_for(tables).await?;
         if self.snapshot_is_behind {
             self.refresh_snapshot().await?;
@@ -209,11 +210,15 @@ impl Transaction {
             self.coordinator.timestamp().await?;
         }
         self.map_is_behind = false;
-        self.declare_reads(tables).await?;
+        self.declare_reads(tables).await
+    }
+
+    /// A view of one slice, or of all. It must be taken after the reads are declared, which may bring
+    /// news of a backdated commit.
+    fn view_before(&self, statement: Statement, slice: Option<SliceId>) -> ReadView {
         let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
-        let outcomes =
-            self.coordinator.registry().outcomes(self.coordinator.council(), self.snapshot);
-        Ok(ReadView { snapshot: self.snapshot, own, outcomes })
+        let outcomes = self.coordinator.council().outcomes(slice, self.snapshot);
+        ReadView { snapshot: self.snapshot, own, outcomes }
     }
 
     fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
@@ -272,7 +277,9 @@ impl Transaction {
 
     pub(super) async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
         let check = |(slice, reads)| {
-            (slice, Request::Check { checker: self.id, after: self.snapshot, upto, reads })
+            let outcomes = self.coordinator.council().outcomes(Some(slice), upto);
+            let (checker, after) = (self.id, self.snapshot);
+            (slice, Request::Check { checker, after, upto, outcomes, reads })
         };
         let reads = reads.by_slice(&self.coordinator.council().map().layout);
         self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)

@@ -1,29 +1,31 @@
 //! A gateway's registry of its writing transactions, from which it answers other nodes.
 //!
 //! A transaction is entered before its first request leaves, and is removed when the gateway has
-//! done all that it will for it. Its phase changes before the council hears of the change. That is
-//! why a reader can trust [`Visibility::Later`]: the transaction has not yet asked for a timestamp
-//! below the snapshot.
+//! done all that it will for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use understudy_council::Client;
+use understudy_council::GatewayProcess;
 use understudy_placement::{
     GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
 
-use super::phase::Phase;
-use crate::outcomes::{Outcomes, Visible};
-use crate::protocol::{Blocker, LockOrder, Visibility, Waiter};
+use crate::protocol::{Blocker, LockOrder, Waiter};
 
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
 const WAIT_EXPIRY: Duration = Duration::from_secs(5);
 
-/// How many outcomes are sent with a read. The worker asks about any that are left out.
-const MAX_LISTED: usize = 4096;
+/// How far a transaction has got in two-phase commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Open,
+    /// It is prepared, and is getting its timestamp or its decision from the council.
+    Proposed,
+    Ended(Outcome),
+}
 
 pub struct Registry {
     gateway: GatewayId,
@@ -83,8 +85,8 @@ impl Registry {
         Registry { gateway, incarnation, next_sequence: 0, open: BTreeMap::new() }
     }
 
-    pub fn incarnation(&self) -> Incarnation {
-        self.incarnation
+    pub fn process(&self) -> GatewayProcess {
+        (self.gateway, self.incarnation)
     }
 
     pub fn len(&self) -> usize {
@@ -107,7 +109,9 @@ impl Registry {
     }
 
     pub fn remove(&mut self, transaction: TransactionId) {
-        self.open.remove(&transaction.sequence);
+        if self.is_ours(transaction) {
+            self.open.remove(&transaction.sequence);
+        }
     }
 
     /// Which transactions are over. The short form stops at the oldest open one. The complete form
@@ -136,47 +140,15 @@ impl Registry {
         self.open.get_mut(&transaction.sequence).filter(|_| ours).map(change)
     }
 
-    /// `None` if a newer timestamp from the council would tell.
-    pub fn visibility(
-        &self,
-        council: &Client,
-        transaction: TransactionId,
-        snapshot: Timestamp,
-    ) -> Option<Visibility> {
-        self.get(transaction).map_or(Some(Visibility::Unknown), |it| {
-            it.phase.visibility(council, transaction, snapshot)
-        })
-    }
-
-    /// The outcomes to send with a read at a snapshot that this gateway obtained. A transaction
-    /// that prepares later need not be listed, because its floor is at least that snapshot.
-    pub fn outcomes(&self, council: &Client, snapshot: Timestamp) -> Outcomes {
-        let visible = |(&sequence, active): (&u64, &ActiveTransaction)| {
-            let transaction =
-                TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence };
-            match active.phase.visibility(council, transaction, snapshot)? {
-                Visibility::Ended(Outcome::Committed(at)) if at <= snapshot => {
-                    Some((sequence, Visible::At(at)))
-                }
-                Visibility::Later | Visibility::Ended(_) => Some((sequence, Visible::Never)),
-                Visibility::AwaitingTimestamp
-                | Visibility::Timestamped(_)
-                | Visibility::Unknown => None,
-            }
-        };
-        let committing = self.open.iter().filter(|(_, active)| active.phase != Phase::Open);
-        Outcomes::list(
-            (self.gateway, self.incarnation),
-            snapshot,
-            committing.filter_map(visible).take(MAX_LISTED),
-        )
+    pub fn knows(&self, transaction: TransactionId) -> bool {
+        self.get(transaction).is_some()
     }
 
     pub fn set_phase(&mut self, transaction: TransactionId, phase: Phase) {
         self.update(transaction, |active| {
             assert!(!matches!(active.phase, Phase::Ended(_)), "a transaction ends once");
             if let Phase::Ended(Outcome::Committed(_)) = phase {
-                let was_proposed = matches!(active.phase, Phase::Proposed | Phase::Timestamped(_));
+                let was_proposed = active.phase == Phase::Proposed;
                 assert!(was_proposed, "a transaction commits only by the council's decision");
             }
             active.phase = phase;
@@ -206,7 +178,7 @@ impl Registry {
                 },
                 session: active.session,
                 is_heavy: active.heavy,
-                is_committing: !matches!(active.phase, Phase::Open | Phase::Preparing),
+                is_committing: active.phase != Phase::Open,
                 bulk_rows: active.bulk.as_ref().map(|bulk| bulk.rows),
                 blockers: waits
                     .flat_map(|wait| &wait.blockers)

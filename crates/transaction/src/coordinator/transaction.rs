@@ -71,6 +71,8 @@ pub struct Transaction {
     /// It has changed something that others may have read since its snapshot.
     pub(super) wrote_shared: bool,
     pub(super) written: BTreeSet<TableId>,
+    /// It has asked the council for a timestamp at which to validate its reads.
+    pub(super) has_early_stamp: bool,
 
     pub(super) catalog: Catalog,
     pub(super) catalog_changed: bool,
@@ -124,6 +126,7 @@ impl Transaction {
             granted_bulk: false,
             wrote_shared: false,
             written: BTreeSet::new(),
+            has_early_stamp: false,
             catalog: Catalog::default(),
             catalog_changed: false,
             private: BTreeSet::new(),

@@ -11,7 +11,7 @@ mod locks;
 mod orphans;
 mod quota;
 mod reading;
-mod resolving;
+mod settling;
 mod slice_request;
 mod state;
 mod transaction_table;
@@ -261,17 +261,16 @@ impl Participant {
                     .await
             }
             Request::Undo { caller, from, next } => slice_request.undo(caller, from, next).await,
-            Request::Resolve { transaction, outcome, watermark } => {
-                slice_request.resolve(transaction, outcome, watermark).await.map(|()| Answer::Done)
-            }
+            Request::Settle(settlement) => slice_request.settle(settlement).await,
             Request::Get { view, table, keys } => {
                 Box::pin(slice_request.get(view, table, keys)).await
             }
             Request::Scan { view, table, filter, limit } => {
                 Box::pin(slice_request.scan(view, table, filter, limit)).await
             }
-            Request::Check { checker, after, upto, reads } => {
-                Box::pin(slice_request.check(checker, after, upto, reads)).await
+            Request::Check { checker, after, upto, outcomes, reads } => {
+                let view = ReadView { snapshot: upto, own: None, outcomes };
+                Box::pin(slice_request.check(checker, after, view, reads)).await
             }
         }
     }

@@ -23,11 +23,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::CouncilError;
 use understudy_host::{HUNG_AFTER, NetworkError, Service, codec, probe};
-use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId};
+use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, TransactionId};
 
 use super::slice_request::SliceRequest;
 use super::{BackgroundJob, Participant};
-use crate::protocol::{GatewayRequest, Visibility};
+use crate::protocol::GatewayRequest;
 use crate::{Result, TransactionError};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
@@ -49,7 +49,7 @@ const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 struct OrphanCandidate {
     slice: SliceId,
     transaction: TransactionId,
-    /// Others are waiting for it, or the council thinks its gateway gone.
+    /// Others are waiting for it, or may be on the standby, or the council thinks its gateway gone.
     urgent: bool,
 }
 
@@ -73,11 +73,11 @@ impl Participant {
                     continue;
                 };
                 for &transaction in state.transactions.open.keys() {
+                    let prepared = state.transactions.prepared(transaction);
                     let urgent = state.is_awaited(transaction)
+                        || prepared.is_some_and(|prepared| prepared.takes_early_stamp)
                         || self.0.router.council.is_orphan(transaction);
-                    let due = urgent
-                        || state.transactions.prepared(transaction).is_some()
-                        || sweep % SWEEPS_BETWEEN_CHECKS == 0;
+                    let due = urgent || prepared.is_some() || sweep % SWEEPS_BETWEEN_CHECKS == 0;
                     if seen.insert((slice, transaction))
                         && seen_before.contains(&(slice, transaction))
                         && due
@@ -104,12 +104,12 @@ impl Participant {
 
     async fn check_orphans(&self, gateway: GatewayId, candidates: Vec<OrphanCandidate>) {
         let transactions = candidates.iter().map(|one| one.transaction).collect();
-        let visibilities = self.ask_visibilities(gateway, transactions, Timestamp::default()).await;
+        let known = self.ask_which_are_known(gateway, transactions).await;
         for (nth, OrphanCandidate { slice, transaction, urgent }) in
             candidates.into_iter().enumerate()
         {
-            match visibilities.as_ref().map(|visibilities| visibilities.get(nth)) {
-                Ok(Some(Visibility::Unknown)) | Err(NetworkError::Refused(_)) => {}
+            match known.as_ref().map(|known| known.get(nth)) {
+                Ok(Some(false)) | Err(NetworkError::Refused(_)) => {}
                 Err(_) if urgent => {}
                 Ok(_) | Err(_) => continue,
             }
@@ -130,13 +130,12 @@ impl Participant {
 
     /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a
     /// while, to others too.
-    pub(super) async fn ask_visibilities(
+    async fn ask_which_are_known(
         &self,
         gateway: GatewayId,
         transactions: Vec<TransactionId>,
-        snapshot: Timestamp,
-    ) -> Result<Vec<Visibility>, NetworkError> {
-        let question = GatewayRequest::Visibilities(transactions, snapshot);
+    ) -> Result<Vec<bool>, NetworkError> {
+        let question = GatewayRequest::Knows(transactions);
         let asking = async {
             loop {
                 match self.host().call(gateway.into(), Service::Coordinator, &question).await {
@@ -168,8 +167,8 @@ impl Participant {
         };
         tokio::select! {
             biased;
-            visibilities = asking => visibilities,
-            visibilities = through_others => visibilities,
+            known = asking => known,
+            known = through_others => known,
         }
     }
 }
@@ -183,32 +182,27 @@ impl SliceRequest<'_> {
                 probe!("transaction: an orphan's locks are freed");
                 self.abort_unprepared(transaction, TransactionError::Lost(self.slice)).await
             }
-            Some(Some(_)) => self.force_outcome(transaction).await.map(drop),
+            Some(Some(_)) => self.force_outcome(transaction).await,
             None => Ok(()),
         }
     }
 
-    /// Forces the outcome of a transaction that is prepared here. Gives its timestamp if it is
-    /// known to have committed; otherwise this copy has logged the outcome.
-    pub async fn force_outcome(&self, transaction: TransactionId) -> Result<Option<Timestamp>> {
+    /// Has the council decide a transaction that is prepared here, and logs the outcome unless it is
+    /// a commit that must be held back.
+    pub async fn force_outcome(&self, transaction: TransactionId) -> Result<()> {
         probe!("transaction: a prepared orphan is resolved");
-        let committed = match self.participant.0.router.council.abort(transaction).await {
-            Ok(Outcome::Committed(timestamp)) => Some(timestamp),
-            Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => None,
+        match self.participant.0.router.council.abort(transaction).await {
+            Ok(Outcome::Committed(_)) => return self.settle_from_council().await,
+            Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => {}
             Err(error) => return Err(error.into()),
-        };
-        if let Some(timestamp) = committed {
-            self.resolve_if_acting(transaction, Outcome::Committed(timestamp));
-        } else {
-            probe!("transaction: a prepared orphan is aborted");
-            // Had it committed and been forgotten, a copy that is still acting would have logged
-            // that.
-            self.replicated(self.copy.confirm_primary()).await?;
-            self.resolve_if_acting(transaction, Outcome::Aborted);
-            if !self.primary()?.transactions.is_over(transaction) {
-                return Err(self.try_other_copy());
-            }
         }
-        Ok(committed)
+        probe!("transaction: a prepared orphan is aborted");
+        // Had it committed and been forgotten, a copy that is still acting would have logged that.
+        self.replicated(self.copy.confirm_primary()).await?;
+        self.abort_if_acting(transaction);
+        if !self.primary()?.transactions.is_over(transaction) {
+            return Err(self.try_other_copy());
+        }
+        Ok(())
     }
 }

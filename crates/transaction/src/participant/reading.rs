@@ -1,39 +1,28 @@
 //! Serving MVCC snapshot reads, from either current copy.
 //!
 //! A transaction that commits at or before the snapshot was prepared on this copy before the
-//! snapshot was issued. So a read need only learn the outcomes of the transactions that are
-//! prepared when it first looks, and that touch its rows. The reader's own gateway has sent its
-//! outcomes along. Any other gateway is asked, and answers at once unless the transaction is
-//! validating its reads at an earlier timestamp. A transaction is forced to an outcome only if its
-//! gateway is gone.
+//! snapshot was issued. Either this copy has settled it, or the read brings its timestamp, in the
+//! council's list of unsettled transactions. So a read asks nobody. It waits only for a transaction
+//! that is listed as undecided, because it is validating its reads at an earlier timestamp, and
+//! only if that transaction has changed a row that the read wants.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::try_join_all;
-use tokio::time::sleep;
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::{FetchedBytes, Filter, Key, Row, TableId, TableShape, value_at};
 use understudy_storage::TableView;
 
 use super::slice_request::{FEW_KEYS, SliceRequest};
-use crate::outcomes::{Outcomes, Visible};
-use crate::protocol::{Answer, ReadView, TableReads, Visibility};
+use crate::protocol::{Answer, ReadView, TableReads};
 use crate::{Result, TransactionError};
-
-/// A read waits this long for an outcome before it asks again, and then twice as long each time.
-const MIN_PAUSE: Duration = Duration::from_millis(1);
-const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 struct Reader<'v> {
     view: &'v ReadView,
     /// The reader's own transaction, whose outcome is never waited for.
     transaction: Option<TransactionId>,
-    /// The read is a validation, so the reader may itself be committing at this snapshot.
-    is_check: bool,
 }
 
 impl SliceRequest<'_> {
@@ -91,11 +80,10 @@ impl SliceRequest<'_> {
         &self,
         checker: Option<TransactionId>,
         after: Timestamp,
-        upto: Timestamp,
+        view: ReadView,
         reads: Vec<TableReads>,
     ) -> Result<Answer> {
-        let view = &ReadView { snapshot: upto, own: None, outcomes: Outcomes::default() };
-        let reader = Reader { view, transaction: checker, is_check: true };
+        let reader = Reader { view: &view, transaction: checker };
         for (table, filters) in reads {
             let view = self.resolved_view(reader, &table, &filters).await?;
             let is_small = filters.len() <= FEW_KEYS
@@ -119,8 +107,7 @@ impl SliceRequest<'_> {
         filters: &[Filter],
     ) -> Result<TableView> {
         let transaction = view.own.map(|(transaction, _)| transaction);
-        self.resolved_view(Reader { view: &view, transaction, is_check: false }, table, filters)
-            .await
+        self.resolved_view(Reader { view: &view, transaction }, table, filters).await
     }
 
     /// A view that shows every commit by the snapshot, among the rows that pass any of the filters.
@@ -130,8 +117,8 @@ impl SliceRequest<'_> {
         table: &Arc<TableShape>,
         filters: &[Filter],
     ) -> Result<TableView> {
-        let (view, in_doubt) = self.view_knowing(reader, table, |_| None)?;
-        if !in_doubt {
+        let (view, in_doubt) = self.view_with_listed(reader, table)?;
+        if !in_doubt || self.host().planted(Bug::IgnoreUndecidedStamps) {
             return Ok(view);
         }
         let (examined, filters) = (view.clone(), filters.to_vec());
@@ -144,118 +131,57 @@ impl SliceRequest<'_> {
         if undecided.is_empty() {
             return Ok(view);
         }
-        let learned =
-            try_join_all(undecided.iter().map(|&writer| self.learn(reader, table.id, writer)))
-                .await?;
-        let learned: BTreeMap<_, _> = undecided.into_iter().zip(learned).collect();
-        let visible = |writer| {
-            Some(learned.get(&writer).copied().flatten().map_or(Visible::Never, Visible::At))
-        };
-        let (view, in_doubt) = self.view_knowing(reader, table, visible)?;
-        assert!(!in_doubt, "a read knows the outcome of every writer that it may see");
-        Ok(view)
+        probe!("transaction: a read waits for a decision");
+        for writer in undecided {
+            self.await_resolution(writer).await?;
+        }
+        Ok(self.view_with_listed(reader, table)?.0)
     }
 
-    /// The table as it is now, with the commits that the reader's gateway or `learned` knows of. It
-    /// watches the other transactions that may commit by the snapshot, and says whether there are
-    /// any.
-    fn view_knowing(
+    /// The table as it is now, with the commits that the reader has listed. It watches the undecided
+    /// transactions that may commit by the snapshot, and says whether there are any.
+    fn view_with_listed(
         &self,
         reader: Reader<'_>,
         table: &Arc<TableShape>,
-        learned: impl Fn(TransactionId) -> Option<Visible>,
     ) -> Result<(TableView, bool)> {
         let ReadView { snapshot, own, ref outcomes } = *reader.view;
         let state = self.current()?;
         if let Some((transaction, _)) = own {
             state.transactions.require_live(self.slice, transaction)?;
         }
-        let may_precede = |writer: &_| {
-            Some(*writer) != reader.transaction
-                && state
-                    .transactions
-                    .prepared(*writer)
-                    .is_some_and(|prepared| prepared.floor < snapshot)
+        let stamp_of = |writer| {
+            let stamp = outcomes.of(writer).filter(|_| Some(writer) != reader.transaction);
+            stamp.filter(|stamp| stamp.timestamp <= snapshot)
         };
-        let writers = state.rows.writers(table.id).into_iter().filter(may_precede);
-        let writers = writers
-            .map(|writer| (writer, outcomes.of(writer, snapshot).or_else(|| learned(writer))));
-        let watched: BTreeMap<_, _> =
-            writers.filter(|(_, visible)| *visible != Some(Visible::Never)).collect();
-        let view =
-            state.rows.view(table.clone(), snapshot, own, |writer| watched.contains_key(&writer));
+        let writers = state.rows.writers(table.id);
+        let view = state.rows.view(table.clone(), snapshot, own, |it| stamp_of(it).is_some());
         drop(state);
-        let mut view = view.map_err(|error| self.explain(error))?;
-        for (&writer, visible) in &watched {
-            if let Some(Visible::At(timestamp)) = *visible {
-                view.learn(writer, Outcome::Committed(timestamp));
+        let (mut view, mut in_doubt) = (view.map_err(|error| self.explain(error))?, false);
+        for (writer, stamp) in writers.into_iter().filter_map(|it| Some((it, stamp_of(it)?))) {
+            if stamp.is_decided {
+                probe!("transaction: a read sees an unsettled commit");
+                view.learn(writer, Outcome::Committed(stamp.timestamp));
             }
+            in_doubt |= !stamp.is_decided;
         }
-        Ok((view, watched.values().any(Option::is_none)))
+        Ok((view, in_doubt))
     }
 
     pub fn has_only_small_writes(&self, table: TableId) -> Result<bool> {
         Ok(self.current()?.transactions.bulk_writers.iter().all(|(written, _)| *written != table))
     }
 
-    /// The writer's timestamp, if it committed and this copy may not know. Otherwise a new view is
-    /// right as it is.
-    async fn learn(
-        &self,
-        reader: Reader<'_>,
-        table: TableId,
-        writer: TransactionId,
-    ) -> Result<Option<Timestamp>> {
-        tokio::select! {
-            biased;
-            resolved = self.await_resolution(writer) => resolved.map(|()| None),
-            asked = self.ask_outcome(reader, table, writer) => asked,
-        }
-    }
-
     async fn await_resolution(&self, writer: TransactionId) -> Result<()> {
         loop {
             let mut change = {
                 let mut state = self.current()?;
-                if state.transactions.prepared(writer).is_none() {
+                if !state.transactions.open.contains_key(&writer) {
                     return Ok(());
                 }
                 state.watch(writer)
             };
             _ = change.changed().await;
-        }
-    }
-
-    async fn ask_outcome(
-        &self,
-        reader: Reader<'_>,
-        table: TableId,
-        writer: TransactionId,
-    ) -> Result<Option<Timestamp>> {
-        let snapshot = reader.view.snapshot;
-        let mut pause = MIN_PAUSE;
-        loop {
-            let visibilities =
-                self.participant.ask_visibilities(writer.gateway, vec![writer], snapshot).await;
-            match visibilities
-                .ok()
-                .and_then(|mut visibilities| visibilities.pop())
-                .unwrap_or(Visibility::Unknown)
-            {
-                Visibility::Later | Visibility::Ended(Outcome::Aborted) => return Ok(None),
-                Visibility::Timestamped(timestamp) if timestamp == snapshot && reader.is_check => {
-                    // Each of two transactions with one timestamp could be waiting for the other's
-                    // check.
-                    return Err(TransactionError::Conflict { table });
-                }
-                Visibility::AwaitingTimestamp | Visibility::Timestamped(_) => {
-                    probe!("transaction: a read waits for a decision")
-                }
-                Visibility::Ended(Outcome::Committed(timestamp)) => return Ok(Some(timestamp)),
-                Visibility::Unknown => return self.force_outcome(writer).await,
-            }
-            sleep(pause).await;
-            pause = MAX_PAUSE.min(2 * pause);
         }
     }
 }

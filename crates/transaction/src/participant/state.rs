@@ -2,8 +2,8 @@
 //! log entries that change them.
 //!
 //! The acting primary has made every choice by the time that an entry is logged, so applying one
-//! cannot fail. Only a [`Step::Resolve`] changes what readers see, and one is logged only for an
-//! outcome that is final. So a copy that applies one and then loses it in a failover has told
+//! cannot fail. Only a settlement changes what readers see, and it logs only outcomes
+//! that are final. So a copy that applies one and then loses it in a failover has told
 //! nobody anything false.
 
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use understudy_council::GatewayProcess;
 use understudy_fallback::{FilePath, Machine, MachineError, Role};
 use understudy_host::codec;
 use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark};
@@ -42,6 +43,8 @@ pub struct Entry(Body);
 enum Body {
     Housekeeping(Change),
     Transaction(TransactionId, Step),
+    /// The aborts come first, and then the commits in timestamp order.
+    Settlement(Vec<(TransactionId, Outcome)>, Option<(GatewayProcess, Watermark)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,10 +83,6 @@ pub(super) enum Step {
         next: Statement,
     },
     MustAbort(TransactionError),
-    Resolve {
-        outcome: Outcome,
-        watermark: Watermark,
-    },
 }
 
 impl Step {
@@ -96,6 +95,13 @@ impl Entry {
     /// A change that belongs to no transaction, such as a flush.
     pub fn housekeeping(change: Change) -> Entry {
         Entry(Body::Housekeeping(change))
+    }
+
+    pub(super) fn settlement(
+        outcomes: Vec<(TransactionId, Outcome)>,
+        watermark: Option<(GatewayProcess, Watermark)>,
+    ) -> Entry {
+        Entry(Body::Settlement(outcomes, watermark))
     }
 }
 
@@ -128,11 +134,7 @@ impl SliceState {
     fn take_step(&mut self, transaction: TransactionId, step: Step) {
         if matches!(
             step,
-            Step::Range { .. }
-                | Step::Release { .. }
-                | Step::Write { .. }
-                | Step::Undo { .. }
-                | Step::Resolve { .. }
+            Step::Range { .. } | Step::Release { .. } | Step::Write { .. } | Step::Undo { .. }
         ) {
             self.awaited.remove(&transaction);
         }
@@ -173,17 +175,25 @@ impl SliceState {
             Step::MustAbort(reason) => {
                 _ = self.transactions.must_abort.entry(transaction).or_insert(reason)
             }
-            Step::Resolve { outcome, watermark } => {
-                if let Outcome::Committed(timestamp) = outcome {
-                    // The simulator learns from this line what became of a commit whose client was
-                    // not told.
-                    tracing::trace!(%transaction, committed_at = timestamp.0);
-                }
-                self.rows.apply(&Change::Resolve { transaction, outcome });
-                self.locks.release(transaction, None);
-                self.transactions.finish(transaction, &watermark);
-            }
         }
+    }
+
+    /// Whether two open transactions share a row, so that they must be settled in timestamp order.
+    pub(super) fn must_follow(&self, _later: TransactionId, _earlier: TransactionId) -> bool {
+        // Every row that is written is locked exclusively.
+        false
+    }
+
+    fn resolve(&mut self, transaction: TransactionId, outcome: Outcome) {
+        if let Outcome::Committed(timestamp) = outcome {
+            // The simulator learns from this line what became of a commit whose client was not
+            // told.
+            tracing::trace!(%transaction, committed_at = timestamp.0);
+        }
+        self.awaited.remove(&transaction);
+        self.rows.apply(&Change::Resolve { transaction, outcome });
+        self.locks.release(transaction, None);
+        self.transactions.finish(transaction);
     }
 }
 
@@ -212,6 +222,14 @@ impl Machine for SliceState {
         match entry.0 {
             Body::Housekeeping(change) => self.rows.apply(&change),
             Body::Transaction(transaction, step) => self.take_step(transaction, step),
+            Body::Settlement(outcomes, watermark) => {
+                for (transaction, outcome) in outcomes {
+                    self.resolve(transaction, outcome);
+                }
+                if let Some((process, watermark)) = watermark {
+                    self.transactions.advance_watermark(process, &watermark);
+                }
+            }
         }
     }
 
@@ -220,7 +238,7 @@ impl Machine for SliceState {
             Body::Housekeeping(change) | Body::Transaction(_, Step::Bulk { change, .. }) => {
                 change.files()
             }
-            Body::Transaction(..) => Vec::new(),
+            Body::Transaction(..) | Body::Settlement(..) => Vec::new(),
         }
     }
 

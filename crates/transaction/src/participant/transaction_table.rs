@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
+use understudy_council::GatewayProcess;
 use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, TransactionId, Watermark};
 use understudy_rows::TableId;
 
@@ -109,23 +110,42 @@ impl TransactionTable {
         self.finished.values().map(of_gateway).sum::<u64>() + self.must_abort.len() as u64
     }
 
-    pub fn finish(&mut self, transaction: TransactionId, watermark: &Watermark) {
+    /// How many of a gateway's finished transactions a newer watermark might cover.
+    pub fn remembered_of(&self, gateway: GatewayId) -> u64 {
+        self.finished.get(&gateway).map_or(0, |finished| finished.above.len())
+    }
+
+    pub fn finish(&mut self, transaction: TransactionId) {
         self.open.remove(&transaction);
         self.read_sets.remove(&transaction);
         self.bulk_writers.retain(|(_, writer)| *writer != transaction);
-        let finished = self.finished.entry(transaction.gateway).or_default();
-        if finished.incarnation < transaction.incarnation {
-            *finished = Finished { incarnation: transaction.incarnation, ..Finished::default() };
-        }
-        if finished.incarnation == transaction.incarnation {
+        let finished = self.finished_of((transaction.gateway, transaction.incarnation));
+        if !finished.has_passed(transaction) {
             finished.above.insert(transaction.sequence);
+        }
+    }
+
+    pub fn advance_watermark(&mut self, process: GatewayProcess, watermark: &Watermark) {
+        let (gateway, incarnation) = process;
+        let finished = self.finished_of(process);
+        if finished.incarnation == incarnation {
             finished.watermark.merge(watermark);
             finished.watermark.remove_covered(&mut finished.above);
         }
+        let finished = &self.finished[&gateway];
         self.must_abort.retain(|must_abort, _| {
-            must_abort.gateway != transaction.gateway
+            must_abort.gateway != gateway
                 || !finished.has_passed(*must_abort)
                 || self.open.contains_key(must_abort)
         });
+    }
+
+    /// The record of the gateway's newest incarnation, which may be later than this one.
+    fn finished_of(&mut self, (gateway, incarnation): GatewayProcess) -> &mut Finished {
+        let finished = self.finished.entry(gateway).or_default();
+        if finished.incarnation < incarnation {
+            *finished = Finished { incarnation, ..Finished::default() };
+        }
+        finished
     }
 }

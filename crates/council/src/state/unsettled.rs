@@ -1,0 +1,197 @@
+//! The list of unsettled transactions: those that have a timestamp, and whose outcome some slice may
+//! not have logged yet.
+//!
+//! Every gateway keeps a copy of the list, which is brought up to date by each timestamp and each
+//! decision that it gets. It sends the list with its reads, so that a worker which meets an
+//! uncommitted row need ask nobody about it. It also sends the list to settle its own commits, so
+//! that a slice learns of commits in timestamp order, whichever gateways made them.
+//!
+//! The invariants are these:
+//!
+//! 1. A transaction is listed by the log entry that gives it its timestamp.
+//! 2. A commit stays listed until it is durable as a commit on every current copy of its slices.
+//! 3. A copy of the list comes with a map that is at least as new. A request that carries both is
+//!    refused by any copy of a slice that was evicted too early to hear of an unlisted commit.
+//!
+//! So a transaction that is unlisted, and still open on a slice, is invisible at every timestamp
+//! that had been issued when the list was copied.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{SliceId, Timestamp, TransactionId};
+
+/// A transaction's place in the serial order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// It commits at this timestamp, if at all.
+    pub timestamp: Timestamp,
+    /// It has committed. Otherwise it is still validating its reads at that timestamp.
+    pub is_decided: bool,
+}
+
+/// The part of the list that one request needs. It is cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outcomes(Arc<[(TransactionId, Stamp)]>);
+
+impl Outcomes {
+    /// `None` if the transaction is not listed.
+    pub fn of(&self, transaction: TransactionId) -> Option<Stamp> {
+        let found = self.0.binary_search_by_key(&transaction, |(listed, _)| *listed);
+        found.ok().map(|nth| self.0[nth].1)
+    }
+
+    /// The listed transactions, in the order of their ids.
+    pub fn iter(&self) -> impl Iterator<Item = (TransactionId, Stamp)> {
+        self.0.iter().copied()
+    }
+}
+
+/// A superset of a transaction's slices, in one word however many there are.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SliceMask(u64);
+
+impl SliceMask {
+    pub fn of(slices: impl IntoIterator<Item = SliceId>) -> SliceMask {
+        SliceMask(slices.into_iter().fold(0, |mask, slice| mask | 1 << (slice.0 % u64::BITS)))
+    }
+
+    pub fn may_include(self, slice: SliceId) -> bool {
+        self.0 & SliceMask::of([slice]).0 != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub stamp: Stamp,
+    pub slices: SliceMask,
+}
+
+/// `None` takes the transaction off the list.
+type ListChange = (TransactionId, Option<Listed>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Unsettled {
+    listed: BTreeMap<TransactionId, Listed>,
+    /// Counts the changes.
+    version: u64,
+    /// The last changes, and no more of them than the list is long. A client that is further behind
+    /// is better served by the whole list.
+    recent: VecDeque<ListChange>,
+}
+
+/// What brings a copy of the list up to the version that comes with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ListUpdate {
+    /// The last changes before that version.
+    Changes(Vec<ListChange>),
+    Whole(BTreeMap<TransactionId, Listed>),
+}
+
+impl Unsettled {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn get(&self, transaction: TransactionId) -> Option<Stamp> {
+        self.listed.get(&transaction).map(|listed| listed.stamp)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (TransactionId, Listed)> {
+        self.listed.iter().map(|(&transaction, &listed)| (transaction, listed))
+    }
+
+    /// The transactions with timestamps up to `upto`, on one slice or on all.
+    pub fn outcomes(&self, slice: Option<SliceId>, upto: Timestamp) -> Outcomes {
+        let is_wanted = |listed: &Listed| {
+            listed.stamp.timestamp <= upto && slice.is_none_or(|it| listed.slices.may_include(it))
+        };
+        let wanted = self.iter().filter(|(_, listed)| is_wanted(listed));
+        Outcomes(wanted.map(|(transaction, listed)| (transaction, listed.stamp)).collect())
+    }
+
+    pub fn insert(&mut self, transaction: TransactionId, listed: Listed) {
+        let before = self.listed.insert(transaction, listed);
+        assert!(before.is_none_or(|it| !it.stamp.is_decided), "a commit's timestamp is final");
+        self.record((transaction, Some(listed)));
+    }
+
+    pub fn remove(&mut self, transaction: TransactionId) {
+        if self.listed.remove(&transaction).is_some() {
+            self.record((transaction, None));
+        }
+    }
+
+    fn record(&mut self, change: ListChange) {
+        self.version += 1;
+        self.recent.push_back(change);
+        self.recent.drain(..self.recent.len().saturating_sub(self.listed.len()));
+    }
+
+    /// `None` if nothing has changed since that version.
+    pub fn update_since(&self, known: u64) -> Option<ListUpdate> {
+        let missed = self.version.checked_sub(known).filter(|&missed| missed > 0)?;
+        Some(match self.recent.len().checked_sub(missed as usize) {
+            Some(first) => ListUpdate::Changes(self.recent.range(first..).copied().collect()),
+            None => ListUpdate::Whole(self.listed.clone()),
+        })
+    }
+
+    /// For a client's copy. Updates may arrive in any order, but each was asked for when this copy
+    /// was no newer than it is now.
+    pub fn learn(&mut self, version: u64, update: ListUpdate) {
+        let Some(missed) = version.checked_sub(self.version) else { return };
+        self.version = version;
+        match update {
+            ListUpdate::Whole(listed) => self.listed = listed,
+            ListUpdate::Changes(changes) => {
+                let known = changes.len().checked_sub(missed as usize);
+                for &(transaction, listed) in &changes[known.expect("an update leaves no gap")..] {
+                    match listed {
+                        Some(listed) => self.listed.insert(transaction, listed),
+                        None => self.listed.remove(&transaction),
+                    };
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::{GatewayId, Incarnation};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_is_exact_whatever_order_its_updates_arrive_in() {
+        let id = |sequence| TransactionId {
+            gateway: GatewayId(0),
+            incarnation: Incarnation(1),
+            sequence,
+        };
+        let mut history = vec![Unsettled::default()];
+        for sequence in 0..12 {
+            let mut list = history.last().unwrap().clone();
+            let stamp = Stamp { timestamp: Timestamp(sequence), is_decided: true };
+            list.insert(id(sequence), Listed { stamp, slices: SliceMask::of([SliceId(1)]) });
+            if sequence > 5 {
+                list.remove(id(sequence * 5 % 7));
+            }
+            history.push(list);
+        }
+        let all = |list: &Unsettled| list.outcomes(None, Timestamp(u64::MAX));
+        for (asked, known) in history.iter().enumerate() {
+            for (first, second) in (asked..13).flat_map(|a| (asked..13).map(move |b| (a, b))) {
+                let mut copy = known.clone();
+                for list in [&history[first], &history[second]] {
+                    if let Some(update) = list.update_since(known.version) {
+                        copy.learn(list.version, update);
+                    }
+                }
+                assert_eq!(all(&copy), all(&history[first.max(second)]));
+            }
+        }
+    }
+}
