@@ -72,8 +72,6 @@ pub(crate) enum Question {
     Witnessed(SliceId),
     /// Gives a [`Decision`](crate::Decision).
     Outcome(TransactionId),
-    /// Gives the slice's `Epoch` and its [`Outcomes`](crate::Outcomes).
-    Outcomes(SliceId),
     /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after
     /// this one.
     GatewaysActiveSince(Timestamp),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use understudy_council::{GatewayProcess, Outcomes, Resource};
 use understudy_host::Service;
 use understudy_placement::{
-    Epoch, Incarnation, Member, SliceId, Statement, Timestamp, TransactionId, Watermark,
+    Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
 use understudy_rows::{Filter, Key, Row, TableShape};
 use understudy_storage::{BulkAction, Edit};
@@ -94,7 +94,6 @@ pub enum Request {
         from: Statement,
         next: Statement,
     },
-    /// Answered with [`Answer::Settled`].
     Settle(Settlement),
     Get {
         view: ReadView,
@@ -209,10 +208,7 @@ pub struct Prepared {
 /// Tells a slice what became of its transactions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Settlement {
-    /// The slice's whole part of the council's list, as of some moment.
-    pub listed: Outcomes,
-    /// The council need not hear of an abort, so the sender names its own.
-    pub aborted: Vec<TransactionId>,
+    pub outcomes: Vec<(TransactionId, Outcome)>,
     /// Which other transactions of the sending gateway are over.
     pub watermark: Option<(GatewayProcess, Watermark)>,
 }
@@ -266,10 +262,6 @@ pub enum Answer {
     Scanned(Option<Vec<Row>>),
     /// How many rows a batch changed.
     Written(u64),
-    /// All that was listed is durably settled, except for these.
-    Settled {
-        held_back: Vec<TransactionId>,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use understudy_host::{Host, codec};
-use understudy_placement::{Epoch, GatewayId, SliceId, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, SliceId, Timestamp, TransactionId};
 
 use super::Client;
 use super::cache::StateCache;
@@ -14,7 +14,7 @@ use super::link::Link;
 use crate::batcher::Batcher;
 use crate::protocol::Question;
 use crate::state::updates::Subscription;
-use crate::state::{Command, Settled};
+use crate::state::{Command, Settled, SliceMask};
 use crate::{CommitDecision, CouncilError, Outcomes, Proposal};
 
 pub(super) struct Commits {
@@ -76,15 +76,12 @@ impl Client {
         self.cache.unsettled.read().outcomes(slice, upto)
     }
 
-    /// For a worker, which keeps no copy of the list: all the unsettled transactions of one slice,
-    /// and the slice's epoch at the same moment.
-    pub async fn fetch_outcomes(&self, slice: SliceId) -> Result<(Epoch, Outcomes), CouncilError> {
-        self.ask(Question::Outcomes(slice)).await
-    }
-
     /// The unsettled commits of gateways that have gone, if it falls to `gateway` to settle them,
-    /// each with a superset of its slices. It falls to the first gateway that has not expired.
-    pub fn commits_to_adopt(&self, gateway: GatewayId) -> Vec<(TransactionId, Vec<SliceId>)> {
+    /// each with its timestamp and a superset of its slices. It falls to the first gateway that has not expired.
+    pub fn commits_to_adopt(
+        &self,
+        gateway: GatewayId,
+    ) -> Vec<(TransactionId, Timestamp, Vec<SliceId>)> {
         let is_first = {
             let gateways = &self.cache.rest.read().gateways;
             gateways.iter().find(|(_, it)| !it.expired).is_some_and(|(first, _)| *first == gateway)
@@ -93,11 +90,13 @@ impl Client {
             return Vec::new();
         }
         let (map, listed) = (self.map(), Vec::from_iter(self.cache.unsettled.read().iter()));
-        let slices = || map.layout.slices().iter().map(|slice| slice.id);
+        let slices = |mask: SliceMask| {
+            map.layout.slices().iter().map(|it| it.id).filter(|&it| mask.may_include(it)).collect()
+        };
         listed
             .into_iter()
             .filter(|(transaction, it)| it.stamp.is_decided && self.is_orphan(*transaction))
-            .map(|(id, it)| (id, slices().filter(|&slice| it.slices.may_include(slice)).collect()))
+            .map(|(transaction, it)| (transaction, it.stamp.timestamp, slices(it.slices)))
             .collect()
     }
 

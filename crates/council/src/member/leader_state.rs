@@ -167,12 +167,6 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().decisions.of(transaction)))
             }
-            Question::Outcomes(slice) => {
-                self.confirmations.call(()).await?;
-                let state = machine.state();
-                let epoch = state.slices.roles(slice).map(|roles| roles.epoch).unwrap_or_default();
-                Some(encode(&(epoch, state.unsettled.outcomes(Some(slice), Timestamp(u64::MAX)))))
-            }
             Question::GatewaysActiveSince(snapshot) => {
                 self.confirmations.call(()).await?;
                 let issued_to = self.issued_to.lock();

@@ -37,8 +37,8 @@ pub use self::proposals::{
 use self::slices::Slices;
 pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
 use self::timestamps::TimestampRange;
-pub(crate) use self::unsettled::{ListUpdate, Unsettled};
-use self::unsettled::{Listed, SliceMask};
+use self::unsettled::Listed;
+pub(crate) use self::unsettled::{ListUpdate, SliceMask, Unsettled};
 pub use self::unsettled::{Outcomes, Stamp};
 use self::updates::{Cursor, Subscription, Update};
 pub(crate) use self::usage::Reservation;
@@ -151,7 +151,12 @@ impl State {
                 return encode(&self.slices.reconfigure(&self.nodes, from, &changes));
             }
             Command::Witness(positions) => return encode(&self.slices.witness(&positions)),
-            Command::Abort(transaction) => return encode(&self.abort(transaction)),
+            Command::Abort(transaction) => {
+                // The transaction may still be running, and is about to lose its locks. Its gateway
+                // looks for such a loss whenever the map has a new version.
+                self.slices.advance_version();
+                return encode(&self.abort(transaction));
+            }
             Command::AdvanceMapVersion => self.slices.advance_version(),
             Command::Commit { proposals, settled } => {
                 let decisions: Vec<_> =

@@ -3,8 +3,7 @@
 //!
 //! Every gateway keeps a copy of the list, which is brought up to date by each timestamp and each
 //! decision that it gets. It sends the list with its reads, so that a worker which meets an
-//! uncommitted row need ask nobody about it. It also sends the list to settle its own commits, so
-//! that a slice learns of commits in timestamp order, whichever gateways made them.
+//! uncommitted row need ask nobody about it.
 //!
 //! The invariants are these:
 //!

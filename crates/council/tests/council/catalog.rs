@@ -226,7 +226,7 @@ fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
         system.world.kill(GatewayId(0));
         let (second, next) = system.gateway(0).await;
         let left = second.commits_to_adopt(next(1).gateway);
-        assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
+        assert_eq!(Vec::from_iter(left.iter().map(|(id, ..)| *id)), [transaction(1)]);
         assert_eq!(
             propose(&other, transaction(2), unconditionally()).await,
             CommitDecision::Forgotten
@@ -265,7 +265,9 @@ fn an_adopted_commit_leaves_the_list_and_its_gateway_is_still_told_the_truth() {
         system.world.pause(GatewayId(0));
         sleep(seconds(12)).await;
         assert_eq!(listed(&other, transaction(2)).await, None);
-        assert_eq!(other.commits_to_adopt(GatewayId(1)), [(transaction(1), vec![SliceId(1)])]);
+        let committed = listed(&other, transaction(1)).await.unwrap().timestamp;
+        let adopted = (transaction(1), committed, vec![SliceId(1)]);
+        assert_eq!(other.commits_to_adopt(GatewayId(1)), [adopted]);
         settle(&other, others(0), transaction(1), Watermark::default()).await;
         assert_eq!(listed(&other, transaction(1)).await, None);
 

@@ -263,7 +263,6 @@ impl Transaction {
             participants: self.slices.keys().copied().collect(),
             is_urgent: true,
             is_listed: self.has_early_stamp,
-            is_aborted: false,
         })
     }
 }

@@ -5,20 +5,15 @@
 //! and one log entry on each slice, settle all that have ended since the last batch. Only a
 //! transaction that others may be waiting for is settled at once.
 //!
-//! A slice is sent the whole of its part of the council's list, and not only this gateway's
-//! commits. It can therefore apply commits in timestamp order, and the locks of a gateway that has
-//! paused after its commit are released by the next one to come by.
-//!
 //! The invariants are these:
 //!
-//! 1. A commit is queued only once this gateway's copy of the list has it.
-//! 2. A commit is reported to the council as settled only after each of its slices has acknowledged
-//!    a settlement that listed it, and did not hold it back.
+//! 1. A commit is sent to its slices under a map that is at least as new as its decision.
+//! 2. It is reported to the council as settled only after each of its slices has acknowledged it.
 //!
 //! A slice that is never told asks the council, once the gateway no longer knows the transaction.
 //! The commits of a gateway that has gone are adopted by another, so that they leave the list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -27,11 +22,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::{CouncilError, Settled};
 use understudy_host::{Bug, probe};
-use understudy_placement::{GatewayId, Outcome, SliceId, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Outcome, SliceId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Phase;
-use crate::protocol::{Answer, Request, Settlement};
+use crate::protocol::{Request, Settlement};
 
 /// How long a transaction that nobody waits for is kept, so that others can share its messages.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
@@ -50,34 +45,29 @@ pub struct Completion {
     pub is_urgent: bool,
     /// The council may have it listed, whatever its outcome.
     pub is_listed: bool,
-    pub is_aborted: bool,
 }
+
+type Batch = Vec<(Completion, Outcome)>;
 
 /// The transactions that are waiting to be settled.
 #[derive(Default)]
 pub struct Queue {
-    waiting: Mutex<Vec<Completion>>,
+    waiting: Mutex<Batch>,
     /// Notified for the first to join an empty queue, and for each that is urgent.
     wake: Notify,
-}
-
-impl Queue {
-    fn push(&self, completion: Completion) {
-        let mut waiting = self.waiting.lock();
-        if completion.is_urgent || waiting.is_empty() {
-            self.wake.notify_one();
-        }
-        waiting.push(completion);
-    }
 }
 
 impl Coordinator {
     /// Ends a transaction whose outcome is known, and has it settled.
     pub(super) fn complete(&self, mut completion: Completion, outcome: Outcome) {
         self.registry().set_phase(completion.id, Phase::Ended(outcome));
-        completion.is_aborted = outcome == Outcome::Aborted;
-        completion.is_listed |= !completion.is_aborted;
-        self.0.unsettled.push(completion);
+        completion.is_listed |= outcome != Outcome::Aborted;
+        let Queue { waiting, wake } = &self.0.unsettled;
+        let mut waiting = waiting.lock();
+        if completion.is_urgent || waiting.is_empty() {
+            wake.notify_one();
+        }
+        waiting.push((completion, outcome));
     }
 
     /// Handles a commit that the council has not answered in time. The council keeps a commit until
@@ -86,7 +76,7 @@ impl Coordinator {
         probe!("transaction: the outcome of a commit is unknown");
         let learn = async || {
             let outcome = self.council().abort(completion.id).await?;
-            // This brings a list that has the commit.
+            // This brings a map that is as new as the decision.
             self.council().timestamp().await.map(|_| outcome)
         };
         loop {
@@ -112,7 +102,7 @@ impl Coordinator {
             let now = Instant::now();
             let is_due = batch_due.take_if(|due| *due <= now).is_some();
             let mut waiting = waiting.lock();
-            let batch = Vec::from_iter(waiting.extract_if(.., |it| is_due || it.is_urgent));
+            let batch = Vec::from_iter(waiting.extract_if(.., |(it, _)| is_due || it.is_urgent));
             if !waiting.is_empty() {
                 batch_due.get_or_insert(now + BATCH_DELAY);
             }
@@ -126,14 +116,12 @@ impl Coordinator {
     pub(super) async fn adopt_commits(self, gateway: GatewayId) {
         loop {
             sleep(ADOPT_EVERY).await;
-            let adopted = self.council().commits_to_adopt(gateway).into_iter();
-            let batch = Vec::from_iter(adopted.map(|(id, participants)| Completion {
-                id,
-                participants,
-                is_urgent: false,
-                is_listed: true,
-                is_aborted: false,
-            }));
+            let adopt = |(id, timestamp, participants)| {
+                let completion = Completion { id, participants, is_urgent: false, is_listed: true };
+                (completion, Outcome::Committed(timestamp))
+            };
+            let batch =
+                Vec::from_iter(self.council().commits_to_adopt(gateway).into_iter().map(adopt));
             if !batch.is_empty() {
                 probe!("transaction: a gateway adopts the commits of one that has gone");
                 self.settle_once(batch).await;
@@ -141,67 +129,61 @@ impl Coordinator {
         }
     }
 
-    async fn settle(self, batch: Vec<Completion>) {
-        let (left, has_failed) = self.settle_once(batch).await;
-        if has_failed {
+    async fn settle(self, mut batch: Batch) {
+        loop {
+            batch = self.settle_once(batch).await;
+            if batch.is_empty() {
+                return;
+            }
             sleep(TELL_AGAIN_AFTER).await;
-        }
-        for completion in left {
-            self.0.unsettled.push(Completion { is_urgent: false, ..completion });
         }
     }
 
-    /// Gives the commits that some slice has not logged, and whether any slice failed to answer.
-    async fn settle_once(&self, mut batch: Vec<Completion>) -> (Vec<Completion>, bool) {
+    /// Gives the commits that some slice has not acknowledged, with those slices.
+    async fn settle_once(&self, mut batch: Batch) -> Batch {
         // The choice is random, so that no pattern in a workload can keep the complete list from
         // reaching some slice.
         let complete = self.host().random().is_multiple_of(COMPLETE_WATERMARK_ONE_IN);
-        let (from, watermark) = {
+        let (by, watermark) = {
             let registry = self.registry();
             (registry.process(), registry.watermark(complete))
         };
-        let mut aborted = BTreeMap::<SliceId, Vec<TransactionId>>::new();
-        for Completion { id, participants, is_aborted, .. } in &batch {
+        let mut by_slice = BTreeMap::<SliceId, Vec<_>>::new();
+        for (Completion { id, participants, .. }, outcome) in &batch {
             for &slice in participants {
-                aborted.entry(slice).or_default().extend(is_aborted.then_some(*id));
+                by_slice.entry(slice).or_default().push((*id, *outcome));
             }
         }
-        let settlement = |(slice, aborted)| {
-            let listed = self.council().outcomes(Some(slice), Timestamp(u64::MAX));
-            let watermark = Some((from, watermark.clone()));
-            (slice, Request::Settle(Settlement { listed, aborted, watermark }))
+        let settlement = |(slice, outcomes)| {
+            let watermark = Some((by, watermark.clone()));
+            (slice, Request::Settle(Settlement { outcomes, watermark }))
         };
-        let requests = BTreeMap::from_iter(aborted.into_iter().map(settlement));
+        let requests = BTreeMap::from_iter(by_slice.into_iter().map(settlement));
+        let report = |settled: &Batch| {
+            let listed = settled.iter().filter(|(it, _)| it.is_listed);
+            let transactions = Vec::from_iter(listed.map(|(it, _)| it.id));
+            if !transactions.is_empty() {
+                let watermark = watermark.clone();
+                self.council().report_settled(Settled { by, transactions, watermark });
+            }
+        };
         if self.host().planted(Bug::UnlistBeforeSettling) {
-            let transactions = batch.iter().filter(|it| it.is_listed).map(|it| it.id).collect();
-            let watermark = watermark.clone();
-            self.council().report_settled(Settled { by: from, transactions, watermark });
+            report(&batch);
         }
 
-        let mut held_back = BTreeMap::new();
+        let mut failed = BTreeSet::new();
         let mut answers = self.router().ask_all(&requests);
         while let Some((slice, answer)) = answers.next().await {
-            if let Ok(Answer::Settled { held_back: transactions }) = answer {
-                held_back.insert(slice, transactions);
-            }
+            failed.extend(answer.is_err().then_some(slice));
         }
-        let has_failed = held_back.len() < requests.len();
         let mut registry = self.registry();
-        for Completion { id, participants, is_aborted, .. } in &mut batch {
+        for (Completion { id, participants, .. }, outcome) in &mut batch {
+            registry.remove(*id);
             // A slice that has missed an abort finds the transaction orphaned, and aborts it.
-            participants.retain(|slice| {
-                !*is_aborted && held_back.get(slice).is_none_or(|held_back| held_back.contains(id))
-            });
-            if participants.is_empty() || has_failed {
-                registry.remove(*id);
-            }
+            participants.retain(|slice| *outcome != Outcome::Aborted && failed.contains(slice));
         }
         drop(registry);
-        let done = batch.extract_if(.., |it| it.participants.is_empty());
-        let transactions = Vec::from_iter(done.filter(|it| it.is_listed).map(|it| it.id));
-        if !transactions.is_empty() {
-            self.council().report_settled(Settled { by: from, transactions, watermark });
-        }
-        (batch, has_failed)
+        report(&batch.extract_if(.., |(it, _)| it.participants.is_empty()).collect());
+        batch
     }
 }

@@ -45,12 +45,13 @@ const CHECK_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 /// are waiting for.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
-/// A transaction that has lasted from one sweep to the next.
+/// A transaction that is open on a slice of which this worker is the acting primary.
 struct OrphanCandidate {
     slice: SliceId,
     transaction: TransactionId,
+    is_prepared: bool,
     /// Others are waiting for it, or may be on the standby, or the council thinks its gateway gone.
-    urgent: bool,
+    is_urgent: bool,
 }
 
 impl Participant {
@@ -68,26 +69,12 @@ impl Participant {
             .await;
             let seen_before = std::mem::take(&mut seen);
             let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
-            for copy in self.0.fallback.copies() {
-                let (slice, Ok(state)) = (copy.slice(), copy.primary(Epoch::default())) else {
-                    continue;
-                };
-                for &transaction in state.transactions.open.keys() {
-                    let prepared = state.transactions.prepared(transaction);
-                    let urgent = state.is_awaited(transaction)
-                        || prepared.is_some_and(|prepared| prepared.takes_early_stamp)
-                        || self.0.router.council.is_orphan(transaction);
-                    let due = urgent || prepared.is_some() || sweep % SWEEPS_BETWEEN_CHECKS == 0;
-                    if seen.insert((slice, transaction))
-                        && seen_before.contains(&(slice, transaction))
-                        && due
-                    {
-                        by_gateway.entry(transaction.gateway).or_default().push(OrphanCandidate {
-                            slice,
-                            transaction,
-                            urgent,
-                        });
-                    }
+            for candidate in self.orphan_candidates() {
+                let OrphanCandidate { slice, transaction, is_prepared, is_urgent } = candidate;
+                let is_due = is_urgent || is_prepared || sweep % SWEEPS_BETWEEN_CHECKS == 0;
+                seen.insert((slice, transaction));
+                if is_due && seen_before.contains(&(slice, transaction)) {
+                    by_gateway.entry(transaction.gateway).or_default().push(candidate);
                 }
             }
             for (gateway, candidates) in by_gateway {
@@ -102,17 +89,37 @@ impl Participant {
         }
     }
 
-    async fn check_orphans(&self, gateway: GatewayId, candidates: Vec<OrphanCandidate>) {
-        let transactions = candidates.iter().map(|one| one.transaction).collect();
-        let known = self.ask_which_are_known(gateway, transactions).await;
-        for (nth, OrphanCandidate { slice, transaction, urgent }) in
-            candidates.into_iter().enumerate()
-        {
-            match known.as_ref().map(|known| known.get(nth)) {
-                Ok(Some(false)) | Err(NetworkError::Refused(_)) => {}
-                Err(_) if urgent => {}
-                Ok(_) | Err(_) => continue,
+    fn orphan_candidates(&self) -> Vec<OrphanCandidate> {
+        let mut candidates = Vec::new();
+        for copy in self.0.fallback.copies() {
+            let Ok(state) = copy.primary(Epoch::default()) else { continue };
+            for (&transaction, record) in &state.transactions.open {
+                let is_urgent = state.is_awaited(transaction)
+                    || record.prepared.is_some_and(|prepared| prepared.takes_early_stamp)
+                    || self.0.router.council.is_orphan(transaction);
+                let (slice, is_prepared) = (copy.slice(), record.prepared.is_some());
+                candidates.push(OrphanCandidate { slice, transaction, is_prepared, is_urgent });
             }
+        }
+        candidates
+    }
+
+    async fn check_orphans(&self, gateway: GatewayId, mut candidates: Vec<OrphanCandidate>) {
+        let transactions = candidates.iter().map(|one| one.transaction).collect();
+        match self.ask_which_are_known(gateway, transactions).await {
+            Ok(known) => {
+                let mut known = known.into_iter();
+                candidates.retain(|_| known.next() == Some(false));
+            }
+            Err(NetworkError::Refused(_)) => {}
+            // More of its transactions have come to be waited for during the silence, and they need
+            // not sit through another.
+            Err(_) => {
+                candidates = self.orphan_candidates();
+                candidates.retain(|it| it.transaction.gateway == gateway && it.is_urgent);
+            }
+        }
+        for OrphanCandidate { slice, transaction, .. } in candidates {
             self.spawn_unless_running(
                 BackgroundJob::Resolve(slice, transaction),
                 |participant| async move {
@@ -187,19 +194,21 @@ impl SliceRequest<'_> {
         }
     }
 
-    /// Has the council decide a transaction that is prepared here, and logs the outcome unless it is
-    /// a commit that must be held back.
+    /// Has the council decide a transaction that is prepared here, and logs the outcome.
     pub async fn force_outcome(&self, transaction: TransactionId) -> Result<()> {
         probe!("transaction: a prepared orphan is resolved");
         match self.participant.0.router.council.abort(transaction).await {
-            Ok(Outcome::Committed(_)) => return self.settle_from_council().await,
+            Ok(committed @ Outcome::Committed(_)) => {
+                self.settle_if_acting(transaction, committed);
+                return Ok(());
+            }
             Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => {}
             Err(error) => return Err(error.into()),
         }
         probe!("transaction: a prepared orphan is aborted");
         // Had it committed and been forgotten, a copy that is still acting would have logged that.
         self.replicated(self.copy.confirm_primary()).await?;
-        self.abort_if_acting(transaction);
+        self.settle_if_acting(transaction, Outcome::Aborted);
         if !self.primary()?.transactions.is_over(transaction) {
             return Err(self.try_other_copy());
         }

@@ -12,10 +12,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use understudy_council::GatewayProcess;
 use understudy_fallback::{FilePath, Machine, MachineError, Role};
 use understudy_host::codec;
-use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark};
+use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Key, TableId};
 use understudy_storage::{Change, SliceRows, Store};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::locks::Locks;
 use super::transaction_table::TransactionTable;
 use crate::TransactionError;
-use crate::protocol::{BatchId, LockOrder, Prepared, Range, ReadSet, RequestNumber};
+use crate::protocol::{BatchId, LockOrder, Prepared, Range, ReadSet, RequestNumber, Settlement};
 
 /// Everything that the two copies of a slice keep identical, by applying the same log.
 pub struct SliceState {
@@ -43,8 +42,7 @@ pub struct Entry(Body);
 enum Body {
     Housekeeping(Change),
     Transaction(TransactionId, Step),
-    /// The aborts come first, and then the commits in timestamp order.
-    Settlement(Vec<(TransactionId, Outcome)>, Option<(GatewayProcess, Watermark)>),
+    Settlement(Settlement),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,11 +95,8 @@ impl Entry {
         Entry(Body::Housekeeping(change))
     }
 
-    pub(super) fn settlement(
-        outcomes: Vec<(TransactionId, Outcome)>,
-        watermark: Option<(GatewayProcess, Watermark)>,
-    ) -> Entry {
-        Entry(Body::Settlement(outcomes, watermark))
+    pub(super) fn settlement(settlement: Settlement) -> Entry {
+        Entry(Body::Settlement(settlement))
     }
 }
 
@@ -178,12 +173,6 @@ impl SliceState {
         }
     }
 
-    /// Whether two open transactions share a row, so that they must be settled in timestamp order.
-    pub(super) fn must_follow(&self, _later: TransactionId, _earlier: TransactionId) -> bool {
-        // Every row that is written is locked exclusively.
-        false
-    }
-
     fn resolve(&mut self, transaction: TransactionId, outcome: Outcome) {
         if let Outcome::Committed(timestamp) = outcome {
             // The simulator learns from this line what became of a commit whose client was not
@@ -222,7 +211,7 @@ impl Machine for SliceState {
         match entry.0 {
             Body::Housekeeping(change) => self.rows.apply(&change),
             Body::Transaction(transaction, step) => self.take_step(transaction, step),
-            Body::Settlement(outcomes, watermark) => {
+            Body::Settlement(Settlement { outcomes, watermark }) => {
                 for (transaction, outcome) in outcomes {
                     self.resolve(transaction, outcome);
                 }

@@ -110,11 +110,6 @@ impl TransactionTable {
         self.finished.values().map(of_gateway).sum::<u64>() + self.must_abort.len() as u64
     }
 
-    /// How many of a gateway's finished transactions a newer watermark might cover.
-    pub fn remembered_of(&self, gateway: GatewayId) -> u64 {
-        self.finished.get(&gateway).map_or(0, |finished| finished.above.len())
-    }
-
     pub fn finish(&mut self, transaction: TransactionId) {
         self.open.remove(&transaction);
         self.read_sets.remove(&transaction);
