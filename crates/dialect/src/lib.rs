@@ -31,7 +31,7 @@ pub use bind::{
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
-pub use functions::{LIKE_FUNCTIONS, held_bytes};
+pub use functions::{LIKE_FUNCTIONS, OrderStatistic, held_bytes};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;
 pub use orderings::check_orderings;

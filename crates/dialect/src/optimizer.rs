@@ -17,7 +17,9 @@ use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::Barrier;
-use crate::functions::{FOLDS, GATHER, GATHER_FRAME, WITH_VALUE, scalar_functions};
+use crate::functions::{
+    FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
+};
 use crate::repeatability::has_effect;
 
 /// Registers the functions and rules that plans from [`Binder`](crate::Binder) need. Call it after
@@ -28,7 +30,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder
         .aggregate_functions()
         .get_or_insert_default()
-        .extend(FOLDS.iter().chain([&*GATHER, &*GATHER_FRAME]).cloned());
+        .extend(FOLDS.iter().chain(&*ORDER_STATISTICS).chain([&*GATHER, &*GATHER_FRAME]).cloned());
     // The check fails where the logical plan knows, and the physical one does not, that `x IS
     // FALSE` is never null.
     builder

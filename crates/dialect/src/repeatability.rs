@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::Barrier;
-use crate::functions::is_built_in;
+use crate::functions::{ORDER_STATISTICS, is_built_in};
 
 /// A function that is marked volatile only to keep the optimizer from taking it for a constant.
 pub(crate) const VARYING: &str = "varying";
@@ -192,5 +192,8 @@ fn windowed(window: &Window, wanted: &Positions) -> Option<Vec<Expr>> {
 fn ignores_order(aggregate: &str, arguments: &[Expr], input: &DFSchema) -> bool {
     let is_exact = |argument: &Expr| argument.get_type(input).is_ok_and(|held| !held.is_floating());
     let is_commutative = COMMUTATIVE_AGGREGATES.contains(&aggregate);
-    aggregate == "count" || (is_commutative && arguments.iter().all(is_exact))
+    let is_order_statistic = ORDER_STATISTICS.iter().any(|function| function.name() == aggregate);
+    matches!(aggregate, "count" | "approx_distinct")
+        || is_order_statistic
+        || (is_commutative && arguments.iter().all(is_exact))
 }

@@ -196,6 +196,8 @@ impl Generator {
                 "sum(({i})::int)",
                 "min({i})",
                 "max({i})",
+                "percentile_disc(0.3) WITHIN GROUP (ORDER BY {i} DESC)",
+                "mode() WITHIN GROUP (ORDER BY {i} DESC)",
             ],
             Kind::Numeric => &[
                 "sum({n})",
@@ -214,6 +216,7 @@ impl Generator {
                 "min({f})",
                 "max({f})",
                 "percentile_cont(0.25) WITHIN GROUP (ORDER BY {i})",
+                "percentile_cont(0.5) WITHIN GROUP (ORDER BY {i} DESC)",
             ],
             Kind::Text => &[
                 "min({t})",

@@ -19,7 +19,7 @@ mod tables;
 mod verdict;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt};
 use tokio_postgres::{Client, NoTls};
@@ -37,6 +37,11 @@ const PLAN_SHAPES: [&str; 7] =
     ["none", "sifting", "exchanging", "none", "sifting", "relaying", "spooling"];
 const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// A statement that takes this many times as long as on PostgreSQL is printed. That never fails a
+/// run, since it depends on the machine.
+const SLOW_RATIO: u32 = 20;
+/// A few messages between processes take twenty times as long as PostgreSQL's quickest statements.
+const MIN_SLOW_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -141,13 +146,19 @@ impl Pair {
     }
 
     async fn ask(&self, text: &str, ordered: bool) -> Result<[Answer; 2], BenchError> {
-        let both = futures::future::try_join(
-            Answer::of(&self.0[0], text, ordered),
-            Answer::of(&self.0[1], text, ordered),
-        );
+        let timed = async |client| {
+            let started = Instant::now();
+            Ok((Answer::of(client, text, ordered).await?, started.elapsed()))
+        };
+        let both = futures::future::try_join(timed(&self.0[0]), timed(&self.0[1]));
         let answers =
             tokio::time::timeout(TIMEOUT, both).await.unwrap_or(Err(Failure::Timeout(TIMEOUT)));
-        Ok(answers.map_err(BenchError::sql(format!("run `{text}`")))?.into())
+        let ((ours, our_time), (theirs, their_time)) =
+            answers.map_err(BenchError::sql(format!("run `{text}`")))?;
+        if our_time > MIN_SLOW_TIME.max(SLOW_RATIO * their_time) {
+            println!("-- slow: {our_time:.0?}, where PostgreSQL took {their_time:.1?}\n{text};");
+        }
+        Ok([ours, theirs])
     }
 
     /// A change is kept only if both servers made it alike, so that their tables never drift apart.

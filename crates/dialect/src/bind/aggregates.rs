@@ -33,7 +33,7 @@ pub fn is_aggregate(name: &str) -> bool {
         stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx \
         regr_avgy regr_count \
         regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont \
-        percentile_disc mode \
+        percentile_disc mode approx_count_distinct approx_percentile \
         json_agg jsonb_agg json_object_agg jsonb_object_agg";
     NAMES.split(' ').any(|known| known == name)
 }
@@ -96,6 +96,10 @@ impl Gathering {
                 ))
             }
         }
+    }
+
+    pub(super) fn is_window(&self) -> bool {
+        self.window.is_some()
     }
 
     pub(super) fn without_nulls(&self, value: &Expr) -> Gathering {
@@ -377,6 +381,9 @@ impl Binder<'_> {
         let summable = sql_type.is_number() || sql_type == SqlType::Interval;
         Ok(Some(match (name, &arguments[1..]) {
             ("count", []) => gathering.count(&value)?,
+            ("approx_count_distinct" | "approx_percentile", others) => {
+                return self.approximate(name, value, others, gathering);
+            }
             ("sum", []) if summable => self.sum(value, gathering)?,
             ("avg", []) if sql_type.is_float() => {
                 let value = self.coerce(value, SqlType::Float8)?;

@@ -63,7 +63,7 @@ pub fn sort_key(value: &Typed) -> Result<Expr> {
 }
 
 /// The same for every row: a literal, or a parameter that will become one.
-fn is_constant(value: &Typed) -> bool {
+pub fn is_constant(value: &Typed) -> bool {
     !nodes::contains(&value.expr, |part| {
         matches!(
             part,

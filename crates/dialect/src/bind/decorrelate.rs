@@ -15,8 +15,9 @@
 //! References to queries further out are left alone; their turn comes when the enclosing subquery
 //! is joined.
 
+use arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
@@ -66,15 +67,16 @@ pub fn correlated(expr: Expr, outer: &DFSchema) -> Result<Expr> {
 pub fn counts_as_zero(aggregate: &Aggregate) -> Vec<(Expr, Expr)> {
     let is_count = |call: &Expr| {
         matches!(call.clone().unalias(), Expr::AggregateFunction(call)
-        if call.func.name() == "count")
+        if matches!(call.func.name(), "count" | "approx_distinct"))
     };
-    let columns =
-        aggregate.schema.columns().into_iter().skip(aggregate.group_expr.len()).map(Expr::Column);
-    columns
-        .zip(&aggregate.aggr_expr)
-        .filter(|(_, call)| is_count(call))
-        .map(|(count, _)| (count.clone(), nodes::coalesce(count, lit(0i64))))
-        .collect()
+    let or_zero = |(qualifier, field): (_, &FieldRef)| {
+        let count = Expr::Column(Column::from((qualifier, field)));
+        let zero = ScalarValue::new_zero(field.data_type()).expect("a count is a number");
+        (count.clone(), nodes::coalesce(count, lit(zero)))
+    };
+    let results = aggregate.schema.iter().skip(aggregate.group_expr.len());
+    let counts = results.zip(&aggregate.aggr_expr).filter(|(_, call)| is_count(call));
+    counts.map(|(count, _)| or_zero(count)).collect()
 }
 
 /// The order that a query's plan gives its rows in.

@@ -1,13 +1,14 @@
 //! The aggregates that describe a distribution: variances, percentiles and the mode.
 
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::functions_aggregate::approx_distinct::approx_distinct_udaf;
+use datafusion::logical_expr::{Expr, cast, lit};
 
 use super::aggregates::{Gathering, refuse_distinct};
 use super::casts::{decimal, digits};
-use super::comparison::literal_elements;
+use super::comparison::{is_constant, literal_elements, sort_key};
 use super::literals::array_of;
 use super::{Binder, Typed};
-use crate::functions::{GATHER, call, fold};
+use crate::functions::{GATHER, OrderStatistic, call, fold};
 use crate::{Result, SqlError, SqlType, ast};
 
 /// The aggregate with this name, from the moments of its floats.
@@ -15,7 +16,50 @@ pub fn statistic(name: &str, moments: Expr) -> Typed {
     Typed::new(call("statistic_bytea_text", [moments, super::nodes::text(name)]), SqlType::Float8)
 }
 
+fn sorts_by_bytes(sql_type: SqlType) -> bool {
+    sql_type.can_be_key() || sql_type == SqlType::Numeric
+}
+
 impl Binder<'_> {
+    /// `approx_count_distinct (value)` and `approx_percentile (value, fraction)`.
+    pub(super) fn approximate(
+        &mut self,
+        name: &str,
+        value: Typed,
+        others: &[Typed],
+        gathering: &Gathering,
+    ) -> Result<Option<Typed>> {
+        refuse_distinct(name, gathering)?;
+        super::query::refuse(&[(gathering.is_window(), "an approximate aggregate over a window")])?;
+        Ok(Some(match (name, others) {
+            ("approx_count_distinct", []) => {
+                // DataFusion's HyperLogLog takes no floats or arrays.
+                let key = match value.sql_type {
+                    SqlType::Array(_) => call("row_key", [sort_key(&value)?]),
+                    float if float.is_float() => {
+                        let key = Typed::new(sort_key(&value)?, float);
+                        self.call("float_rank", &[key])?.expr
+                    }
+                    _ => sort_key(&value)?,
+                };
+                let present = gathering.without_nulls(&value.expr);
+                let estimate = present.of(approx_distinct_udaf(), vec![key]);
+                Typed::new(cast(estimate, SqlType::Int8.arrow()), SqlType::Int8)
+            }
+            ("approx_percentile", [fraction]) if sorts_by_bytes(value.sql_type) => {
+                let fraction = self.coerce(fraction.clone(), SqlType::Float8)?;
+                super::query::refuse(&[(
+                    !is_constant(&fraction),
+                    "an approximate percentile whose fraction is not a constant",
+                )])?;
+                let arguments = vec![value.expr, fraction.expr, lit(false)];
+                let function = OrderStatistic::Approximate.function();
+                Typed::new(gathering.of(function, arguments), value.sql_type)
+            }
+            _ => return Ok(None),
+        }))
+    }
+
     /// A variance, or its `root`.
     pub(super) fn variance(
         &mut self,
@@ -68,14 +112,29 @@ impl Binder<'_> {
             let Ok(float) = self.coerce(value, SqlType::Float8) else { return Ok(None) };
             value = float;
         }
-        let order = vec![super::select::sort_by(&value, order)?];
-        let mut present = gathering.without_nulls(&value.expr);
-        present.order = order;
-        let sorted = present.of(GATHER.clone(), vec![value.expr]);
-        let function =
-            if name == "percentile_cont" { "continuous_percentile" } else { "discrete_percentile" };
+        let order = super::select::sort_by(&value, order)?;
+        let present = gathering.without_nulls(&value.expr);
+        let of_histogram = |statistic: OrderStatistic, value: Expr, fraction: Expr| {
+            gathering.of(statistic.function(), vec![value, fraction, lit(!order.asc)])
+        };
+        let (statistic, function) = match name {
+            "percentile_cont" => (OrderStatistic::Continuous, "continuous_percentile"),
+            _ => (OrderStatistic::Discrete, "discrete_percentile"),
+        };
+        // A fraction that depends on the group is known only after the aggregation, so it is taken
+        // of a sorted array, as it is for the few types that do not sort by their bytes.
+        let percentile = |fraction: Typed| {
+            if sorts_by_bytes(value.sql_type) && is_constant(&fraction) {
+                return of_histogram(statistic, value.expr.clone(), fraction.expr);
+            }
+            let mut sorted = present.clone();
+            sorted.order = vec![order.clone()];
+            call(function, [sorted.of(GATHER.clone(), vec![value.expr.clone()]), fraction.expr])
+        };
         let finished = match (name, arguments) {
-            ("mode", []) if value.sql_type.can_be_key() => call("commonest", [sorted]),
+            ("mode", []) if value.sql_type.can_be_key() => {
+                of_histogram(OrderStatistic::Mode, order.expr.clone(), lit(0.0))
+            }
             ("mode", []) => {
                 return Err(SqlError::unsupported(format!(
                     "the mode of values of type {}",
@@ -93,8 +152,7 @@ impl Binder<'_> {
                 })?;
                 let mut values = Vec::new();
                 for fraction in fractions {
-                    let percentile =
-                        Typed::new(call(function, [sorted.clone(), fraction.expr]), value.sql_type);
+                    let percentile = Typed::new(percentile(fraction), value.sql_type);
                     values.push(self.element(percentile)?.expr);
                 }
                 let Typed { expr, sql_type } = array_of(values, value.sql_type);
@@ -106,7 +164,7 @@ impl Binder<'_> {
                 )));
             }
             ("percentile_cont" | "percentile_disc", [fraction]) => {
-                call(function, [sorted, self.coerce(fraction.clone(), SqlType::Float8)?.expr])
+                percentile(self.coerce(fraction.clone(), SqlType::Float8)?)
             }
             _ => return Ok(None),
         };

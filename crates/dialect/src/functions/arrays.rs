@@ -319,7 +319,7 @@ fn holds(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-fn fraction(value: f64) -> Result<f64> {
+pub(super) fn fraction(value: f64) -> Result<f64> {
     let message = || format!("percentile value {value} is not between 0 and 1");
     (0.0..=1.0)
         .contains(&value)
@@ -344,15 +344,6 @@ fn declare_finishers(library: &mut Library) {
         _ => interpolate(call, |low: Interval, high, part| {
             low.plus(high.plus(low.negate()?)?.scaled(|gap| gap * part)?)
         }),
-    });
-    library.internal("commonest", Returns::ElementOfFirst, |call| {
-        let (values, _) = elements(call, 0);
-        let compare = arrow::array::make_comparator(values, values, Default::default())?;
-        pick(call, |_, range| {
-            let indices: Vec<usize> = range.collect();
-            let runs = indices.chunk_by(|&left, &right| compare(left, right).is_eq());
-            Ok(runs.rev().max_by_key(|run| run.len()).map(|run| run[0]))
-        })
     });
     library.internal("array_total", Returns::Always(SqlType::Numeric), |call| {
         let (values, range) = elements(call, 0);

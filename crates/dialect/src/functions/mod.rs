@@ -39,6 +39,7 @@ mod kernel;
 mod like;
 mod moments;
 mod numbers;
+mod order_statistics;
 mod patterns;
 mod series;
 mod templates;
@@ -58,6 +59,7 @@ pub use fields::Field;
 pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
 pub use like::{LIKE_FUNCTIONS, like};
+pub use order_statistics::{ORDER_STATISTICS, OrderStatistic};
 pub use total::{FOLDS, fold};
 pub use with_value::{WITH_VALUE, variable, with_value};
 

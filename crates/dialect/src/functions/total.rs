@@ -275,7 +275,7 @@ impl<const OPERATOR: char> Fold for Bits<OPERATOR> {
 }
 
 /// The rows to leave out: those with a null argument, and those for which the filter is not true.
-fn absent(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+pub(super) fn absent(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Option<NullBuffer> {
     let rejected = filter.and_then(|filter| {
         NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls())
     });
@@ -284,7 +284,7 @@ fn absent(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Option<NullBuf
         .fold(rejected, |absent, column| NullBuffer::union(absent.as_ref(), column.nulls()))
 }
 
-fn each_present(
+pub(super) fn each_present(
     absent: Option<NullBuffer>,
     length: usize,
     each: impl FnMut(usize) -> Result<()>,

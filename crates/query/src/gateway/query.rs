@@ -198,8 +198,14 @@ impl Query {
                 Materializations::compute(&self.plan, &estimator, &attempt.context, &attempt)
                     .await?;
             let plan = materializations.physical_plan(&self.plan, node.state()).await?;
-            distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt.context, &attempt)
-                .await
+            distribute(
+                &arrange(plan, &estimator, &attempt.context.tuning)?,
+                sink,
+                &estimator,
+                &attempt.context,
+                &attempt,
+            )
+            .await
         };
         let plan = Box::pin(planning).await?;
         Ok((attempt, plan))

@@ -10,7 +10,7 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, Operator};
-use understudy_rows::{ColumnId, ColumnType, Condition, Filter, Float, Test, Value};
+use understudy_rows::{Column, ColumnId, ColumnType, Condition, Filter, Float, Test, Value};
 
 use crate::StoredTable;
 
@@ -28,6 +28,15 @@ pub fn filter_of<'e>(
         add_condition(&mut filter, condition);
     }
     filter
+}
+
+/// The condition `column operator value`, if storage can test it.
+pub(super) fn comparison(
+    column: &Column,
+    operator: Operator,
+    value: &ScalarValue,
+) -> Option<Condition> {
+    Operand { column: column.id, column_type: column.column_type }.compare(operator, value)
 }
 
 /// Adds a condition, keeping to one for each column.

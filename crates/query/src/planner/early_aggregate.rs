@@ -16,6 +16,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
+use understudy_dialect::OrderStatistic;
 
 use super::estimate::Estimator;
 use super::lineage::{column_of, columns_in, origin, substitute};
@@ -41,7 +42,9 @@ pub(super) fn is_simple_partial(aggregate: &AggregateExec) -> bool {
         let flat = function
             .state_fields()
             .is_ok_and(|state| state.iter().all(|field| !field.data_type().is_nested()));
-        flat && !function.is_distinct() && function.order_bys().is_empty()
+        let keeps_values =
+            OrderStatistic::of(function.fun()).is_some_and(|it| it.bounds().is_some());
+        flat && !keeps_values && !function.is_distinct() && function.order_bys().is_empty()
     };
     *aggregate.mode() == AggregateMode::Partial
         && aggregate.group_expr().is_single()

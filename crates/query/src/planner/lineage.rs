@@ -18,7 +18,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
 use crate::operators::{
-    Barrier, CollectKeys, Expression, Operation, PerPart, Plan, RuntimeFilter, Scan,
+    Barrier, CollectKeys, Expression, Operation, PerPart, Plan, RuntimeFilter, Scan, nodes_of,
 };
 
 /// Any of DataFusion's three joins.
@@ -181,4 +181,17 @@ pub(super) fn is_deterministic(node: &Plan) -> bool {
         })
     };
     matches!(node.apply_expressions(stop_at_volatile), Ok(TreeNodeRecursion::Continue))
+}
+
+/// Whether every run of the plan at one snapshot gives the same rows.
+pub(super) fn is_repeatable(plan: &Plan) -> bool {
+    nodes_of(plan).all(|node| {
+        let is_plain = Scan::of(node).is_some()
+            || RuntimeFilter::of(node).is_some()
+            || Join::of(node).is_some()
+            || Barrier::of(node).is_some()
+            || node.is::<ProjectionExec>()
+            || node.is::<FilterExec>();
+        is_plain && is_deterministic(node) && node.fetch().is_none()
+    })
 }

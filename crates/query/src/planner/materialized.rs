@@ -47,6 +47,7 @@ impl Materializations {
             let plan = arrange(
                 computed.physical_plan(table.plan(), context.node.state()).await?,
                 estimator,
+                &context.tuning,
             )?;
             let (distributed, is_on_workers) =
                 distribute_in_place(&plan, estimator, context, executor).await?;

@@ -5,8 +5,9 @@
 //!
 //! 1. `semi_joins` moves each `IN` down to the table that it tests.
 //! 2. `join_order` orders the joins, and chooses the side of each that is hashed.
-//! 3. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
-//! 4. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
+//! 3. `percentiles` adds a first pass for a percentile or a mode of very many values.
+//! 4. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
+//! 5. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
 //!    fragments wherever rows must move.
 //!
 //! Planning is adaptive. The last pass may have a join's small side computed, through an
@@ -29,6 +30,7 @@ mod join_order;
 mod likely_distribution;
 mod lineage;
 mod materialized;
+mod percentiles;
 mod repeatability;
 mod semi_joins;
 mod statistics;
@@ -62,8 +64,10 @@ pub use tuning::Tuning;
 use crate::operators::{Concat, Operation, PerPart, Plan, with_inputs};
 
 /// The passes that do not depend on where the rows are.
-pub(crate) fn arrange(plan: Plan, estimator: &Estimator) -> Result<Plan> {
-    early_aggregate::rewrite(join_order::rewrite(&semi_joins::lower(plan)?, estimator)?, estimator)
+pub(crate) fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Plan> {
+    let ordered = join_order::rewrite(&semi_joins::lower(plan)?, estimator)?;
+    let bounded = percentiles::rewrite(ordered, estimator, tuning.max_percentile_values)?;
+    early_aggregate::rewrite(bounded, estimator)
 }
 
 /// Adds over `outputs`, which come from several tasks of `fragment`, the step that reduced each

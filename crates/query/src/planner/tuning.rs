@@ -26,6 +26,8 @@ pub struct Tuning {
     /// To prefetch a filter's keys, the gateway may read this many rows for each row of the scan to
     /// be filtered.
     pub read_twice: f64,
+    /// A percentile or a mode of more distinct values than this, in one group, takes two passes.
+    pub max_percentile_values: f64,
     /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
     /// A query of small tables that would ask more workers than this is answered from the gateway's
@@ -58,6 +60,7 @@ impl Default for Tuning {
             large_scan_rows: 100e3,
             passing: 0.5,
             read_twice: 0.8,
+            max_percentile_values: 100e3,
             max_direct_tasks: 128,
             max_workers_for_small_tables: 32,
             min_cached_broadcast_bytes: 2048,
@@ -94,6 +97,7 @@ impl Tuning {
             gateway_broadcast_bytes: 0.0,
             exchange_bytes: 0.0,
             rows_per_task: 100.0,
+            max_percentile_values: 0.0,
             ..runtime_filters
         }
     }

@@ -16,6 +16,22 @@ fn moved(plan: &str, edge: &str) -> Vec<u64> {
 }
 
 #[tokio::test]
+async fn a_scalar_subquery_becomes_a_condition_on_the_scan() {
+    let mut system = System::patient(4, 4).await;
+    shop::stock(&mut system, 8_000).await;
+    let last = "(SELECT max(receipt) FROM receipt)";
+    for sql in [
+        format!("SELECT sum(amount) FROM line WHERE receipt = {last}"),
+        format!("SELECT sum(amount) FROM line WHERE {last} - 7 < receipt"),
+        format!("SELECT count(*) FROM line LEFT JOIN store USING (store) WHERE receipt >= {last}"),
+    ] {
+        let plan = system.explain(&system.engine, &sql, true).await;
+        let scan = plan.lines().find(|line| line.contains("Scan line")).unwrap();
+        assert!(scan.contains("where receipt"), "{plan}");
+    }
+}
+
+#[tokio::test]
 async fn few_rows_move() {
     let mut system = System::patient(4, 4).await;
     shop::stock(&mut system, 8_000).await;

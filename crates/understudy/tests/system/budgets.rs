@@ -130,6 +130,24 @@ async fn gathered_texts_and_windows_are_charged_to_memory() {
     assert_eq!(rows(&client, sql).await, ["5000"]);
 }
 
+#[tokio::test]
+async fn percentiles_and_modes_of_more_values_than_fit_in_memory() {
+    let memory = ["--set", "worker_memory=64MiB", "--set", "gateway_memory=64MiB"];
+    let system = System::start(&[&["--workers", "2"], &memory[..]].concat());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, v bigint)").await;
+    let values = "SELECT n, n * 7919 % 4000000 FROM generate_series(1::bigint, 4000001) n";
+    rows(&client, &format!("INSERT INTO t {values}")).await;
+    for (aggregate, expected) in [
+        ("percentile_cont(0.5)", "1999999"),
+        ("percentile_disc(0.75)", "2999999"),
+        ("mode()", "7919"),
+    ] {
+        let sql = format!("SELECT {aggregate} WITHIN GROUP (ORDER BY v) FROM t");
+        assert_eq!(rows(&client, &sql).await, [expected], "{aggregate}");
+    }
+}
+
 const SELF_JOIN: &str = "SELECT count(*), max(a.note || b.note) FROM t a JOIN t b USING (k)";
 
 async fn load_notes(system: &System, count: u64) {

@@ -40,6 +40,13 @@ enum Strategy {
 impl Distributor<'_> {
     pub(super) async fn join(&self, node: &Plan, join: Join<'_>) -> Result<Placed> {
         let left = self.place(join.sides[0]).await?;
+        if let Some((plan, fetched)) = self.compute_scalar(node, &join, &left).await? {
+            let join = Join::of(&plan).expect("only its sides have changed");
+            let left = Placed::at_gateway(fetched.0.plan.clone());
+            let placed = self.meet(&plan, join, left, Some(fetched)).await?;
+            self.estimator.observe(node, self.estimator.of(&plan).rows);
+            return Ok(placed);
+        }
         let (settled, placed) = match self.prefetch_keys(node, &join, &left).await? {
             None => return self.meet(node, join, left, None).await,
             Some(Prefetched::JoinEliminated(plan)) => (plan.clone(), self.place(&plan).await?),

@@ -12,6 +12,7 @@ mod gateway_broadcasts;
 mod joins;
 mod placement;
 mod runtime_filters;
+mod scalar_subqueries;
 mod scan_conditions;
 
 use std::sync::Arc;

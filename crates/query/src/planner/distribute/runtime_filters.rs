@@ -37,7 +37,7 @@ use crate::operators::{
     Plan, RuntimeFilter, Scan, nodes_of, with_inputs,
 };
 use crate::planner::join_order;
-use crate::planner::lineage::{Join, column_of, is_deterministic, origin};
+use crate::planner::lineage::{Join, column_of, is_repeatable, origin};
 
 const MAX_SPARE_KEYS: f64 = 1.5;
 
@@ -70,7 +70,7 @@ fn filter_keys(node: &Plan, join: &Join) -> Vec<(usize, usize)> {
     equated(join, 0).filter(|&(left, right)| fits(0, left) && fits(1, right)).collect()
 }
 
-fn nulls_differ(node: &Plan) -> bool {
+pub(super) fn nulls_differ(node: &Plan) -> bool {
     node.downcast_ref::<HashJoinExec>()
         .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing)
 }
@@ -365,19 +365,6 @@ impl Distributor<'_> {
         }
         with_inputs(plan, inputs)
     }
-}
-
-/// Whether running it twice gives the same rows.
-fn is_repeatable(plan: &Plan) -> bool {
-    nodes_of(plan).all(|node| {
-        let is_plain = Scan::of(node).is_some()
-            || RuntimeFilter::of(node).is_some()
-            || Join::of(node).is_some()
-            || Barrier::of(node).is_some()
-            || node.is::<ProjectionExec>()
-            || node.is::<FilterExec>();
-        is_plain && is_deterministic(node) && node.fetch().is_none()
-    })
 }
 
 /// Whether the join gives each right row that has a match once, and nothing of the left.

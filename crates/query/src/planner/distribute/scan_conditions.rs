@@ -5,7 +5,7 @@
 use std::ops::Bound;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::common::{JoinType, Result};
+use datafusion::common::Result;
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -45,23 +45,28 @@ impl Distributor<'_> {
         let mut plan = plan.clone();
         for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
             let Some(column) = column else { continue };
-            plan =
-                self.restrict(&plan, column, &key.evaluate(rows)?.into_array(rows.num_rows())?)?;
+            let keys = key.evaluate(rows)?.into_array(rows.num_rows())?;
+            plan = self.restrict(&plan, column, &|scan, at| condition_for(scan, at, &keys))?;
         }
         Ok(plan)
     }
 
     /// Follows a column down to its scan, through nodes for which dropping a row below drops only
     /// rows with that value above.
-    fn restrict(&self, plan: &Plan, column: usize, keys: &ArrayRef) -> Result<Plan> {
+    pub(super) fn restrict(
+        &self,
+        plan: &Plan,
+        column: usize,
+        condition: &dyn Fn(&Scan, usize) -> Option<Condition>,
+    ) -> Result<Plan> {
         if let Some(scan) = Scan::of(plan) {
-            return Ok(self
-                .restrict_scan(plan, scan, column, keys)
-                .unwrap_or_else(|| plan.clone()));
+            let restricted =
+                condition(scan, column).and_then(|it| self.restrict_scan(plan, scan, it));
+            return Ok(restricted.unwrap_or_else(|| plan.clone()));
         }
         if let Some(exchange) = Exchange::of(plan) {
             let mut exchange = exchange.clone();
-            exchange.fragment.plan = self.restrict(&exchange.fragment.plan, column, keys)?;
+            exchange.fragment.plan = self.restrict(&exchange.fragment.plan, column, condition)?;
             return Ok(exchange.plan(plan.schema(), Vec::new()));
         }
         // This stops at a cached aggregate, whose fingerprint stands for its scan as it is.
@@ -71,24 +76,19 @@ impl Distributor<'_> {
             || Barrier::of(plan).is_some()
             || plan.is::<AggregateExec>()
             || RuntimeFilter::of(plan).is_some()
-            || CollectKeys::of(plan).is_some()
-            || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
-        let Some((input, column)) = origin(plan, column).filter(|_| passes) else {
+            || CollectKeys::of(plan).is_some();
+        let is_kept_side = |input: usize| Join::of(plan).is_some_and(|it| !it.preserves(1 - input));
+        let Some((input, column)) =
+            origin(plan, column).filter(|&(input, _)| passes || is_kept_side(input))
+        else {
             return Ok(plan.clone());
         };
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
-        inputs[input] = self.restrict(&inputs[input], column, keys)?;
+        inputs[input] = self.restrict(&inputs[input], column, condition)?;
         with_inputs(plan, inputs)
     }
 
-    fn restrict_scan(
-        &self,
-        plan: &Plan,
-        scan: &Scan,
-        column: usize,
-        keys: &ArrayRef,
-    ) -> Option<Plan> {
-        let condition = condition_for(scan, column, keys)?;
+    fn restrict_scan(&self, plan: &Plan, scan: &Scan, condition: Condition) -> Option<Plan> {
         let is_list = matches!(condition.test, Test::OneOf(_));
         let mut scan = scan.clone();
         add_condition(&mut scan.filter, condition);
