@@ -89,7 +89,7 @@ fn is_leakproof_column(column: &Column, plan: &LogicalPlan) -> bool {
     }
 }
 
-/// A whitelist. No function is on it, and no arithmetic, which can overflow.
+/// A whitelist. No function is on it but that for `IN`, and no arithmetic, which can overflow.
 fn is_leakproof_node(part: &Expr, schema: &DFSchema) -> bool {
     use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
     match part {
@@ -102,7 +102,9 @@ fn is_leakproof_node(part: &Expr, schema: &DFSchema) -> bool {
         Expr::Cast(cast) => {
             cast.expr.get_type(schema).is_ok_and(|from| widens(&from, cast.field.data_type()))
         }
+        Expr::ScalarFunction(call) => call.name() == crate::functions::IS_LISTED,
         Expr::Alias(_)
+        | Expr::Placeholder(_)
         | Expr::Column(_)
         | Expr::Literal(..)
         | Expr::Between(_)

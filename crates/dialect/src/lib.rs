@@ -11,10 +11,12 @@ mod barrier;
 mod bind;
 mod error;
 mod functions;
+mod lifting;
 mod materialization;
 mod optimizer;
 mod orderings;
 mod packing;
+mod parameters;
 mod parse;
 mod postgres_names;
 mod regexp;
@@ -32,10 +34,14 @@ pub use bind::{
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
 pub use functions::{LIKE_FUNCTIONS, OrderStatistic, held_bytes};
+pub use lifting::{Lifter, parameter_number};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;
 pub use orderings::check_orderings;
 pub use packing::{pack_column, packed, rounded, unpacked};
+pub use parameters::{
+    Parameters, has_parameter, parameter_of, plan_with_values, with_any_values, with_values,
+};
 pub use parse::{
     MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts,
     parse_expression, parse_name, parse_query, reserved_words,

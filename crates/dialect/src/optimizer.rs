@@ -20,6 +20,7 @@ use crate::Barrier;
 use crate::functions::{
     FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };
+use crate::parameters::test_both_sides;
 use crate::repeatability::has_effect;
 
 /// Registers the functions and rules that plans from [`Binder`](crate::Binder) need. Call it after
@@ -297,7 +298,7 @@ impl OptimizerRule for KeepFiltersAboveTotals {
             {
                 Ok(Transformed::no(plan))
             }
-            _ => self.0.rewrite(with_plain_comparisons(plan), config),
+            _ => self.0.rewrite(test_both_sides(with_plain_comparisons(plan))?, config),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::Result;
 use understudy_rows::{Filter, TableShape};
@@ -14,12 +15,14 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn optimize(
-        state: &datafusion::execution::SessionState,
-        plan: &LogicalPlan,
-    ) -> Result<Query> {
-        let plan = understudy_dialect::optimize(state, plan)?;
-        understudy_dialect::check_orderings(&plan)?;
+    pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<Query> {
+        let plan = optimize(state, plan)?;
         Ok(Query { reads: understudy_query::reads(&plan), plan })
     }
+}
+
+/// Optimizes a bound plan, and refuses one that would not keep an order that it relies on.
+pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let plan = understudy_dialect::optimize(state, plan)?;
+    understudy_dialect::check_orderings(&plan).map(|()| plan)
 }

@@ -42,6 +42,17 @@ const ONLY_ON: Rule = Rule::SatisfiedBy(&["on", "true", "1"]);
 const UTF8: &[&str] = &["utf8", "utf-8", "'utf-8'", "utf_8", "unicode", "sql_ascii"];
 const MESSAGE_LEVELS: &[&str] = &["debug", "log", "notice", "warning", "error"];
 
+const PLAN_CACHE_MODES: &[&str] = &["auto", "force_generic_plan", "force_custom_plan"];
+
+/// When a statement uses a plan that was made without its values.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PlanCacheMode {
+    /// From the second time that its shape is seen.
+    Auto,
+    ForceGeneric,
+    ForceCustom,
+}
+
 const VARIABLES: &[Variable] = &[
     Variable("application_name", "", true, Rule::Any),
     Variable("bytea_output", "hex", false, Rule::SatisfiedBy(&["hex"])),
@@ -90,6 +101,7 @@ const VARIABLES: &[Variable] = &[
     Variable("max_identifier_length", "63", false, Rule::Fixed),
     Variable("max_index_keys", "32", false, Rule::Fixed),
     Variable("password_encryption", "scram-sha-256", false, Rule::SatisfiedBy(&["scram-sha-256"])),
+    Variable("plan_cache_mode", "auto", false, Rule::OneOf(PLAN_CACHE_MODES)),
     Variable("role", "none", false, Rule::SatisfiedBy(&["none"])),
     Variable("search_path", "\"$user\", public", false, Rule::Any),
     Variable("server_encoding", "UTF8", true, Rule::Fixed),
@@ -152,6 +164,14 @@ impl Variables {
     /// By its lower-case name.
     pub fn changed(&self, name: &str) -> Option<&str> {
         self.changed.get(name).map(String::as_str)
+    }
+
+    pub fn plan_cache_mode(&self) -> PlanCacheMode {
+        match self.changed("plan_cache_mode") {
+            Some("force_generic_plan") => PlanCacheMode::ForceGeneric,
+            Some("force_custom_plan") => PlanCacheMode::ForceCustom,
+            _ => PlanCacheMode::Auto,
+        }
     }
 
     /// For a boolean variable, by its lower-case name.

@@ -198,6 +198,7 @@ impl Binder<'_> {
         let is_relative =
             ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
         self.momentary |= is_relative;
+        self.has_relative_literals |= is_relative;
         self.has_session_literals |=
             is_relative || to.element().unwrap_or(to) == SqlType::TimestampTz;
         Ok(Typed::constant(

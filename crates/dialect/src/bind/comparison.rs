@@ -5,9 +5,9 @@
 //! becomes `amount < 1.01`, and a date compared with noon is compared with the day before or after.
 
 use arrow::array::Array;
-use datafusion::common::ScalarValue;
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::functions::core::{greatest, least};
-use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
 
 use super::casts::{Coercion, can_cast, decimal, digits};
 use super::expression::{Matching, negated_if, unparenthesized};
@@ -434,6 +434,11 @@ impl Binder<'_> {
             ));
         }
         self.compare(value.clone(), operator, Typed::null(element))?;
+        let is_lifted =
+            self.parameter_values.is_some() && crate::parameter_of(&array.expr).is_some();
+        if is_lifted && operator == Operator::Eq {
+            return self.listed_in_parameter(value, array);
+        }
         super::query::refuse(&[(element == SqlType::Jsonb, "searching an array of such a type")])?;
         let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
         let common = match common {
@@ -452,6 +457,23 @@ impl Binder<'_> {
             text(common.name()),
         ];
         Ok(call("array_holds", arguments))
+    }
+
+    /// `value = ANY ($n)` in a generic plan, which becomes an `IN` list when the array is known.
+    /// That is possible only for types whose equal values are identical.
+    fn listed_in_parameter(&mut self, value: Typed, array: Typed) -> Result<Expr> {
+        use SqlType::{Date, Text, Timestamp, TimestampTz, Uuid, Varchar};
+        let element = array.sql_type.element().map_or(SqlType::Unknown, compared_as);
+        let common = match (value.sql_type, element) {
+            (ours, theirs) if ours.is_integer() && theirs.is_integer() => {
+                self.common_type(&[&value, &Typed::null(theirs)], "ANY")?
+            }
+            (Text | Varchar(_), Text) => Text,
+            (ours @ (Date | Timestamp | TimestampTz | Uuid), theirs) if ours == theirs => ours,
+            _ => return Err(SqlError::unsupported("a generic plan for an array of this type")),
+        };
+        let sides = [self.coerce(value, common)?, self.coerce(array, common.array())?];
+        Ok(functions::named(functions::IS_LISTED).unfolded(sides.map(|side| side.expr).into()))
     }
 }
 
@@ -492,7 +514,13 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         _ => None,
     };
     let pairs: Vec<(Expr, Expr)> = tests.iter().map_while(sides).collect();
+    // The other zero, which is added below, cannot be added for a float that is not yet known.
+    let is_unknown_float = |item: &Expr| {
+        crate::has_parameter(item)
+            && item.get_type(&DFSchema::empty()).is_ok_and(|held| held.is_floating())
+    };
     if tests.len() < 2
+        || pairs.iter().any(|(_, item)| is_unknown_float(item))
         || pairs.len() < tests.len()
         || pairs.iter().any(|(value, _)| *value != pairs[0].0)
     {

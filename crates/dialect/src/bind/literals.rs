@@ -64,7 +64,8 @@ impl Binder<'_> {
             (Some(values), Some(sql_type)) if index < values.len() => {
                 Ok(Typed::constant(values[index].clone(), sql_type))
             }
-            (Some(_), _) => Err(missing()),
+            (Some(_), Some(sql_type)) => Ok(placeholder(index, sql_type)),
+            (Some(_), None) => Err(missing()),
         }
     }
 

@@ -19,6 +19,7 @@ mod casts;
 mod catalog;
 mod common_tables;
 mod comparison;
+mod constants;
 mod decorrelate;
 mod dependent_join;
 mod expression;
@@ -56,6 +57,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_budget::catch_stop;
 use understudy_rows::Value;
 
+pub(crate) use aggregates::is_aggregate;
+pub(crate) use calls::function_name;
 pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
 pub use comparison::sort_key;
 pub use expression::check_collation;
@@ -126,6 +129,8 @@ pub struct Binder<'a> {
     /// In which the statement's literals are read.
     literal_context: Context,
     has_session_literals: bool,
+    /// Whether a literal held a word such as `today`.
+    has_relative_literals: bool,
     literal_notes: Option<session_literals::LiteralNotes>,
     pause: Duration,
     /// The queries that enclose what is being bound, outermost first.
@@ -165,6 +170,7 @@ impl<'a> Binder<'a> {
             momentary: false,
             literal_context: context,
             has_session_literals: false,
+            has_relative_literals: false,
             literal_notes: None,
             pause: Duration::ZERO,
             scopes: Vec::new(),
@@ -182,7 +188,8 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Makes each `$n` a literal. Every parameter's type must have been given to [`Binder::new`].
+    /// Makes the first parameters literals, with these values. Every parameter's type must have
+    /// been given to [`Binder::new`].
     pub fn with_values(self, values: &'a [ScalarValue]) -> Binder<'a> {
         Binder { parameter_values: Some(values), ..self }
     }

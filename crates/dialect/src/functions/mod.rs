@@ -65,6 +65,9 @@ pub use with_value::{WITH_VALUE, variable, with_value};
 
 use crate::{Result, SqlType};
 
+/// Stands for an `IN` list in a generic plan, until its [parameters](crate::Parameters) are known.
+pub const IS_LISTED: &str = "is_listed";
+
 pub fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     LIBRARY.by_name.values().map(|function| function.udf.clone())
 }
@@ -98,6 +101,10 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     for marker in ["volatile_operand", "once_per_row"] {
         library.internal(marker, Returns::LikeLast, |call| call.column(1));
     }
+    let is_listed = Kernel::new(IS_LISTED.to_owned(), Returns::Always(SqlType::Bool), |_| {
+        Err(crate::SqlError::internal("a list was tested before its items were known"))
+    });
+    library.add(is_listed.strict());
     library
 });
 
@@ -190,6 +197,10 @@ impl Function {
             Some(Ok(value)) => Expr::Literal(value, None),
             _ => self.unfolded(arguments),
         }
+    }
+
+    pub fn is_immutable(&self) -> bool {
+        self.udf.signature().volatility == datafusion::logical_expr::Volatility::Immutable
     }
 
     pub fn unfolded(&self, arguments: Vec<Expr>) -> Expr {

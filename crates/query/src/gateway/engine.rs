@@ -26,7 +26,7 @@ use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Restarts, Sink};
-use crate::planner::{OnePartition, TableCache, Tuning};
+use crate::planner::{BoundPlan, OnePartition, TableCache, Tuning};
 use crate::pools::PriorityPool;
 use crate::transport::{FromGateway, QueryId, ToGateway, WhichEnded};
 
@@ -181,7 +181,7 @@ impl Engine {
     }
 
     /// Starts an optimized plan. Hold the view's snapshot until the rows are dropped.
-    pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
+    pub fn run(&self, plan: impl Into<BoundPlan>, view: ReadView) -> Rows {
         let (sender, batches) = futures::channel::mpsc::channel(0);
         // The query is polled whether or not its rows are read, so that it can notice a stalled
         // client.
@@ -245,7 +245,7 @@ impl Engine {
     /// many rows moved.
     pub async fn explain(
         &self,
-        plan: LogicalPlan,
+        plan: impl Into<BoundPlan>,
         view: ReadView,
         analyze: bool,
     ) -> Result<Vec<String>, SqlError> {
@@ -282,10 +282,10 @@ impl Engine {
             .await
     }
 
-    fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {
+    fn query(&self, plan: impl Into<BoundPlan>, view: ReadView) -> Query {
         Query {
             gateway: self.gateway.clone(),
-            plan,
+            plan: plan.into(),
             view,
             queueing: self.queueing.clone(),
             reuse: self.reuse,

@@ -22,15 +22,15 @@ use crate::failure::Failure;
 use crate::memory::{MemoryMode, was_crowded_out};
 use crate::operators::{Plan, Sink};
 use crate::planner::{
-    Estimator, Materializations, arrange, distribute, exchanges_repeat, with_materializations,
+    BoundPlan, Estimator, Materializations, arrange, distribute, exchanges_repeat,
+    with_materializations,
 };
-use crate::reads;
 
 /// One statement's plan and snapshot, which stay the same for all of its attempts.
 #[derive(Clone)]
 pub(crate) struct Query {
     pub gateway: Arc<Gateway>,
-    pub plan: LogicalPlan,
+    pub plan: BoundPlan,
     pub view: ReadView,
     pub queueing: Queueing,
     pub reuse: Reuse,
@@ -89,7 +89,7 @@ impl Consumer for Explain {
 impl Query {
     /// Runs the query to its end, and sends each row to `client` exactly once.
     pub async fn run(self, client: Sender<RecordBatch>) -> Result<(), Failure> {
-        self.with_retries(Delivery::new(&self.plan, client, &self.gateway), true).await
+        self.with_retries(Delivery::new(self.plan.outline(), client, &self.gateway), true).await
     }
 
     pub async fn explain(self, analyze: bool) -> Result<Vec<String>, Failure> {
@@ -140,7 +140,7 @@ impl Query {
             tracing::debug!(%error, memory_mode = ?retry_state.memory_mode, "a query is short of \
                 memory");
             let is_join = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(_)));
-            let has_join = with_materializations(&self.plan)
+            let has_join = with_materializations(self.plan.outline())
                 .any(|plan| matches!(plan.exists(is_join), Ok(true)));
             retry_state.memory_mode = match retry_state.memory_mode {
                 MemoryMode::InMemory if has_join || was_crowded_out(error) => MemoryMode::Spilling,
@@ -155,9 +155,8 @@ impl Query {
             other => other,
         };
         let layout = self.gateway.node.council.map().layout.clone();
-        let read = reads(&self.plan)
-            .into_iter()
-            .flat_map(|(table, filter)| layout.slices_for_filter(&table, &filter));
+        let read = (self.plan.reads().iter())
+            .flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
         let slices: Vec<SliceId> = read.collect();
         retry_state.recover(failure, &self.gateway.node, &slices).await
     }
@@ -171,7 +170,7 @@ impl Query {
         executes: bool,
     ) -> Result<(Arc<Attempt>, Plan), Failure> {
         let Gateway { node, sizes, .. } = &*self.gateway;
-        let tables = reads(&self.plan);
+        let tables = self.plan.reads();
         let measured =
             join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view.clone())))
                 .await;
@@ -183,7 +182,7 @@ impl Query {
         let mut retry_state = retry_state.clone();
         retry_state.spools_exchanges = (retry_state.holds_rows()
             || self.gateway.tuning.always_spools)
-            && exchanges_repeat(&self.plan, sink.as_ref())?;
+            && exchanges_repeat(self.plan.outline(), sink.as_ref())?;
         let attempt = Attempt::new(
             self.gateway.clone(),
             self.view.clone(),
@@ -194,18 +193,12 @@ impl Query {
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
         let planning = async {
+            let logical = self.plan.logical()?;
             let materializations =
-                Materializations::compute(&self.plan, &estimator, &attempt.context, &attempt)
-                    .await?;
-            let plan = materializations.physical_plan(&self.plan, node.state()).await?;
-            distribute(
-                &arrange(plan, &estimator, &attempt.context.tuning)?,
-                sink,
-                &estimator,
-                &attempt.context,
-                &attempt,
-            )
-            .await
+                Materializations::compute(&logical, &estimator, &attempt.context, &attempt).await?;
+            let plan = materializations.physical_plan(&logical, node.state()).await?;
+            let plan = arrange(plan, &estimator, &attempt.context.tuning)?;
+            distribute(&plan, sink, &estimator, &attempt.context, &attempt).await
         };
         let plan = Box::pin(planning).await?;
         Ok((attempt, plan))

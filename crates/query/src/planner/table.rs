@@ -12,9 +12,10 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
 };
 use datafusion::physical_plan::ExecutionPlan;
+use understudy_dialect::with_any_values;
 use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
-use super::conditions::{filter_of, translate};
+use super::conditions::{Translation, filter_of, translate};
 use super::materialized::with_materializations;
 use crate::operators::{Operation, Scan};
 
@@ -55,6 +56,12 @@ impl StoredTable {
         scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
     }
 
+    /// What storage can do of a condition that may hold parameters. That rarely depends on their
+    /// values, and [binding](super::GenericPlan::bind) them checks that it does not.
+    pub(super) fn translate(&self, condition: &Expr) -> Translation {
+        with_any_values(condition.clone()).map(|it| translate(self, &it)).unwrap_or_default()
+    }
+
     pub(crate) fn column_named(&self, name: &str) -> Option<&Column> {
         self.schema.column_with_name(name).map(|(position, _)| &self.shape.columns[position])
     }
@@ -74,7 +81,7 @@ impl TableProvider for StoredTable {
         &self,
         conditions: &[&Expr],
     ) -> Result<Vec<TableProviderFilterPushDown>> {
-        let support = |condition: &&Expr| match translate(self, condition) {
+        let support = |condition: &&Expr| match self.translate(condition) {
             translation if translation.exact => TableProviderFilterPushDown::Exact,
             translation if translation.conditions.is_empty() => {
                 TableProviderFilterPushDown::Unsupported

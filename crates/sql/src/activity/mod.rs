@@ -13,7 +13,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use understudy_query::Queueing;
+use understudy_query::{BoundPlan, Queueing};
 
 pub use registry::{CancelKey, SessionRegistry};
 pub use report::{Report, SessionReport, gateway_of, process_id};
@@ -45,6 +45,8 @@ struct State {
     statement: Option<(Arc<str>, i64)>,
     timed: Option<(Kind, Instant)>,
     plan: Option<Arc<Plan>>,
+    /// The same with its values, if it is a query's.
+    query: Option<BoundPlan>,
     variables: Variables,
 }
 
@@ -68,6 +70,7 @@ impl Activity {
             statement: None,
             timed: None,
             plan: None,
+            query: None,
             variables,
         });
         Activity { identity, interrupt, termination, queueing, connected, state }
@@ -98,11 +101,15 @@ impl Activity {
         self.state.lock().plan = Some(plan.clone());
     }
 
+    pub fn set_query(&self, query: &BoundPlan) {
+        self.state.lock().query = Some(query.clone());
+    }
+
     /// A statement's rows are sent after it has been run, so it lasts until whatever the session
     /// does next.
     pub fn end_statement(&self, waits: &LatencyHistograms) {
         let state = &mut *self.state.lock();
-        state.plan = None;
+        (state.plan, state.query) = (None, None);
         match state.timed.take() {
             Some((Kind::Query, began)) => waits.queries.record(began.elapsed()),
             Some((Kind::Change, began)) => waits.changes.record(began.elapsed()),

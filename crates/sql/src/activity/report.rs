@@ -133,7 +133,11 @@ impl SessionRegistry {
     ) -> Result<Vec<String>> {
         let activity =
             self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
-        let Some(plan) = activity.and_then(|activity| activity.state.lock().plan.clone()) else {
+        let running = |activity: &Activity| {
+            let state = activity.state.lock();
+            Some((state.plan.clone()?, state.query.clone()))
+        };
+        let Some((plan, query)) = activity.as_deref().and_then(running) else {
             return Ok(Vec::new());
         };
         let query = match &plan.path {
@@ -143,13 +147,13 @@ impl SessionRegistry {
             ExecutionPath::Keyed(keyed) => {
                 return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]);
             }
-            ExecutionPath::Query(query) => query,
-            ExecutionPath::Bulk(write) => &write.query,
-            ExecutionPath::Unbound | ExecutionPath::ModifyingWith(_) => return Ok(Vec::new()),
+            ExecutionPath::Query(_) if let Some(query) = query => query,
+            ExecutionPath::Bulk(write) => write.query.plan.clone().into(),
+            _ => return Ok(Vec::new()),
         };
         let mut transaction = services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         let view = transaction.view(&[]).await.map_err(failed)?;
-        services.engine().explain(query.plan.clone(), view, false).await
+        services.engine().explain(query, view, false).await
     }
 }

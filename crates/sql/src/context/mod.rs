@@ -11,9 +11,9 @@ mod memory;
 use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
 use understudy_dialect::{Context, Result, SqlState};
-use understudy_query::{Engine, Reuse, Tuning, UserId};
+use understudy_query::{BoundPlan, Engine, Reuse, Tuning, UserId};
 use understudy_rows::Filter;
-use understudy_transaction::{LockMode, Transaction};
+use understudy_transaction::{LockMode, ReadView, Transaction};
 
 pub use at_commit::{Bound, Bounds, ForeignKeyCheck};
 pub use client::ClientState;
@@ -25,6 +25,7 @@ use crate::query::Query;
 use crate::results::Batches;
 use crate::scope::Scope;
 use crate::services::Services;
+use crate::syntax::Parsed;
 
 /// Borrows from the session for the length of one statement.
 pub struct StatementContext<'s> {
@@ -55,6 +56,15 @@ impl StatementContext<'_> {
             context: self.evaluation,
             notes: Default::default(),
         }
+    }
+
+    /// The tree of a statement whose text was not parsed when it arrived, because its shape was
+    /// known.
+    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
+    pub fn as_written(&mut self, text: &str) -> Result<Parsed> {
+        let statement = self.plans.parse(text)?.swap_remove(0);
+        self.client.memory.use_trees(statement.bytes);
+        Ok(statement)
     }
 
     /// The query engine, configured with this session's settings and its user's queue.
@@ -88,9 +98,14 @@ impl StatementContext<'_> {
     /// Starts a query at the transaction's snapshot, and returns its rows as they arrive.
     pub async fn stream(&mut self, query: &Query) -> Result<Batches> {
         let view = self.transaction.view(&query.reads).await.map_err(failed)?;
-        let rows = self.engine().run(query.plan.clone(), view);
+        Ok(self.stream_at(query.plan.clone().into(), view))
+    }
+
+    /// Starts a query whose reads the transaction has been told of, at the view that it gave.
+    pub fn stream_at(&mut self, query: BoundPlan, view: ReadView) -> Batches {
+        let rows = self.engine().run(query, view);
         self.client.memory.open_query(rows.budget());
-        Ok(rows.boxed())
+        rows.boxed()
     }
 
     /// Locks all of a table's rows. A temporary table needs no lock, since no other session can use

@@ -1,4 +1,8 @@
-//! The plan cache: syntax trees and plans, keyed by their text and shared by a gateway's sessions.
+//! The plan cache: syntax trees and plans, shared by a gateway's sessions.
+//!
+//! Both are kept under a statement's text, and under the key of its [`Shape`]. A shape is made only
+//! when it is seen for the second time, so that a statement that is never repeated, even with other
+//! values, is not planned twice.
 //!
 //! Entries are validated when they are used, and are never invalidated. Each plan lists the catalog
 //! entries from which it was made. A session compares those with its own transaction's catalog, and
@@ -8,6 +12,7 @@
 //! A plan that holds the current time, or a fact about one session, as a constant is not cached.
 //! Results are not cached here either.
 
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -18,11 +23,13 @@ use understudy_dialect::{Result, SqlType};
 
 use super::Plan;
 use crate::scope::Environment;
-use crate::syntax::{self, Parsed};
+use crate::syntax::{self, Lexed, Lifted, Parsed, Shape};
+use crate::variables::PlanCacheMode;
 
-/// Each of the two caches may take the gateway's memory divided by this, up to [`MAX_CACHE_BYTES`].
-const MEMORY_SHARE: usize = 16;
-const MAX_CACHE_BYTES: usize = 512 << 20;
+/// Each of the three caches may take the gateway's memory divided by this, up to
+/// [`MAX_CACHE_BYTES`].
+const MEMORY_SHARE: usize = 24;
+const MAX_CACHE_BYTES: usize = 384 << 20;
 /// The shards are few, because an entry has to fit in one of them.
 const SHARDS: usize = 16;
 /// What an entry takes besides its text and its tree or plan.
@@ -30,6 +37,12 @@ const ENTRY_BYTES: usize = 512;
 const TYPICAL_BYTES: usize = 16 << 10;
 const MAX_TEXT_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 1 << 20;
+/// A query string with many statements may be this long, if each is short enough to be cached.
+const MAX_SCRIPT_BYTES: usize = 1 << 20;
+const KEYS_REMEMBERED: usize = 16 << 10;
+
+/// The first words of the statements that can have shapes.
+const VERBS: [&str; 6] = ["SELECT", "WITH", "INSERT", "UPDATE", "DELETE", "("];
 
 /// Everything besides the catalog that a plan depends on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +64,13 @@ impl PlanKey {
 
 pub struct PlanCache {
     statements: Cache<Arc<str>, Vec<Parsed>, ByBytes>,
+    /// By their keys. The first of each skeleton is also under that, to tell which literals belong
+    /// in a key. `None` if statements with that skeleton have no shape.
+    shapes: Cache<Arc<str>, Option<Arc<Shape>>, ByBytes>,
     plans: Cache<PlanKey, Arc<Plan>, ByBytes>,
+    /// The hashes of keys that were recently looked for and not found.
+    missed: Cache<u64, ()>,
+    hasher: foldhash::fast::RandomState,
 }
 
 impl PlanCache {
@@ -70,10 +89,90 @@ impl PlanCache {
                 Default::default(),
                 Default::default(),
             ),
+            shapes: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
             plans: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
+            missed: Cache::new(KEYS_REMEMBERED),
+            hasher: Default::default(),
         }
     }
 
+    /// The statements of a query string. Those whose shapes are known are not parsed.
+    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
+    pub fn statements(&self, sql: &str, mode: PlanCacheMode) -> Result<Vec<Parsed>> {
+        let lexed = (sql.len() <= MAX_SCRIPT_BYTES).then(|| syntax::lex(sql)).flatten();
+        let lift = |it: &Lexed| (it.parameters == 0).then(|| self.lift_lexed(it, mode)).flatten();
+        let lexed = lexed.unwrap_or_default();
+        let lifted: Vec<_> = lexed.iter().map(lift).collect();
+        if lifted.iter().all(Option::is_none) {
+            return self.parse(sql);
+        }
+        // Errors and notices refer to the whole string.
+        let statement = |(lexed, lifted): (&Lexed, Option<Lifted>)| match lifted {
+            Some(lifted) => Some(lifted.into()),
+            None => only(self.parse(lexed.text).ok()?).filter(|it| it.truncated_names.is_empty()),
+        };
+        let statements: Option<_> = lexed.iter().zip(lifted).map(statement).collect();
+        statements.map_or_else(|| self.parse(sql), Ok)
+    }
+
+    /// The shape and the literals of one statement, if it has a shape that is worth keeping.
+    pub fn lift(&self, statement: &str, mode: PlanCacheMode) -> Option<Lifted> {
+        let lexed = (statement.len() <= MAX_TEXT_BYTES).then(|| syntax::lex(statement))??;
+        self.lift_lexed(&only(lexed)?, mode)
+    }
+
+    fn lift_lexed(&self, lexed: &Lexed, mode: PlanCacheMode) -> Option<Lifted> {
+        let starts_with = |verb: &&str| {
+            lexed.text.get(..verb.len()).is_some_and(|start| start.eq_ignore_ascii_case(verb))
+        };
+        if mode == PlanCacheMode::ForceCustom
+            || lexed.text.len() > MAX_TEXT_BYTES
+            || !VERBS.iter().any(starts_with)
+        {
+            return None;
+        }
+        let shape = match self.shapes.get(&*lexed.skeleton) {
+            None => self.learn_shape(lexed, &lexed.skeleton, mode)?,
+            Some(first) => match first.map(|shape| (shape.key_of(lexed), shape))? {
+                (key, shape) if *key == *shape.statement.text => shape,
+                (key, _) => match self.shapes.get(&*key) {
+                    Some(shape) => shape?,
+                    None => self.learn_shape(lexed, &key, mode)?,
+                },
+            },
+        };
+        Some(Lifted { shape, text: lexed.text.into(), literals: lexed.literals[..].into() })
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
+    fn learn_shape(&self, lexed: &Lexed, missing: &str, mode: PlanCacheMode) -> Option<Arc<Shape>> {
+        if !self.is_worth_keeping(missing, mode) {
+            return None;
+        }
+        let parse = || Some(Shape::of(lexed, only(syntax::parse(lexed.text).ok()?)?));
+        let (shape, bytes) = measured(parse);
+        let shape = shape?.map(|mut shape| {
+            shape.statement.bytes = bytes;
+            Arc::new(shape)
+        });
+        uncounted(|| {
+            self.shapes.insert(missing.into(), shape.clone());
+            if let Some(own) = shape.as_ref().filter(|shape| *shape.statement.text != *missing) {
+                self.shapes.insert(own.statement.text.clone(), shape.clone());
+            }
+        });
+        shape
+    }
+
+    /// Whether to make what was not found under this key, which is so if it has been missed before.
+    pub fn is_worth_keeping(&self, key: impl Hash, mode: PlanCacheMode) -> bool {
+        let hash = self.hasher.hash_one(key);
+        let was_missed = self.missed.get(&hash).is_some();
+        uncounted(|| self.missed.insert(hash, ()));
+        was_missed || mode == PlanCacheMode::ForceGeneric
+    }
+
+    /// The trees of a query string as it was written.
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn parse(&self, sql: &str) -> Result<Vec<Parsed>> {
         if let Some(statements) = self.statements.get(sql) {
@@ -90,18 +189,30 @@ impl PlanCache {
         self.plans.get(key)
     }
 
-    pub fn insert(&self, key: &PlanKey, plan: &Arc<Plan>) {
+    pub fn insert(&self, key: &PlanKey, plan: Plan) -> Arc<Plan> {
+        let plan = Arc::new(plan);
         if key.text.len() <= MAX_TEXT_BYTES
             && key.bytes() <= MAX_KEY_BYTES
             && !plan.dependencies.is_single_use
         {
             uncounted(|| self.plans.insert(key.clone(), plan.clone()));
         }
+        plan
     }
+}
+
+fn only<T>(items: Vec<T>) -> Option<T> {
+    <[T; 1]>::try_from(items).ok().map(|[item]| item)
 }
 
 #[derive(Clone)]
 struct ByBytes;
+
+impl Weighter<Arc<str>, Option<Arc<Shape>>> for ByBytes {
+    fn weight(&self, key: &Arc<str>, shape: &Option<Arc<Shape>>) -> u64 {
+        (ENTRY_BYTES + key.len() + shape.as_ref().map_or(0, |shape| shape.statement.bytes)) as u64
+    }
+}
 
 impl Weighter<Arc<str>, Vec<Parsed>> for ByBytes {
     fn weight(&self, text: &Arc<str>, statements: &Vec<Parsed>) -> u64 {

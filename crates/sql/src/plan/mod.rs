@@ -1,10 +1,10 @@
 //! Planning: choosing how a query or a change is run.
 //!
 //! A keyed statement is compiled once, whatever the values of its parameters. Any other statement
-//! is optimized only when the values are known, since they decide which workers and segments it
-//! reads. Until then its plan is [`ExecutionPath::Unbound`], and gives only the types of its
-//! parameters and results. In PostgreSQL's terms, keyed plans are generic and all others are
-//! custom.
+//! with parameters first gets a plan that is [`ExecutionPath::Unbound`], and gives only the types
+//! of its parameters and results. It is then optimized in one of two ways, which are named as in
+//! PostgreSQL. A *custom* plan has the values written in. A *generic* plan, which only a query can
+//! have, serves all values.
 //!
 //! A plan is immutable and may be shared by many sessions. It is logical: the `query` crate chooses
 //! the join order and divides the work among the workers when the plan is run.
@@ -16,7 +16,10 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use understudy_budget::{measured, with_room_for_copies};
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+use understudy_dialect::{
+    Materialization, Parameters, Result, ResultColumn, SqlError, SqlState, SqlType,
+};
+use understudy_query::GenericPlan;
 use understudy_transaction::LockMode;
 
 pub use cache::{PlanCache, PlanKey};
@@ -25,7 +28,7 @@ use crate::bulk::{self, BulkWrite, ModifyingWith};
 use crate::catalog::Table;
 use crate::expression::Compiler;
 use crate::keyed::Keyed;
-use crate::query::Query;
+use crate::query::optimize;
 use crate::scope::{Dependencies, Environment, Scope};
 use crate::services::PLAN_COPIES;
 use crate::syntax::Command;
@@ -53,7 +56,7 @@ pub enum ExecutionPath {
     /// The statement names its rows by key, and is evaluated at the gateway.
     Keyed(Box<Keyed>),
     /// A query for the workers.
-    Query(Query),
+    Query(Arc<GenericPlan>),
     /// A query whose rows the workers write to a table.
     Bulk(Box<BulkWrite>),
     /// A statement with changes in `WITH`. Its parts are planned as it runs, since each may read
@@ -61,6 +64,8 @@ pub enum ExecutionPath {
     ModifyingWith(ModifyingWith),
     /// The statement cannot be optimized until the values of its parameters are known.
     Unbound,
+    /// Not a plan, but a note that statements of this shape must be planned as they are written.
+    Rejected,
 }
 
 impl Plan {
@@ -96,8 +101,9 @@ impl Plan {
             Command::Select { query, .. } => {
                 let planned = compiler.binder.query(query)?;
                 let query = is_bound(&compiler)?
-                    .then(|| Query::optimize(state, &planned.plan))
-                    .transpose()?;
+                    .then(|| optimize(state, &planned.plan))
+                    .transpose()?
+                    .map(|plan| GenericPlan::new(plan, Parameters::default()));
                 (Some(planned.columns.into()), query.map(ExecutionPath::Query))
             }
             Command::Change(change) => {
@@ -114,6 +120,59 @@ impl Plan {
             _ => return Err(SqlError::internal("only queries and changes have plans")),
         };
         Plan::new(&compiler, columns, path.unwrap_or(ExecutionPath::Unbound))
+    }
+
+    /// A plan for a query whose first parameters have these values, and whose others may have any.
+    pub fn generic(
+        scope: &Scope,
+        command: &Command,
+        declared: &[Option<SqlType>],
+        values: &[ScalarValue],
+    ) -> Result<Plan> {
+        let Command::Select { query, lock, .. } = command else {
+            return Err(SqlError::internal("only a query has a generic plan"));
+        };
+        scope.notes.lock().locks_rows = lock.is_some();
+        let mut compiler = Compiler::new(scope, declared);
+        compiler.binder = compiler.binder.with_values(values);
+        let bound = compiler.binder.query(query)?;
+        let (plan, parameters) = Parameters::extract(bound.plan)?;
+        let plan = optimize(scope.services.engine().state(), &plan)?;
+        if !Materialization::all_in(&plan).is_empty() {
+            return Err(SqlError::unsupported("a generic plan with a materialization"));
+        }
+        let path = ExecutionPath::Query(GenericPlan::new(plan, parameters));
+        Plan::new(&compiler, Some(bound.columns.into()), path)
+    }
+
+    /// This generic plan, unless the custom plan for these values is better.
+    pub fn if_as_good_as(self, custom: &Plan, values: &[ScalarValue]) -> Result<Plan> {
+        if let (ExecutionPath::Query(ours), ExecutionPath::Query(theirs)) =
+            (&self.path, &custom.path)
+            && ours.bind(values).is_some_and(|ours| ours.is_as_good_as(&theirs.as_custom()))
+            && self.columns == custom.columns
+        {
+            return Ok(self);
+        }
+        Err(SqlError::unsupported("a generic plan that is worse than the custom one"))
+    }
+
+    /// The plan of a shape, or if it has none that can be used again, a note of that. The note
+    /// holds for as long as the catalog entries that were read on the way do.
+    pub fn or_rejection(scope: &Scope, planned: Result<Plan>) -> Result<Plan> {
+        // These errors say nothing about the shape.
+        understudy_dialect::checkpoint()?;
+        match planned {
+            Ok(plan) if !plan.dependencies.is_single_use && plan.pause.is_zero() => Ok(plan),
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
+            other => {
+                tracing::debug!(reason = ?other.err(), "a shape has no generic plan");
+                let mut note =
+                    Plan::new(&Compiler::new(scope, &[]), None, ExecutionPath::Rejected)?;
+                note.dependencies.is_single_use = false;
+                Ok(note)
+            }
+        }
     }
 
     /// Calls `make`, and records the size of the plan. Its memory is charged to the sessions that
@@ -145,14 +204,17 @@ impl Plan {
         })
     }
 
+    /// Whether it can be run as it is, now and again later.
+    pub fn is_ready(&self) -> bool {
+        !self.dependencies.is_single_use && !matches!(self.path, ExecutionPath::Unbound)
+    }
+
     /// The table that it changes, or finds rows of by key.
     pub fn table(&self) -> Option<&Table> {
         match &self.path {
             ExecutionPath::Keyed(keyed) => Some(keyed.table()),
             ExecutionPath::Bulk(write) => Some(write.table()),
-            ExecutionPath::Query(_) | ExecutionPath::ModifyingWith(_) | ExecutionPath::Unbound => {
-                None
-            }
+            _ => None,
         }
     }
 }

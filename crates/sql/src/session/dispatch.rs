@@ -12,8 +12,8 @@ use crate::expression::{Arguments, Compiler, Inputs};
 use crate::plan::Plan;
 use crate::results::{Rows, text_columns};
 use crate::statements::{
-    CopyIn, CopyOut, Response, current_plan, define, drop_temporary_relations, execute, explain,
-    explain_columns, find_plan, lock_tables, maintain,
+    CopyIn, CopyOut, Response, current_plan, define, describe_shape, drop_temporary_relations,
+    execute, explain, explain_columns, find_plan, lock_tables, maintain, run_generic,
 };
 use crate::syntax::{Command, Discard, Parsed};
 
@@ -24,6 +24,28 @@ impl Session {
         parsed: &Parsed,
         declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
+        let written;
+        let parsed = match &parsed.lifted {
+            None => parsed,
+            Some(lifted) => {
+                let mut context = self.statement_context().await?;
+                if declared.is_empty()
+                    && let Some((plan, _)) =
+                        describe_shape(&mut context, lifted, (&[], &[])).await?
+                {
+                    return Ok(Prepared {
+                        statement: parsed.clone(),
+                        parameter_types: Arc::default(),
+                        columns: plan.columns.clone(),
+                        plan: None,
+                        charge: None,
+                        context: self.context(),
+                    });
+                }
+                written = context.as_written(&parsed.text)?;
+                &written
+            }
+        };
         let planned = match &*parsed.command {
             Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => Some(parsed),
             Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => {
@@ -73,12 +95,25 @@ impl Session {
         match &*parsed.command {
             Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => {
                 let mut context = self.statement_context().await?;
-                let plan = current_plan(&mut context, parsed, plan).await?;
-                context.client.activity.set_plan(&plan);
-                context.client.memory.use_plan(plan.bytes);
                 if let Command::Select { never_waits: true, .. } = *parsed.command {
                     context.transaction.set_lock_timeout(Some(Duration::ZERO));
                 }
+                // A prepared statement needs its shape only if its own plan is not ready to run.
+                let mode = context.client.variables.plan_cache_mode();
+                let of_prepared = plan
+                    .filter(|it| !it.is_ready())
+                    .and_then(|_| context.plans.lift(&parsed.text, mode));
+                let types = plan.map_or(&[][..], |plan| &plan.parameter_types);
+                if let Some(lifted) = parsed.lifted.as_ref().or(of_prepared.as_ref())
+                    && let Some(response) =
+                        run_generic(&mut context, lifted, (types, values)).await?
+                {
+                    return Ok(response);
+                }
+                let written = parsed.lifted.as_ref().map(|it| context.as_written(&it.text));
+                let written = written.transpose()?;
+                let parsed = written.as_ref().unwrap_or(parsed);
+                let plan = current_plan(&mut context, parsed, plan).await?;
                 execute(&mut context, parsed, &plan, values).await
             }
             // Boxed, so that the futures of the common statements stay small.

@@ -63,7 +63,8 @@ pub struct Prepared {
     statement: Parsed,
     parameter_types: Arc<[SqlType]>,
     columns: Option<Arc<[ResultColumn]>>,
-    /// The plan of the query or change, or of the one inside an `EXPLAIN` or `DECLARE`.
+    /// The plan of the query or change, or of the one inside an `EXPLAIN` or `DECLARE`. A statement
+    /// that was described by its shape has none.
     plan: Option<Arc<Plan>>,
     /// Charges its syntax tree and plan to the session, from when it is named until its last portal
     /// is closed.
@@ -178,10 +179,9 @@ impl Session {
     }
 
     /// Splits and parses a query string. Gives at least one statement, which may be the empty one.
-    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn parse(&mut self, sql: &str) -> Result<Vec<Parsed>> {
         self.start_clock();
-        let statements = self.plans.parse(sql)?;
+        let statements = self.plans.statements(sql, self.client.variables.plan_cache_mode())?;
         self.client.memory.use_trees(statements.iter().map(|statement| statement.bytes).sum());
         Ok(statements)
     }
@@ -248,12 +248,15 @@ impl Session {
     /// Makes the running statement's literals keep the values that they had when it was prepared,
     /// and returns the plan that it was prepared with.
     fn resume<'p>(&mut self, prepared: &'p Prepared) -> Option<&'p Arc<Plan>> {
-        let plan = prepared.plan.as_ref()?;
         let has_moved = prepared.context.time_zone != self.client.variables.time_zone;
-        if plan.has_session_literals && (has_moved || plan.dependencies.is_single_use) {
+        let keeps_values = match &prepared.plan {
+            Some(it) => it.has_session_literals && (has_moved || it.dependencies.is_single_use),
+            None => prepared.statement.lifted.is_some() && has_moved,
+        };
+        if keeps_values {
             self.client.prepared_in = Some(prepared.context);
         }
-        Some(plan)
+        prepared.plan.as_ref()
     }
 
     /// Checks that the statement may run now, and starts its timeout.

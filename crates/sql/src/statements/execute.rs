@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use understudy_dialect::Result;
+use understudy_query::BoundPlan;
 use understudy_transaction::LockMode;
 
 use super::bulk::{run_bulk_write, run_modifying_with};
@@ -24,22 +25,37 @@ use crate::context::StatementContext;
 use crate::error::{failed, no_parameter};
 use crate::expression::Arguments;
 use crate::plan::{ExecutionPath, Plan, lock_of};
-use crate::query::Query;
 use crate::results::{Batches, Tag, one_batch};
-use crate::syntax::{Change, Parsed};
+use crate::syntax::{Change, Command, Parsed};
 
 /// Runs a plan with these parameter values, and returns its rows or its command tag.
 pub async fn execute(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
-    plan: &Plan,
+    plan: &Arc<Plan>,
     values: &[ScalarValue],
 ) -> Result<Response> {
+    if let Some(response) = run_plan(context, &statement.command, plan, values).await? {
+        return Ok(response);
+    }
+    let bound = Box::pin(bind_values(context, statement, plan, values)).await?;
+    let response = Box::pin(run_plan(context, &statement.command, &bound, values)).await?;
+    Ok(response.expect("a custom plan suits its own values"))
+}
+
+/// Gives `None`, having changed nothing, if the statement needs another plan for these values.
+pub async fn run_plan(
+    context: &mut StatementContext<'_>,
+    command: &Command,
+    plan: &Arc<Plan>,
+    values: &[ScalarValue],
+) -> Result<Option<Response>> {
+    context.client.activity.set_plan(plan);
+    context.client.memory.use_plan(plan.bytes);
     if plan.parameter_types.len() > values.len() {
         return Err(no_parameter(plan.parameter_types.len()));
     }
     plan.dependencies.declare_private(context.transaction);
-    let command = &*statement.command;
     let verb = command.change().map(Change::verb);
     if let Some(table) = plan.table().filter(|_| verb.is_some()) {
         context.may_write(verb.unwrap_or_default(), Some(table))?;
@@ -63,9 +79,13 @@ pub async fn execute(
             }
             result.map(|result| (result.count, result.rows.map(one_batch)))
         }
-        ExecutionPath::Query(query) => {
-            Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?)))
-        }
+        ExecutionPath::Query(generic) => match generic.bind(values) {
+            Some(query) => {
+                context.client.activity.set_query(&query);
+                Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?)))
+            }
+            None => None,
+        },
         ExecutionPath::Bulk(write) => {
             Box::pin(lock_for_checks(context, table_change(write.table(), None))).await?;
             let written = Box::pin(run_bulk_write(context, write)).await?;
@@ -84,37 +104,34 @@ pub async fn execute(
             ))
             .await?,
         ),
-        ExecutionPath::Unbound => None,
+        ExecutionPath::Unbound | ExecutionPath::Rejected => None,
     };
-    let Some((count, batches)) = done else {
-        let bound = bind_values(context, statement, plan, values).await?;
-        context.client.activity.set_plan(&bound);
-        return Box::pin(execute(context, statement, &bound, values)).await;
-    };
+    let Some((count, batches)) = done else { return Ok(None) };
     // The zero is where PostgreSQL once gave the new row's oid.
     let tag =
         verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));
-    Ok(match batches.zip(plan.columns.clone()) {
+    Ok(Some(match batches.zip(plan.columns.clone()) {
         Some((batches, columns)) => Response::Rows(context.client.rows(
             columns,
             batches,
             tag.map_or(Tag::Counting("SELECT"), Tag::Fixed),
         )),
         None => Response::Done(tag.unwrap_or_default()),
-    })
+    }))
 }
 
 /// Starts a query. With `lock`, for `FOR UPDATE` or `FOR SHARE`, it first locks all the rows that
 /// the query can read.
 pub async fn run_query(
     context: &mut StatementContext<'_>,
-    query: &Query,
+    query: BoundPlan,
     lock: Option<LockMode>,
 ) -> Result<Batches> {
     if let Some(mode) = lock {
-        for (table, filter) in &query.reads {
+        for (table, filter) in query.reads() {
             context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
         }
     }
-    context.stream(query).await
+    let view = context.transaction.view(query.reads()).await.map_err(failed)?;
+    Ok(context.stream_at(query, view))
 }

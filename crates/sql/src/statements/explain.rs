@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use understudy_dialect::{Result, ResultColumn, SqlError};
+use understudy_query::BoundPlan;
 
 use super::execute::execute;
 use super::planning::bind_values;
@@ -11,7 +12,6 @@ use super::response::Response;
 use crate::context::StatementContext;
 use crate::error::{failed, no_parameter};
 use crate::plan::{ExecutionPath, Plan};
-use crate::query::Query;
 use crate::results::text_columns;
 use crate::scope::{CONCEALED_PLAN, Concealment};
 use crate::syntax::{Change, Parsed};
@@ -19,7 +19,7 @@ use crate::syntax::{Change, Parsed};
 pub async fn explain(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
-    plan: &Plan,
+    plan: &Arc<Plan>,
     values: &[ScalarValue],
     analyze: bool,
 ) -> Result<Response> {
@@ -31,7 +31,7 @@ pub async fn explain(
         ExecutionPath::Unbound if plan.parameter_types.len() > values.len() => {
             return Err(no_parameter(values.len() + 1));
         }
-        ExecutionPath::Unbound => {
+        ExecutionPath::Unbound | ExecutionPath::Rejected => {
             let bound = bind_values(context, statement, plan, values).await?;
             return Box::pin(explain(context, statement, &bound, values, analyze)).await;
         }
@@ -40,13 +40,13 @@ pub async fn explain(
             heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect()
         }
         ExecutionPath::Bulk(write) => {
-            let below = explain_query(context, &write.query, false)
+            let below = explain_query(context, write.query.plan.clone().into(), false)
                 .await?
                 .into_iter()
                 .map(|line| format!("  {line}"));
             heading("Bulk").into_iter().chain(below).collect()
         }
-        ExecutionPath::Query(query) => explain_query(context, query, analyze).await?,
+        ExecutionPath::Query(custom) => explain_query(context, custom.as_custom(), analyze).await?,
         ExecutionPath::ModifyingWith(_) => {
             return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
         }
@@ -62,12 +62,15 @@ pub async fn explain(
 
 async fn explain_query(
     context: &mut StatementContext<'_>,
-    query: &Query,
+    query: BoundPlan,
     analyze: bool,
 ) -> Result<Vec<String>> {
-    let view =
-        context.transaction.view(if analyze { &query.reads } else { &[] }).await.map_err(failed)?;
-    context.engine().explain(query.plan.clone(), view, analyze).await
+    let view = context
+        .transaction
+        .view(if analyze { query.reads() } else { &[] })
+        .await
+        .map_err(failed)?;
+    context.engine().explain(query, view, analyze).await
 }
 
 pub fn explain_columns() -> Arc<[ResultColumn]> {

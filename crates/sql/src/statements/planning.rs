@@ -7,6 +7,7 @@ use understudy_dialect::{Result, SqlType};
 
 use crate::context::StatementContext;
 use crate::plan::{Plan, PlanKey};
+use crate::scope::Scope;
 use crate::syntax::Parsed;
 
 /// A statement up to this long is tried on the keyed path on the session's own thread, because that
@@ -28,6 +29,7 @@ pub async fn find_plan(
     declared: Vec<Option<SqlType>>,
     values: Option<&[ScalarValue]>,
 ) -> Result<Arc<Plan>> {
+    assert!(statement.lifted.is_none(), "a shape's tree is not planned under another's text");
     let environment = context.client.environment();
     let key = PlanKey {
         text: statement.text.clone(),
@@ -35,33 +37,40 @@ pub async fn find_plan(
         declared,
         values: values.map(<[_]>::to_vec),
     };
-    if let Some(plan) = context.plans.get(&key).filter(|plan| is_plan_valid(context, plan)) {
+    if let Some(plan) = cached_plan(context, &key) {
         return Ok(plan);
     }
-    let (scope, command) = (context.scope(), statement.command.clone());
+    let command = statement.command.clone();
     let (may_be_keyed, is_short) =
         (values.is_none(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
-    let (plan, key) = match (may_be_keyed && is_short)
-        .then(|| Plan::measured(|| Plan::keyed(&scope, &command, &key.declared).ok_or(())).ok())
-        .flatten()
-    {
-        Some(plan) => (plan, key),
-        None => {
-            let planning = move || {
-                let keyed = || {
-                    (may_be_keyed && !is_short)
-                        .then(|| Plan::keyed(&scope, &command, &key.declared))
-                };
-                let general =
-                    || Plan::general(&scope, &command, &key.declared, key.values.as_deref());
-                Ok((Plan::measured(|| keyed().flatten().map_or_else(general, Ok))?, key))
-            };
-            context.services.on_planning_thread(planning).await?
-        }
+    let keyed = || Plan::keyed(&context.scope(), &command, &key.declared).ok_or(());
+    if let Some(Ok(plan)) = (may_be_keyed && is_short).then(|| Plan::measured(keyed)) {
+        return Ok(context.plans.insert(&key, plan));
+    }
+    let make = move |scope: &Scope, key: &PlanKey| {
+        let keyed =
+            (may_be_keyed && !is_short).then(|| Plan::keyed(scope, &command, &key.declared));
+        let general = || Plan::general(scope, &command, &key.declared, key.values.as_deref());
+        keyed.flatten().map_or_else(general, Ok)
     };
-    let plan = Arc::new(plan);
-    context.plans.insert(&key, &plan);
-    Ok(plan)
+    plan_for_key(context, key, make).await
+}
+
+/// The plan that is cached under this key, if it is valid.
+pub fn cached_plan(context: &StatementContext<'_>, key: &PlanKey) -> Option<Arc<Plan>> {
+    context.plans.get(key).filter(|plan| plan.dependencies.are_valid_in(context.transaction))
+}
+
+/// Calls `make` on a planning thread, and caches its plan.
+pub async fn plan_for_key(
+    context: &mut StatementContext<'_>,
+    key: PlanKey,
+    make: impl FnOnce(&Scope, &PlanKey) -> Result<Plan> + Send + 'static,
+) -> Result<Arc<Plan>> {
+    let scope = context.scope();
+    let planning = move || Ok((Plan::measured(|| make(&scope, &key))?, key));
+    let (plan, key) = context.services.on_planning_thread(planning).await?;
+    Ok(context.plans.insert(&key, plan))
 }
 
 /// Plans a statement again now that the values of its parameters are known.

@@ -12,10 +12,12 @@ mod commands;
 mod copy;
 mod ddl;
 mod definitions;
+mod lexer;
 mod links;
 mod privileges;
 mod queries;
 mod reader;
+mod shape;
 
 use std::sync::Arc;
 
@@ -28,11 +30,13 @@ pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
+pub use lexer::{Lexed, lex};
 pub use links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,
 };
 pub use privileges::Privileges;
 use reader::Reader;
+pub use shape::{Lifted, Shape};
 
 /// The parts of a possibly qualified name.
 pub type Name = Vec<String>;
@@ -47,6 +51,9 @@ pub struct Parsed {
     /// The identifiers of the whole query string that were too long. Only its first statement has
     /// them.
     pub(crate) truncated_names: Vec<String>,
+    /// Present if the text was not parsed, because its shape was known. `command` is then the
+    /// shape's, which tells what kind of statement this is but lacks its values.
+    pub(crate) lifted: Option<Lifted>,
 }
 
 impl Parsed {
@@ -56,7 +63,15 @@ impl Parsed {
             command: Arc::new(command),
             truncated_names: Vec::new(),
             bytes: 0,
+            lifted: None,
         }
+    }
+}
+
+impl From<Lifted> for Parsed {
+    fn from(lifted: Lifted) -> Parsed {
+        let (text, of_shape) = (lifted.text.clone(), lifted.shape.statement.clone());
+        Parsed { bytes: of_shape.bytes + text.len(), text, lifted: Some(lifted), ..of_shape }
     }
 }
 

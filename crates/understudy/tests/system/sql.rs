@@ -108,6 +108,12 @@ async fn on_two_healthy_clusters() {
     run_on_understudy(&[], &[], "").await;
 }
 
+/// Otherwise a statement would get a generic plan only if its shape had been seen before.
+#[tokio::test]
+async fn with_generic_plans() {
+    run_on_understudy(&[], &[], "?options=-c%20plan_cache_mode%3Dforce_generic_plan").await;
+}
+
 #[tokio::test]
 async fn with_a_worker_down_in_each_cluster() {
     run_on_understudy(&["--workers", "5", "--cluster-size", "3"], &["worker-1", "worker-4"], "")

@@ -79,7 +79,7 @@ pub async fn run_modifying_with(
             }
             ExecutionPath::Query(query) => {
                 context.next_statement().await?;
-                rows = Some(run_query(context, &query, lock_of(part)).await?);
+                rows = Some(run_query(context, query.as_custom(), lock_of(part)).await?);
             }
             _ => return Err(SqlError::internal("a part of WITH was left unbound")),
         }

@@ -19,6 +19,7 @@ use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
 use crate::plan::{ExecutionPath, Plan};
 use crate::statements::bulk::run_bulk_write;
+use crate::statements::execute::run_query;
 use crate::syntax::{
     Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build,
 };
@@ -265,7 +266,7 @@ pub(super) async fn first_text(
     let (_, ExecutionPath::Query(query)) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
-    let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
+    let batches: Vec<_> = run_query(context, query.as_custom(), None).await?.try_collect().await?;
     let found = batches.iter().find(|batch| batch.num_rows() > 0);
     Ok(found.map(|batch| batch.column(0).as_string_view().value(0).to_owned()))
 }
