@@ -134,15 +134,18 @@ impl Layout {
     /// of one slice and the fallback of another. A spread that is wider than the cluster goes on in
     /// the next one. The workers of a cluster are on different machines wherever that is possible,
     /// so the slices are too.
-    fn nth_from(&self, home: SliceId, nth: usize) -> SliceId {
+    fn nth_from(&self, home: SliceId, mut nth: usize) -> SliceId {
         let home = self.slice(home);
         let members = self.members(home.cluster);
         let rank = |worker| members.iter().position(|&it| it == worker).expect("it is a member");
         let primary = rank(home.primary);
         let gap = (rank(home.fallback) + members.len() - primary) % members.len();
 
-        let cluster =
-            crate::ClusterId((home.cluster.0 + nth as u32) % self.clusters().len() as u32);
+        let mut cluster = home.cluster;
+        while nth >= self.members(cluster).len() {
+            nth -= self.members(cluster).len();
+            cluster.0 = (cluster.0 + 1) % self.clusters().len() as u32;
+        }
         // This cluster may be smaller than the home's, and a slice's two workers must still differ.
         let size = self.members(cluster).len();
         let primary = (primary + nth) % size;
