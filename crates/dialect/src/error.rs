@@ -13,6 +13,8 @@ use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
 use understudy_budget::Stopped;
 
+use crate::unknown_name::UnknownName;
+
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
 /// A five-character error code.
@@ -153,13 +155,23 @@ pub struct SqlError {
     pub hint: Option<String>,
     /// Where in the statement's text, in characters counted from one.
     pub position: Option<u32>,
+    /// The name that is at fault, until [`SqlError::located_in`] has found its position.
+    #[serde(skip)]
+    pub unknown_name: Option<Box<UnknownName>>,
 }
 
 const CODE_MARK: &str = " (SQLSTATE ";
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> SqlError {
-        SqlError { state, message: message.into(), detail: None, hint: None, position: None }
+        SqlError {
+            state,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            position: None,
+            unknown_name: None,
+        }
     }
 
     /// `0A000`: "`feature` is not supported".

@@ -22,6 +22,7 @@ mod postgres_names;
 mod regexp;
 mod repeatability;
 mod types;
+mod unknown_name;
 mod values;
 mod wire;
 

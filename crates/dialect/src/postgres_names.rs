@@ -43,9 +43,13 @@ pub fn has_relation(name: &str) -> bool {
     entry(RELATIONS, name.trim_start_matches("pg_catalog.")).is_some()
 }
 
+/// A name comes once for each of its signatures.
+pub fn function_names<'a>() -> impl Iterator<Item = &'a str> {
+    FUNCTIONS.lines().filter_map(|line| line.split(' ').next())
+}
+
 pub fn has_function_named(name: &str) -> bool {
-    static NAMES: LazyLock<BTreeSet<&str>> =
-        LazyLock::new(|| FUNCTIONS.lines().filter_map(|line| line.split(' ').next()).collect());
+    static NAMES: LazyLock<BTreeSet<&str>> = LazyLock::new(|| function_names().collect());
     NAMES.contains(name)
 }
 

@@ -47,6 +47,11 @@ impl Excerpt {
         Excerpt { text: truncated(statement).into(), is_whole: statement.len() <= MAX_TEXT_BYTES }
     }
 
+    /// The statement, unless it was too long to keep.
+    pub fn whole(&self) -> Option<&str> {
+        self.is_whole.then_some(&self.text)
+    }
+
     /// The part that may be logged, and whether that is the whole statement.
     fn redacted(&self) -> (&str, bool) {
         let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use understudy_dialect::Relation;
 
-use crate::contents::Contents;
+use crate::contents::{Contents, Oid};
 use crate::inventory::{Inventory, TableName};
 use crate::table::{Source, SystemTable};
 use crate::tables;
@@ -39,6 +39,11 @@ impl SystemCatalog {
     /// Whether the name refers to a relation of any kind, including an index.
     pub fn has_relation(&self, name: &[String]) -> bool {
         self.inventory.find(name).is_some()
+    }
+
+    /// The answer to `SHOW CREATE`, if the oid is that of a table or a view.
+    pub fn create_statement(&self, oid: Oid) -> Option<String> {
+        self.inventory.create_statement(oid)
     }
 
     fn bind(&self, table: Arc<dyn SystemTable>) -> Relation {

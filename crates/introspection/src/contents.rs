@@ -85,6 +85,16 @@ pub struct Relation {
     pub privileges: Vec<&'static str>,
     /// An estimate of the number of rows, if there is one.
     pub rows: Option<f64>,
+    /// Absent unless it stores rows, and some of its own columns or a number of workers place them.
+    pub layout: Option<Layout>,
+}
+
+/// How a table's rows are distributed and ordered.
+pub struct Layout {
+    /// As `CREATE TABLE` takes them.
+    pub clauses: String,
+    /// Whether the table would have this layout if it were created without those clauses.
+    pub is_default: bool,
 }
 
 /// The kind of a relation, with what is particular to that kind.

@@ -284,6 +284,16 @@ fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option
     let table = &inventory.classes[inventory.constrained.get(&arguments.oid(0))?];
     let constraint = &table.constraints
         [table.constraint_oids.iter().position(|&oid| oid == arguments.oid(0))?];
+    constraint_text(inventory, table, constraint, arguments.is_true(1))
+}
+
+/// What follows a constraint's name in `CREATE TABLE`. A pretty one has fewer parentheses.
+pub(crate) fn constraint_text(
+    inventory: &Inventory,
+    table: &Class,
+    constraint: &crate::Constraint,
+    is_pretty: bool,
+) -> Option<String> {
     Some(match &constraint.rule {
         Rule::PrimaryKey => format!("PRIMARY KEY ({})", table.column_list(&constraint.columns)),
         Rule::Unique { nulls_are_distinct } => {
@@ -308,7 +318,7 @@ fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option
             }
             text + if reference.is_deferred { " DEFERRABLE INITIALLY DEFERRED" } else { "" }
         }
-        Rule::Check(condition) if arguments.is_true(1) => format!("CHECK ({condition})"),
+        Rule::Check(condition) if is_pretty => format!("CHECK ({condition})"),
         Rule::Check(condition) => format!("CHECK (({condition}))"),
     })
 }

@@ -127,6 +127,7 @@ impl Inventory {
             known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
         self.add(Relation {
             rows: None,
+            layout: None,
             oid,
             schema: schema.to_owned(),
             name: name.to_owned(),
@@ -294,6 +295,7 @@ fn index(table: &Relation, key: &Index, oid: Oid) -> Relation {
     let columns = key.columns.iter().map(|&number| table.column(number).unwrap_or(&computed));
     Relation {
         rows: None,
+        layout: None,
         oid,
         schema: table.schema.clone(),
         name: key.name.clone(),

@@ -12,6 +12,7 @@
 mod catalog;
 mod cell;
 mod contents;
+mod create_statement;
 mod function;
 mod functions;
 mod inventory;
@@ -22,8 +23,8 @@ mod tables;
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
-    Access, Column, Constraint, Contents, Index, Kind, ObjectAccess, Oid, Reference, Relation,
-    Role, RoleVariables, Rule, Schema, Sequence,
+    Access, Column, Constraint, Contents, Index, Kind, Layout, ObjectAccess, Oid, Reference,
+    Relation, Role, RoleVariables, Rule, Schema, Sequence,
 };
 pub use function::{Arguments, function};
 pub use functions::catalog_function;

@@ -258,10 +258,14 @@ impl BatchSender {
             .flat_map(|gathered| &gathered.batches)
             .map(|it| it.num_rows() as u64)
             .sum();
+        let [.., inserts] = &pending.actions;
+        let with_inserts =
+            |slice| (slice, inserts.row_indices.get(&slice).map_or(0, Vec::len) as u64);
         let enlist = GatewayRequest::Enlist {
             transaction,
             statement,
-            slices: slices.into_iter().collect(),
+            table: self.grant.table.id,
+            slices: slices.into_iter().map(with_inserts).collect(),
             rows,
         };
         let snapshot = self

@@ -15,7 +15,7 @@ use understudy_host::Service;
 use understudy_placement::{
     Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
-use understudy_rows::{Filter, Key, Row, TableShape};
+use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use understudy_storage::{BulkAction, Edit};
 
 /// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take
@@ -281,9 +281,16 @@ pub enum GatewayRequest {
     LastRead { incarnation: Incarnation, resources: BTreeSet<Resource>, except: TransactionId },
     /// Answered with an optional [`Waiter`] for each.
     Waits(Vec<TransactionId>),
-    /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with
-    /// nothing if the statement is over.
-    Enlist { transaction: TransactionId, statement: Statement, slices: Vec<SliceId>, rows: u64 },
+    /// A bulk writer is about to send rows to these slices, each of which comes with the number of
+    /// its rows that are inserts. Answered with the snapshot, or with nothing if the statement is
+    /// over.
+    Enlist {
+        transaction: TransactionId,
+        statement: Statement,
+        table: TableId,
+        slices: Vec<(SliceId, u64)>,
+        rows: u64,
+    },
     /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
 }

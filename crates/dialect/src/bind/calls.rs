@@ -71,6 +71,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn function(&mut self, function: &ast::Function) -> Result<Typed> {
+        let name = function.name.0.iter().filter_map(|part| part.as_ident());
+        self.any_call(function).map_err(|error| error.written_as(name))
+    }
+
+    fn any_call(&mut self, function: &ast::Function) -> Result<Typed> {
         let name = function_name(&function.name);
         if function.null_treatment.is_some() || function.parameters != FunctionArguments::None {
             return Err(SqlError::unsupported(format!("the call {function}")));

@@ -13,6 +13,12 @@ pub trait Catalog {
     /// The table or view with this possibly qualified name. `None` becomes `42P01`.
     fn relation(&self, name: &[String]) -> Result<Option<Relation>>;
 
+    /// The names among which [`relation`](Self::relation) looked for `name`, so that an error can
+    /// suggest one of them.
+    fn relations_beside(&self, _name: &[String]) -> Vec<String> {
+        Vec::new()
+    }
+
     /// A function in `FROM` that the dialect does not know, given its constant arguments (a string
     /// literal has the type `Unknown`).
     fn table_function(

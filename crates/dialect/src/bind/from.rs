@@ -104,7 +104,10 @@ impl Binder<'_> {
                 ..
             } => {
                 refuse(&[(!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table")])?;
-                let (plan, scope) = self.named_table(&crate::name_parts(name))?;
+                let (plan, scope) =
+                    self.named_table(&crate::name_parts(name)).map_err(|error| {
+                        error.written_as(name.0.iter().filter_map(|part| part.as_ident()))
+                    })?;
                 (
                     (
                         sample.iter().try_fold(plan, |plan, sample| self.sample(plan, sample))?,
@@ -160,7 +163,7 @@ impl Binder<'_> {
             name if super::calls::is_called_without_parentheses(&name) => {
                 SqlError::unsupported(format!("{name} in FROM"))
             }
-            name => SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")),
+            _ => SqlError::no_relation(name, &self.catalog.relations_beside(name)),
         };
         self.relation(
             self.catalog.relation(name)?.ok_or_else(missing)?,

@@ -27,12 +27,21 @@ pub fn no_function(name: &str, arguments: &[Typed]) -> SqlError {
             listed(arguments).join(", ")
         ));
     }
-    SqlState::UNDEFINED_FUNCTION
+    let error = SqlState::UNDEFINED_FUNCTION
         .error(format!("function {name}({}) does not exist", listed(arguments).join(", ")))
         .with_hint(
             "No function matches the given name and argument types. You might need to add \
                     explicit type casts.",
         )
+        .about(&Vec::from_iter(name.split('.').map(str::to_owned)));
+    if crate::postgres_names::has_function_named(name) {
+        return error;
+    }
+    // PostgreSQL's grammar reads these itself, so they are not in its catalog.
+    let known = ["coalesce", "nullif", "greatest", "least"]
+        .into_iter()
+        .chain(crate::postgres_names::function_names());
+    error.suggesting("function", name, known.map(|known| (None, known)))
 }
 
 pub fn no_operator(symbol: &str, operands: &[Typed]) -> SqlError {

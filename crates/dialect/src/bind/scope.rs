@@ -198,14 +198,21 @@ impl Binder<'_> {
                         is_call,
                         "a function written as a column of its argument",
                     )])?;
-                    return Err(SqlState::UNDEFINED_COLUMN
-                        .error(format!("column {table}.{name} does not exist")));
+                    let message = format!("column {table}.{name} does not exist");
+                    return Err(self.no_column(message, Some(table), &name).written_as(parts));
                 }
                 (None, _) => {}
             }
         }
         Err(match table {
-            Some(table) => missing_table(&table),
+            Some(table) => {
+                let columns = self.scopes.iter().rev().flat_map(|scope| &scope.columns);
+                let tables = columns.filter_map(|column| Some((None, column.table.as_deref()?)));
+                missing_table(&table)
+                    .suggesting("table", &table, tables)
+                    .about(&[name])
+                    .written_as(parts)
+            }
             None if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
                 SqlError::unsupported("a whole row as a value")
             }
@@ -216,7 +223,21 @@ impl Binder<'_> {
             {
                 SqlError::unsupported(format!("the system column {name}"))
             }
-            None => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
+            None => self
+                .no_column(format!("column \"{name}\" does not exist"), None, &name)
+                .written_as(parts),
         })
+    }
+
+    /// Of columns that are equally near, one of the table that was named is suggested first.
+    fn no_column(&self, message: String, table: Option<&str>, name: &str) -> SqlError {
+        let columns = self.scopes.iter().rev().flat_map(|scope| &scope.columns);
+        let mut known: Vec<_> =
+            columns.filter(|it| !it.hidden).map(|it| (it.table.as_deref(), &*it.name)).collect();
+        known.sort_by_key(|(its_table, _)| table.is_some() && *its_table != table);
+        SqlState::UNDEFINED_COLUMN
+            .error(message)
+            .suggesting("column", name, known)
+            .about(&[name.to_owned()])
     }
 }

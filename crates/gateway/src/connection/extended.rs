@@ -54,7 +54,8 @@ impl Connection<'_> {
         };
         let declared =
             parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
-        let prepared = self.session.prepare(&statement, &declared).await?;
+        let prepared = self.session.prepare(&statement, &declared).await;
+        let prepared = prepared.map_err(|error| error.located_in(&parse.query))?;
         let name = parse.name.unwrap_or_default();
         self.session.name_statement(&name, prepared)?;
         if self.excerpts.len() == MAX_EXCERPTS {

@@ -141,6 +141,8 @@ impl Connection<'_> {
         };
         match outcome {
             Err(Interruption::Statement(error)) => {
+                // Some statements, such as `CREATE TABLE .. AS`, are bound only when executed.
+                let error = error.located_in(self.current.whole().unwrap_or_default());
                 failures::record(self.user, &self.current, &error);
                 self.session.fail().await;
                 self.put_notices()?;

@@ -8,15 +8,18 @@ use understudy_sql::Response;
 
 use super::results::row_description;
 use super::{Connection, Expecting};
-use crate::Result;
 use crate::failures::Excerpt;
+use crate::{Interruption, Result};
 
 impl Connection<'_> {
     pub async fn simple_query(&mut self, text: &str) -> Result {
         self.current = Excerpt::of(text);
         self.portals.remove("");
         self.script = Some(self.session.parse(text)?.into());
-        self.continue_script().await
+        self.continue_script().await.map_err(|interruption| match interruption {
+            Interruption::Statement(error) => error.located_in(text).into(),
+            other => other,
+        })
     }
 
     /// Runs statements until there are no more, or one waits for the client's `COPY` data.

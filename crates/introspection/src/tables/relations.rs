@@ -79,7 +79,10 @@ fn classes() -> Arc<dyn SystemTable> {
         .null("relacl", Text.array())
         .column("reloptions", Text.array(), |class| match &class.kind {
             Kind::View { options, .. } if !options.is_empty() => Some(options.clone()),
-            _ => None,
+            // This is where `psql` shows it and `pg_dump` copies it. A table with the default
+            // layout has no option, so that its dump can still be restored in PostgreSQL.
+            _ => (class.layout.as_ref().filter(|layout| !layout.is_default))
+                .map(|layout| vec![format!("layout={}", layout.clauses)]),
         })
         .null("relpartbound", Text)
         .finish()

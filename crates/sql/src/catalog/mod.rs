@@ -26,7 +26,7 @@ use bytes::Bytes;
 use understudy_council::CatalogView;
 use understudy_dialect::{Result, SqlError, parse_name, quote_identifier};
 use understudy_host::codec;
-use understudy_rows::ColumnId;
+use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
@@ -116,6 +116,22 @@ pub fn sequences(catalog: &Catalog) -> Result<Vec<Relation>> {
         rowless.map(|(_, entry)| decode(&entry.value)).collect::<Result<Vec<Relation>>>()?;
     relations.retain(|relation| relation.sequence().is_some());
     Ok(relations)
+}
+
+/// The table or materialized view whose rows are stored under this id, if there is one.
+pub fn holder_of_rows(catalog: &Catalog, rows: TableId) -> Result<Option<Relation>> {
+    let holder = catalog.scan("relation/").find(|(_, entry)| entry.table == Some(rows));
+    holder.map(|(_, entry)| decode(&entry.value)).transpose()
+}
+
+/// The names of a schema's relations. No entry is decoded.
+pub fn names_in(catalog: &Catalog, schema: &str) -> Vec<String> {
+    let prefix = members_prefix(schema);
+    let unquoted = |name: &str| match name.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        Some(quoted) => quoted.replace("\"\"", "\""),
+        None => name.to_owned(),
+    };
+    catalog.scan(&prefix).map(|(key, _)| unquoted(&key[prefix.len()..])).collect()
 }
 
 /// A relation that another entry names, and that therefore exists.

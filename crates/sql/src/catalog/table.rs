@@ -109,6 +109,12 @@ impl Table {
         self.find(name).ok_or_else(|| {
             SqlState::UNDEFINED_COLUMN
                 .error(format!("column \"{name}\" of relation \"{}\" does not exist", self.name))
+                .suggesting(
+                    "column",
+                    name,
+                    self.columns.iter().filter(|it| !it.hidden).map(|it| (None, &*it.name)),
+                )
+                .about(&[name.to_owned()])
         })
     }
 

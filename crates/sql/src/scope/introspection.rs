@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlText, ast};
+use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlError, SqlText, ast};
 use understudy_introspection::{self as shown, Contents, Rule, SYSTEM_SCHEMAS, SystemCatalog};
 use understudy_rows::ColumnId;
 
@@ -16,7 +16,7 @@ use crate::catalog::{
     self, Body, Oid, Relation, SequenceDefinition, Subject, TableDefinition, ViewDefinition,
     ViewOptions,
 };
-use crate::syntax::{Generated, IndexKind};
+use crate::syntax::{Generated, IndexKind, Kind};
 
 /// The entries that the system tables show. Counters are left out, since `nextval` changes them.
 const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
@@ -80,6 +80,17 @@ impl Scope {
         Ok(notes.inventory.insert(inventory).clone())
     }
 
+    /// The answer to `SHOW CREATE`. Anybody may have it, as anybody may read `pg_catalog`.
+    pub fn create_statement(&self, kind: Kind, name: &[String]) -> Result<String> {
+        let relation = self.require(name)?;
+        // As with `ALTER TABLE`, the word `TABLE` also stands for a view.
+        if kind != Kind::Table || relation.sequence().is_some() {
+            relation.expect_kind(kind)?;
+        }
+        (self.inventory()?.create_statement(relation.oid.0))
+            .ok_or_else(|| SqlError::internal("a relation has no definition"))
+    }
+
     fn contents(&self) -> Result<Contents> {
         let user = self.identity.user.to_string();
         let relations = catalog::relations(&self.catalog)?;
@@ -127,6 +138,7 @@ impl Scope {
         } else {
             None
         };
+        let layout = if let Body::Table(table) = &body { layout_of(table) } else { None };
         let (kind, columns, constraints) = match body {
             Body::Sequence(it) => {
                 let owner = it.owner.and_then(|(oid, id)| {
@@ -182,6 +194,7 @@ impl Scope {
             access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
         shown::Relation {
             rows,
+            layout,
             oid: oid.0,
             schema,
             name,
@@ -234,6 +247,26 @@ type ByOid<'r> = foldhash::HashMap<Oid, &'r Relation>;
 
 fn table_in<'r>(all: &ByOid<'r>, oid: Oid) -> Option<&'r TableDefinition> {
     all.get(&oid)?.table()
+}
+
+/// A clause that would have to name the hidden key is left out, since that is the default.
+fn layout_of(table: &TableDefinition) -> Option<shown::Layout> {
+    let clause = |words: &str, ids: &[ColumnId]| {
+        let is_visible = !ids.is_empty() && numbers(table, ids).len() == ids.len();
+        is_visible.then(|| format!("{words} ({})", table.list(ids)))
+    };
+    let by = clause("BY", &table.distribution);
+    let over = table.spread.map(|it| match it.workers {
+        1 => "OVER 1 WORKER".to_owned(),
+        count => format!("OVER {count} WORKERS"),
+    });
+    let per = table.spread.and_then(|it| clause("PER", &table.distribution[..it.leading]));
+    let distributed = (by.is_some() || over.is_some()).then(|| "DISTRIBUTED".to_owned());
+    let clauses = [distributed, by, over, per, clause("ORDER BY", &table.order)];
+    let clauses = Vec::from_iter(clauses.into_iter().flatten()).join(" ");
+    let is_default =
+        table.spread.is_none() && table.distribution == table.key && table.order == table.key;
+    (!clauses.is_empty()).then_some(shown::Layout { clauses, is_default })
 }
 
 fn uses(view: &ViewDefinition) -> Vec<shown::Oid> {

@@ -251,10 +251,9 @@ impl Scope {
     }
 
     pub fn require(&self, name: &[String]) -> Result<Relation> {
-        self.find(name)?.ok_or_else(|| {
-            SqlState::UNDEFINED_TABLE
-                .error(format!("relation \"{}\" does not exist", name.join(".")))
-        })
+        let missing =
+            || SqlError::no_relation(name, &dialect::Catalog::relations_beside(self, name));
+        self.find(name)?.ok_or_else(missing)
     }
 
     /// A relation that another's entry names, and that therefore exists.
@@ -405,6 +404,14 @@ pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> diale
 }
 
 impl dialect::Catalog for Scope {
+    fn relations_beside(&self, name: &[String]) -> Vec<String> {
+        let schemas = match self.split(name) {
+            Ok((Some(schema), _)) => vec![schema],
+            _ => self.schemas_searched(true).collect(),
+        };
+        schemas.into_iter().flat_map(|schema| catalog::names_in(&self.catalog, schema)).collect()
+    }
+
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
         if let [schema, name] = name
             && schema.is_empty()

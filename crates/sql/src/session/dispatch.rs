@@ -17,6 +17,9 @@ use crate::statements::{
 };
 use crate::syntax::{Command, Discard, Parsed};
 
+/// The one column of `SHOW CREATE`.
+const CREATE_STATEMENT: &str = "create_statement";
+
 impl Session {
     /// Finds the types of a statement's parameters and results, which may require planning it.
     pub(super) async fn describe(
@@ -66,6 +69,7 @@ impl Session {
             }
             Command::Explain { .. } => Some(explain_columns()),
             Command::Show(name) => Some(self.show(name.as_deref())?.columns),
+            Command::ShowCreate(..) => Some(text_columns(&[CREATE_STATEMENT])),
             Command::Fetch { name, send: true, .. } => self.cursor_columns(name),
             Command::Execute { name, .. } => self.named_statement(name)?.columns,
             _ => None,
@@ -165,6 +169,14 @@ impl Session {
                 return explain(&mut context, statement, &plan, values, *analyze).await;
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Response::Rows),
+            Command::ShowCreate(kind, name) => {
+                let text = self.statement_context().await?.scope().create_statement(*kind, name)?;
+                let columns = text_columns(&[CREATE_STATEMENT]);
+                return self
+                    .client
+                    .text_rows(columns, vec![vec![text]], "SHOW")
+                    .map(Response::Rows);
+            }
             Command::Execute { name, arguments } => {
                 let prepared = self.named_statement(name)?;
                 let values = self.arguments(name, arguments, &prepared.parameter_types).await?;

@@ -240,7 +240,7 @@ impl Session {
                 && (self.restart_transaction() || self.can_repeat(&parsed.command)))
             {
                 self.note_answer();
-                return answer;
+                return self.warn_of_skew().and(answer);
             }
         }
     }
@@ -298,6 +298,7 @@ impl Session {
                 })
                 .await?;
         }
+        self.warn_of_skew()?;
         Ok(format!("COPY {count}"))
     }
 

@@ -206,6 +206,17 @@ impl Session {
         })
     }
 
+    /// Warns the client if the statement that has just ended loaded rows very unevenly.
+    pub(super) fn warn_of_skew(&mut self) -> Result<()> {
+        if let Some(open) = self.open.as_mut().filter(|it| it.transaction.has_written()) {
+            let layout = self.services.council().map().layout.clone();
+            for warning in crate::statements::skew_warnings(&mut open.transaction, &layout)? {
+                self.client.warn(warning);
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn note_answer(&mut self) {
         self.open.iter_mut().for_each(|open| open.has_answered = open.has_snapshot);
     }

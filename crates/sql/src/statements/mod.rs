@@ -18,6 +18,7 @@ mod integrity;
 mod maintenance;
 mod planning;
 mod response;
+mod skew;
 
 pub use before_commit::before_commit;
 pub use copy::{CopyIn, CopyOut};
@@ -29,3 +30,4 @@ pub use integrity::{TableChange, enforce_constraints};
 pub use maintenance::{lock_tables, maintain};
 pub use planning::{current_plan, find_plan};
 pub use response::Response;
+pub use skew::skew_warnings;

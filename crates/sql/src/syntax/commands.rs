@@ -63,6 +63,7 @@ impl Reader<'_> {
             "VACUUM" => |reader| reader.maintain("VACUUM"),
             "SET" => Self::set,
             "RESET" => |reader| Ok(Command::Reset(reader.unless_all(Self::variable)?)),
+            "SHOW" if self.sees("SHOW CREATE") => Self::show_create,
             "SHOW" => |reader| Ok(Command::Show(reader.unless_all(Self::variable)?)),
             "PREPARE" => Self::prepare,
             "EXECUTE" => Self::execute,

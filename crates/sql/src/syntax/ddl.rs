@@ -108,6 +108,12 @@ impl Reader<'_> {
         found.map(|(_, kind)| kind).ok_or_else(|| self.unsupported(statement))
     }
 
+    pub(super) fn show_create(&mut self) -> Result<super::Command> {
+        self.expect("CREATE")?;
+        let kind = self.kind(&[Kind::Schema, Kind::Sequence, Kind::Index], "SHOW CREATE")?;
+        Ok(super::Command::ShowCreate(kind, self.name()?))
+    }
+
     pub(super) fn refresh(&mut self) -> Result<Definition> {
         self.expect("MATERIALIZED VIEW")?;
         self.take("CONCURRENTLY");
@@ -225,8 +231,7 @@ impl Reader<'_> {
             } else if self.take("ORDER BY") {
                 table.order_by = self.order_by()?;
             } else if self.take("WITH") {
-                self.parenthesized(|reader| reader.list(Self::fill_factor))?;
-                table.has_fill_factor = true;
+                self.parenthesized(|reader| reader.list(|reader| reader.storage_parameter(table)))?;
             } else if self.take("ON COMMIT DROP") {
                 table.drops_on_commit = true;
             } else if self.take_any(&["ON COMMIT PRESERVE ROWS", "WITHOUT OIDS"]).is_none() {
@@ -265,13 +270,25 @@ impl Reader<'_> {
         self.refuse(&["DESC", "NULLS", "COLLATE", "USING"], "a table's ORDER BY").map(|()| name)
     }
 
-    /// `pgbench -i` cannot be told to leave this one storage parameter out.
-    fn fill_factor(&mut self) -> Result<String> {
-        if !self.take("FILLFACTOR") {
-            return Err(self.unsupported("storage parameter"));
-        }
+    /// `pgbench -i` cannot be told to leave `fillfactor` out. `layout` is the form in which
+    /// `pg_dump` writes `DISTRIBUTED` and `ORDER BY`.
+    fn storage_parameter(&mut self, table: &mut NewTable) -> Result<()> {
+        let name = self.take_any(&["FILLFACTOR", "LAYOUT"]);
+        let name = name.ok_or_else(|| self.unsupported("storage parameter"))?;
         self.expect_token(Token::Eq)?;
-        self.value()
+        let value = self.value()?;
+        if name == "FILLFACTOR" {
+            table.has_fill_factor = true;
+            return Ok(());
+        }
+        let mut read = || {
+            let mut clauses = Reader::new(&value)?;
+            table.distribution =
+                clauses.after("DISTRIBUTED", Reader::distribution)?.unwrap_or_default();
+            table.order_by = clauses.after("ORDER BY", Reader::order_by)?.unwrap_or_default();
+            clauses.expect_token(Token::EOF)
+        };
+        read().map_err(|error| SqlError { position: None, ..error })
     }
 
     fn column_spec(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnSpec> {

@@ -122,6 +122,7 @@ pub enum Command {
     /// `None` stands for `ALL`, here and below.
     Reset(Option<String>),
     Show(Option<String>),
+    ShowCreate(Kind, Name),
     Prepare {
         name: String,
         types: Vec<SqlType>,

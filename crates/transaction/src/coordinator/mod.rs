@@ -132,8 +132,8 @@ impl Coordinator {
             GatewayRequest::Waits(transactions) => {
                 codec::encode(&self.registry().waiters(&transactions))
             }
-            GatewayRequest::Enlist { transaction, statement, slices, rows } => {
-                codec::encode(&self.registry().enlist(transaction, statement, slices, rows))
+            GatewayRequest::Enlist { transaction, statement, table, slices, rows } => {
+                codec::encode(&self.registry().enlist(transaction, statement, table, slices, rows))
             }
             GatewayRequest::Blocked { transaction, writer, blockers } => {
                 codec::encode(&self.advise(transaction, Some(writer), blockers).await)

@@ -12,6 +12,7 @@ use understudy_council::GatewayProcess;
 use understudy_placement::{
     GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
+use understudy_rows::TableId;
 
 use crate::protocol::{Blocker, LockOrder, Waiter};
 
@@ -43,6 +44,8 @@ pub struct ActiveTransaction {
     /// By bulk writer, or `None` for the coordinator's own requests.
     pub waits: BTreeMap<Option<u64>, Wait>,
     pub bulk: Option<BulkStatement>,
+    /// See [`take_bulk_inserts`](crate::Transaction::take_bulk_inserts).
+    pub bulk_inserts: BTreeMap<TableId, BTreeMap<SliceId, u64>>,
 }
 
 pub struct Wait {
@@ -103,6 +106,7 @@ impl Registry {
             heavy: false,
             waits: BTreeMap::new(),
             bulk: None,
+            bulk_inserts: BTreeMap::new(),
         };
         self.open.insert(sequence, active);
         TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence }
@@ -198,12 +202,14 @@ impl Registry {
         &mut self,
         transaction: TransactionId,
         statement: Statement,
-        slices: Vec<SliceId>,
+        table: TableId,
+        slices: Vec<(SliceId, u64)>,
         rows: u64,
     ) -> Option<Timestamp> {
         self.update(transaction, |active| {
             let bulk = active.bulk.as_mut().filter(|bulk| bulk.first <= statement)?;
-            for slice in slices {
+            for (slice, inserts) in slices {
+                *active.bulk_inserts.entry(table).or_default().entry(slice).or_default() += inserts;
                 let last = bulk.enlisted.entry(slice).or_default();
                 *last = statement.max(*last);
             }

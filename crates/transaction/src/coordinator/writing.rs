@@ -54,6 +54,14 @@ impl Transaction {
         Ok(self.open_grant(table.clone(), false))
     }
 
+    /// About how many rows bulk writers have inserted in each slice of each table, since this was
+    /// last called. Rows that had to be sent again count again.
+    pub fn take_bulk_inserts(&mut self) -> BTreeMap<TableId, BTreeMap<SliceId, u64>> {
+        let take =
+            |id| self.coordinator.registry().update(id, |it| std::mem::take(&mut it.bulk_inserts));
+        self.id.filter(|_| self.backdating.wrote_in_bulk).and_then(take).unwrap_or_default()
+    }
+
     fn note_write(&mut self, table: TableId) {
         self.wrote_shared |= !self.private.contains(&table);
         self.written.insert(table);

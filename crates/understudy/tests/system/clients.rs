@@ -23,7 +23,7 @@ fn python(name: &str) {
     });
 }
 
-fn psql(url: &str, commands: &[&str]) -> Command {
+pub fn psql(url: &str, commands: &[&str]) -> Command {
     let mut psql = Command::new("psql");
     psql.args([
         url,
