@@ -60,6 +60,9 @@ pub enum StorageError {
         /// The disk's error.
         source: io::Error,
     },
+    /// A read that was kept from the disk needs it. It can be made again with leave to.
+    #[error("a piece of a segment is not in the cache")]
+    NotCached,
     /// The bytes given to [`SliceRows::restore`](crate::SliceRows::restore) are not a valid state.
     #[error("a snapshot of a slice cannot be decoded: {0}")]
     Undecodable(#[from] postcard::Error),

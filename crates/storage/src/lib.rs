@@ -87,7 +87,7 @@ mod zone_map;
 pub use change::{Change, Rewritten, Written};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
-pub use read::{PartIdentity, PartView, Scan, TableView, passing};
+pub use read::{Allowance, Few, PartIdentity, PartView, Scan, TableView, passing};
 pub use segment::fuzzing;
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};

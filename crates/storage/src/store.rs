@@ -45,6 +45,12 @@ impl ReadMode for CacheOnly {
     }
 }
 
+impl From<NotCached> for StorageError {
+    fn from(NotCached: NotCached) -> StorageError {
+        StorageError::NotCached
+    }
+}
+
 /// Reads the disk on a cache miss.
 pub(crate) struct CacheOrDisk;
 
@@ -216,12 +222,12 @@ impl Store {
 
     /// Caches something that is computed from a file. It is keyed by an offset that no real piece
     /// has, counted back from the greatest by `number`.
-    pub(crate) fn derive<T: Decoded>(
+    pub(crate) fn derive<R: ReadMode, T: Decoded>(
         &self,
         file: FileId,
         number: usize,
         compute: impl FnOnce() -> Result<T>,
-    ) -> Result<Arc<T>> {
+    ) -> std::result::Result<Arc<T>, R::Failure> {
         let key = (file, u64::MAX - number as u64);
         if let Some(cached) = self.cache.get(&key) {
             return Ok(cached
@@ -229,7 +235,7 @@ impl Store {
                 .downcast()
                 .expect("a number always stands for the same type"));
         }
-        let derived = Arc::new(compute()?);
+        let derived = Arc::new(R::miss(compute)?);
         self.cache.insert(key, Cached { bytes: derived.memory_bytes(), decoded: derived.clone() });
         Ok(derived)
     }

@@ -7,10 +7,12 @@
 
 mod channel;
 mod cursor;
+mod read;
 mod routing;
 mod scatter;
 
 pub(crate) use channel::{Channels, Producers, spool_stream, url_of};
 pub(crate) use cursor::{Caller, RemoteTask};
+pub(crate) use read::Read;
 pub(crate) use routing::{Assignment, RetryState};
 pub(crate) use scatter::{Job, Scatter, TaskRequest};

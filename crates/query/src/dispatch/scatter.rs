@@ -82,10 +82,75 @@ pub(crate) struct TaskRequest {
     pub aggregator_plan: Option<Bytes>,
 }
 
-/// One job's tasks, while their first pages are awaited.
-pub(crate) struct Scatter {
+impl From<Assignment> for TaskRequest {
+    fn from(assignment: Assignment) -> TaskRequest {
+        TaskRequest { assignment, aggregator_plan: None }
+    }
+}
+
+/// Something that is asked of several workers at once, each for some slices.
+pub(crate) trait Work: Send + Sync + 'static {
+    /// Dropping one must undo all that it took to get it.
+    type Answer: Send + 'static;
+
+    /// How many workers are asked in all.
+    fn tasks(&self) -> usize;
+
+    /// Whether it may be asked again of another copy.
+    fn is_repeatable(&self) -> bool;
+
+    fn send(
+        &self,
+        caller: &Caller,
+        request: TaskRequest,
+    ) -> impl Future<Output = Result<Self::Answer, Failure>> + Send;
+}
+
+impl Work for Job {
+    /// The task's rows, once the first page of them has arrived.
+    type Answer = Batches;
+
+    fn tasks(&self) -> usize {
+        self.tasks
+    }
+
+    fn is_repeatable(&self) -> bool {
+        self.repeatable
+    }
+
+    async fn send(&self, caller: &Caller, request: TaskRequest) -> Result<Batches, Failure> {
+        let Job { fragment, ref view, leader, page_bytes, pool, ref broadcasts, .. } = *self;
+        let TaskRequest { assignment: (worker, slices), aggregator_plan } = request;
+        let (slices, plan) =
+            aggregator_plan.map_or_else(|| (slices, self.plan.clone()), |plan| (Vec::new(), plan));
+        let leads = slices.iter().any(|&(slice, _)| slice == leader);
+        let task = Task { fragment, view: view.clone(), slices, leads, pool };
+        let run = |handle| {
+            let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
+            Request::Run { handle, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
+        };
+        // Each worker's message is a copy of the plan.
+        understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
+        let node = &caller.node;
+        let batches = loop {
+            match caller.open(worker, &run).await {
+                Err(Failure::BroadcastMissing) => {
+                    node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
+                }
+                outcome => break outcome?.into_batches(),
+            }
+        };
+        match self.holds_rows {
+            true => Ok(Spool::new(node.state().runtime_env()).fill(batches).await?),
+            false => Ok(batches),
+        }
+    }
+}
+
+/// The requests for one piece of work, while their answers are awaited.
+pub(crate) struct Scatter<W> {
     caller: Caller,
-    job: Job,
+    job: W,
     /// An intermediate aggregator is told the copies of its slices. A gateway follows the map.
     given: Option<BTreeMap<SliceId, Roles>>,
     requests: usize,
@@ -95,18 +160,17 @@ pub(crate) struct Scatter {
     usual: OnceLock<Duration>,
 }
 
-type Opening<'f> = BoxFuture<'f, Result<Vec<Batches>, Failure>>;
+type Opening<'f, W> = BoxFuture<'f, Result<Vec<<W as Work>::Answer>, Failure>>;
 
-impl Scatter {
-    /// Streams that between them cover each of the requests' slices once, each as its first page
-    /// arrives.
+impl<W: Work> Scatter<W> {
+    /// Answers that between them cover each of the requests' slices once, each as it arrives.
     pub fn start(
         caller: Caller,
-        job: Job,
+        job: W,
         given: Option<BTreeMap<SliceId, Roles>>,
-        requests: Vec<TaskRequest>,
+        requests: Vec<impl Into<TaskRequest>>,
         retry_state: &RetryState,
-    ) -> BoxStream<'static, Result<Batches>> {
+    ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
         let (answered, started, usual) = (AtomicUsize::new(0), Instant::now(), OnceLock::new());
         let scatter = Arc::new(Scatter {
@@ -120,8 +184,9 @@ impl Scatter {
         });
         let run_with_failover =
             |request| scatter.clone().run_with_failover(request, retry_state.clone());
-        let answers: FuturesUnordered<_> = requests.into_iter().map(run_with_failover).collect();
-        let streams = |streams: Vec<Batches>| futures::stream::iter(streams).map(Ok);
+        let answers: FuturesUnordered<_> =
+            requests.into_iter().map(Into::into).map(run_with_failover).collect();
+        let streams = |streams: Vec<W::Answer>| futures::stream::iter(streams).map(Ok);
         answers
             .inspect(move |_| scatter.note_answer())
             .map_ok(streams)
@@ -136,12 +201,12 @@ impl Scatter {
         self: Arc<Self>,
         request: TaskRequest,
         mut retry_state: RetryState,
-    ) -> Opening<'static> {
+    ) -> Opening<'static, W> {
         async move {
             let (node, worker) = (&self.caller.node, request.assignment.0);
             let slices: Vec<_> = request.assignment.1.iter().map(|&(slice, _)| slice).collect();
             let mut original = self.open(vec![request]);
-            if !self.job.repeatable {
+            if !self.job.is_repeatable() {
                 return original.await;
             }
             let hedge = self.hedge_when_due(worker, &slices, &retry_state);
@@ -171,51 +236,13 @@ impl Scatter {
         let roles =
             |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
         let assignments = retry_state.choose_copies(&self.caller.node, slices.iter().map(roles));
-        assignments
-            .into_iter()
-            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
-            .collect()
+        assignments.into_iter().map(TaskRequest::from).collect()
     }
 
-    /// Sends the requests, and waits for a first page from each.
-    fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_> {
-        let Job { fragment, ref view, leader, page_bytes, pool, .. } = self.job;
-        let open = |TaskRequest { assignment: (worker, slices), aggregator_plan }| {
-            let (slices, plan) = aggregator_plan
-                .map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
-            let leads = slices.iter().any(|&(slice, _)| slice == leader);
-            let task = Task { fragment, view: view.clone(), slices, leads, pool };
-            async move {
-                let (node, broadcasts) = (&self.caller.node, &self.job.broadcasts);
-                let run = |handle| {
-                    let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
-                    Request::Run {
-                        handle,
-                        task: task.clone(),
-                        plan: plan.clone(),
-                        broadcasts,
-                        page_bytes,
-                    }
-                };
-                // Each worker's message is a copy of the plan.
-                understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
-                let batches = loop {
-                    match self.caller.open(worker, &run).await {
-                        Err(Failure::BroadcastMissing) => {
-                            node.broadcast_cache
-                                .send_missing(&node.peers, worker, broadcasts)
-                                .await?
-                        }
-                        outcome => break outcome?.into_batches(),
-                    }
-                };
-                match self.job.holds_rows {
-                    true => Ok(Spool::new(node.state().runtime_env()).fill(batches).await?),
-                    false => Ok(batches),
-                }
-            }
-        };
-        try_join_all(requests.into_iter().map(open)).boxed()
+    /// Sends the requests, and waits for an answer to each.
+    fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_, W> {
+        let send = |request| self.job.send(&self.caller, request);
+        try_join_all(requests.into_iter().map(send)).boxed()
     }
 
     /// Ends when `worker` is late and the slices have other copies, with requests to those. A
@@ -229,7 +256,7 @@ impl Scatter {
     ) -> Vec<TaskRequest> {
         let node = &self.caller.node;
         let mut max_wait =
-            (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks as u32).min(MAX_HEDGE_DELAY);
+            (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks() as u32).min(MAX_HEDGE_DELAY);
         loop {
             sleep(max_wait).await;
             if self.is_straggling() || !node.peers.answers_within(worker, max_wait).await {

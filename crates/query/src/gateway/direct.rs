@@ -16,12 +16,16 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
+use super::pushback::Pushback;
 use super::{Attempt, redo};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
-use crate::operators::{GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, pack};
+use crate::operators::{
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, pack,
+};
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
 
@@ -39,10 +43,35 @@ pub(super) fn gather(
     context: &Arc<TaskContext>,
 ) -> Result<Batches> {
     let fragment = &attempt.as_expected(&gather.fragment);
-    let (plan, assignments) = (fragment.plan.clone(), attempt.route(fragment, false));
+    let assignments = attempt.route(fragment, false);
+    let is_ordered = gather.order.is_some();
+    let Some(pushback) = Pushback::of(attempt, fragment, assignments.len()) else {
+        let streams = start_tasks(attempt, fragment, is_ordered, assignments)?;
+        return Ok(combine(streams, gather, context));
+    };
+    let (attempt, fragment, own_context) = (attempt.clone(), fragment.clone(), context.clone());
+    let starting = async move {
+        let (own, declined) = pushback.run(&attempt, &fragment, assignments, own_context).await?;
+        let own = stream::iter(own.map(Ok));
+        Result::<_>::Ok(match declined.is_empty() {
+            true => own.boxed(),
+            false => start_tasks(&attempt, &fragment, is_ordered, declined)?.chain(own).boxed(),
+        })
+    };
+    Ok(combine(starting.try_flatten_stream().boxed(), gather, context))
+}
+
+/// Sends the plan to these workers. Gives each task's rows, as its first page arrives.
+fn start_tasks(
+    attempt: &Attempt,
+    fragment: &Fragment,
+    is_ordered: bool,
+    assignments: Vec<Assignment>,
+) -> Result<BoxStream<'static, Result<Batches>>> {
+    let plan = &fragment.plan;
     let job = Job {
         fragment: fragment.id,
-        plan: pack(&plan)?,
+        plan: pack(plan)?,
         view: attempt.view.clone(),
         leader: assignments[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
@@ -50,12 +79,13 @@ pub(super) fn gather(
         tasks: assignments.len(),
         repeatable: Sink::of(&fragment.plan).is_none(),
         holds_rows: attempt.retry_state.holds_rows(),
-        broadcasts: GatewayBroadcast::cached_in(&plan),
+        broadcasts: GatewayBroadcast::cached_in(plan),
     };
     if let Some(restarts) = Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()) {
-        return Ok(redo::gather(attempt, fragment, job, restarts, assignments));
+        let counts = redo::gather(attempt, fragment, job, restarts, assignments);
+        return Ok(stream::iter([Ok(counts)]).boxed());
     }
-    let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
+    let sorts_everything = is_ordered && fragment.plan.fetch().is_none();
     let requests = if assignments.len() > attempt.context.tuning.max_direct_tasks
         && job.repeatable
         && !sorts_everything
@@ -68,18 +98,25 @@ pub(super) fn gather(
             .map(|group| through_aggregator(attempt, &fragment.plan, &job, group))
             .collect::<Result<_>>()?
     } else {
-        assignments
-            .into_iter()
-            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
-            .collect()
+        Vec::from_iter(assignments.into_iter().map(TaskRequest::from))
     };
-    let streams = Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state);
+    Ok(Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state))
+}
 
+/// One stream of all the tasks' rows, in the gather's order if it has one.
+fn combine(
+    streams: BoxStream<'static, Result<Batches>>,
+    gather: &Gather,
+    context: &Arc<TaskContext>,
+) -> Batches {
     let Some(order) = gather.order.clone() else {
-        return Ok(streams.try_flatten_unordered(None).boxed());
+        return streams.try_flatten_unordered(None).boxed();
     };
-    let (schema, context) = (fragment.plan.schema(), context.clone());
-    let merging = streams.try_collect::<Vec<_>>().and_then(async move |streams| {
+    let (schema, context) = (gather.fragment.plan.schema(), context.clone());
+    let merging = streams.try_collect::<Vec<_>>().and_then(async move |mut streams| {
+        if streams.len() == 1 {
+            return Ok(streams.remove(0));
+        }
         let typed = |batches| Box::pin(RecordBatchStreamAdapter::new(schema.clone(), batches)) as _;
         StreamingMergeBuilder::new()
             .with_streams(streams.into_iter().map(typed).collect())
@@ -89,8 +126,9 @@ pub(super) fn gather(
             .with_batch_size(context.session_config().batch_size())
             .with_reservation(MemoryConsumer::new(Gather::NAME).register(context.memory_pool()))
             .build()
+            .map(StreamExt::boxed)
     });
-    Ok(merging.try_flatten_stream().boxed())
+    merging.try_flatten_stream().boxed()
 }
 
 /// The request that has one of the group's workers run the job on all of them. Workers take turns

@@ -12,7 +12,7 @@ use understudy_placement::{Roles, SliceId};
 
 use super::{Operation, Plan, RunningTask, relabel};
 use crate::batches::Batches;
-use crate::dispatch::{Job, RetryState, Scatter, TaskRequest};
+use crate::dispatch::{Job, RetryState, Scatter};
 use crate::node::provided;
 
 /// Runs a job on a group of workers, and gives their rows for the aggregator to merge.
@@ -34,16 +34,12 @@ impl Operation for IntermediateGather {
         let (running, retry_state) = (provided::<RunningTask>(&context)?, RetryState::default());
         let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
         let assignments = retry_state.choose_copies(&running.caller.node, copies);
-        let requests = assignments
-            .into_iter()
-            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
-            .collect();
         let job = Job { broadcasts: running.broadcasts.clone(), ..self.job.clone() };
         let streams = Scatter::start(
             running.caller.clone(),
             job,
             Some(self.copies.clone()),
-            requests,
+            assignments,
             &retry_state,
         );
         Ok(streams.try_flatten_unordered(None).map(move |batch| relabel(batch?, &schema)).boxed())

@@ -184,6 +184,25 @@ pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
     checked::with_checkpoints(&window_memory::within_memory(&plan)?)
 }
 
+/// A fragment's plan made ready to run over `rows`, which stand for what each of its scans gives,
+/// from the top down.
+pub(crate) fn over_rows(plan: &Plan, rows: Vec<RecordBatch>) -> Result<Plan> {
+    fn replace(plan: &Plan, rows: &mut std::vec::IntoIter<RecordBatch>) -> Result<Plan> {
+        if Scan::of(plan).is_some() {
+            let batch =
+                Some(rows.next().expect("each scan has rows")).filter(|it| it.num_rows() > 0);
+            let batches = Box::pin(futures::stream::iter(batch.map(Ok)));
+            return Ok(Given::once(batches).in_place_of(plan, Vec::new()));
+        }
+        if PerPart::of(plan).is_some() {
+            return replace(PerPart::partial_beneath(plan), rows);
+        }
+        let inputs = plan.children().into_iter().map(|input| replace(input, rows));
+        with_like_inputs(plan, inputs.collect::<Result<_>>()?)
+    }
+    for_running(&replace(plan, &mut rows.into_iter())?)
+}
+
 /// The same columns under the names that `schema` gives them.
 pub(crate) fn relabel(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let (_, columns, rows) = batch.into_parts();

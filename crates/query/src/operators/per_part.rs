@@ -41,6 +41,13 @@ pub(crate) struct PerPart {
     pub fingerprint: u128,
 }
 
+impl PerPart {
+    /// The partial aggregate whose results the node `plan` caches.
+    pub(super) fn partial_beneath(plan: &Plan) -> &Plan {
+        plan.children()[0].children()[0]
+    }
+}
+
 type EntryKey = (u128, SliceId, PartIdentity);
 type Entry = Arc<[RecordBatch]>;
 

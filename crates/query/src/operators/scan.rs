@@ -14,9 +14,11 @@ use datafusion::execution::TaskContext;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
-use understudy_placement::SliceId;
+use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnId, ColumnType, Filter, TableShape, Test, Value, array_of};
 use understudy_storage::{PartView, TableView};
+use understudy_transaction::ReadView;
+use understudy_worker::Worker;
 
 use super::{Operation, Plan, RunningTask, relabel};
 use crate::batches::Batches;
@@ -44,30 +46,31 @@ pub(super) type Parts = Vec<(SliceId, Vec<PartView>)>;
 /// When a context provides this, its scan reads only these parts.
 pub(super) struct ChosenParts(pub Parts);
 
-/// The task's slices of a table, right for the rows that pass `filter`.
-pub(super) async fn open_views(
-    running: &Arc<RunningTask>,
-    table: &Arc<TableShape>,
-    filter: &Filter,
-) -> Result<Vec<(SliceId, TableView)>, Failure> {
-    let (table, filter, owned) = (table.clone(), filter.clone(), running.clone());
-    let opening = async move {
-        let RunningTask { worker, task, .. } = &*owned;
-        let views = task.slices.iter().map(|&(slice, epoch)| {
-            worker
-                .open_view(slice, epoch, task.view.clone(), table.clone(), &filter)
-                .map_ok(move |view| (slice, view))
-        });
-        try_join_all(views).await.map_err(|error| Failure::reading(worker.id(), error))
-    };
-    running.caller.node.pools.run_at_high_priority(opening).await
-}
-
 impl Scan {
+    /// A view of each slice, which is right for the rows that pass the filter. It takes the slices'
+    /// locks, so it must not run at low priority.
+    pub async fn open_views(
+        &self,
+        worker: &Worker,
+        view: &ReadView,
+        slices: &[(SliceId, Epoch)],
+    ) -> Result<Vec<TableView>, Failure> {
+        let open = |&(slice, epoch): &(SliceId, Epoch)| {
+            worker.open_view(slice, epoch, view.clone(), self.table.clone(), &self.filter)
+        };
+        let views = try_join_all(slices.iter().map(open)).await;
+        views.map_err(|error| Failure::reading(worker.id(), error))
+    }
+
     /// The parts of the task's slices that may hold rows for this scan.
     pub(super) async fn parts(&self, running: &Arc<RunningTask>) -> Result<Parts, Failure> {
-        let views = open_views(running, &self.table, &self.filter).await?;
-        Ok(views.into_iter().map(|(slice, view)| (slice, view.parts(&self.filter))).collect())
+        let (scan, owned) = (self.clone(), running.clone());
+        let opening = async move {
+            scan.open_views(&owned.worker, &owned.task.view, &owned.task.slices).await
+        };
+        let views = running.caller.node.pools.run_at_high_priority(opening).await?;
+        let parts = |(&(slice, _), view): (&_, TableView)| (slice, view.parts(&self.filter));
+        Ok(running.task.slices.iter().zip(views).map(parts).collect())
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Tuning {
     pub read_twice: f64,
     /// A percentile or a mode of more distinct values than this, in one group, takes two passes.
     pub max_percentile_values: f64,
+    /// A worker whose scans find up to this many rows sends them to the gateway, and runs no plan.
+    pub pushback_rows: usize,
     /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
     /// A query of small tables that would ask more workers than this is answered from the gateway's
@@ -61,6 +63,7 @@ impl Default for Tuning {
             passing: 0.5,
             read_twice: 0.8,
             max_percentile_values: 100e3,
+            pushback_rows: 2048,
             max_direct_tasks: 128,
             max_workers_for_small_tables: 32,
             min_cached_broadcast_bytes: 2048,
@@ -83,9 +86,15 @@ impl Tuning {
         true
     }
 
-    /// Gives even the smallest scan a runtime filter.
+    /// Gives even the smallest scan a runtime filter, and has workers run every fragment.
     pub fn runtime_filters() -> Tuning {
-        Tuning { large_scan_rows: 0.0, read_twice: f64::MAX, passing: 1.0, ..Tuning::default() }
+        Tuning {
+            large_scan_rows: 0.0,
+            read_twice: f64::MAX,
+            passing: 1.0,
+            pushback_rows: 0,
+            ..Tuning::default()
+        }
     }
 
     /// Has workers exchange the rows of every join and grouping that must move any.

@@ -124,10 +124,13 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("SELECT sku AS k FROM product", "SELECT store AS k FROM store", "a.k < b.k - 10"),
 ];
 
-fn tunings() -> [Tuning; 9] {
+fn tunings() -> [Tuning; 11] {
     let few_gateway_broadcasts = Tuning { gateway_broadcast_bytes: 1000.0, ..exchanging() };
     [
-        Tuning::default(),
+        // Every worker sends its rows, then only some do, and then none.
+        Tuning { pushback_rows: 1 << 20, ..Tuning::default() },
+        Tuning { pushback_rows: 100, ..Tuning::default() },
+        Tuning { pushback_rows: 0, ..Tuning::default() },
         Tuning::runtime_filters(),
         through_aggregators(),
         exchanging(),

@@ -11,6 +11,7 @@ mod limits;
 mod long_queries;
 mod measure;
 mod plans;
+mod pushback;
 mod shop;
 mod system;
 mod table_cache;

@@ -35,7 +35,8 @@ async fn a_scalar_subquery_becomes_a_condition_on_the_scan() {
 async fn few_rows_move() {
     let mut system = System::patient(4, 4).await;
     shop::stock(&mut system, 8_000).await;
-    let (usual, exchanging) = (&system.engine, &system.engine.tuned(exchanging()));
+    let usual = &system.engine.tuned(Tuning { pushback_rows: 0, ..Tuning::default() });
+    let exchanging = &system.engine.tuned(exchanging());
 
     let sql = "SELECT max(total) FROM (SELECT sum(amount) AS total FROM line JOIN receipt USING \
                (store, receipt) GROUP BY store, receipt)";

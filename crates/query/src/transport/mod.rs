@@ -9,9 +9,11 @@ mod hedge_budget;
 mod pages;
 mod peers;
 mod protocol;
+mod scanned;
 
 pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
 pub(crate) use hedge_budget::HedgeBudget;
 pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};
 pub(crate) use peers::Peers;
 pub(crate) use protocol::*;
+pub(crate) use scanned::ScannedRows;

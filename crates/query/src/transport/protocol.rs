@@ -10,7 +10,7 @@ use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
 use understudy_rows::{ColumnId, TableShape, Value};
 use understudy_transaction::{BulkGrant, ReadView};
 
-use super::BroadcastHash;
+use super::{BroadcastHash, ScannedRows};
 use crate::UserId;
 use crate::failure::Failure;
 use crate::pools::PriorityPool;
@@ -81,6 +81,13 @@ pub(crate) struct TaskLocation {
 /// From a gateway or a worker, to a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
+    /// Gives the rows of these encoded scans, unless they are more than `max_rows` in all.
+    Read {
+        view: ReadView,
+        slices: Vec<(SliceId, Epoch)>,
+        scans: Bytes,
+        max_rows: usize,
+    },
     /// Runs a plan that needs nothing from other workers, and gives its first page.
     Run {
         handle: TaskHandle,
@@ -130,6 +137,10 @@ pub(crate) enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Page(Page),
+    /// The rows of each scan of a `Read`.
+    Scanned(Vec<ScannedRows>),
+    /// The scans of a `Read` are to be run as part of their plan instead.
+    TooManyRows,
     Sample(Sample),
     Done,
 }

@@ -4,9 +4,10 @@
 //! pool. The reply is the first page. The task computes one page ahead, and then waits for a `Next`
 //! request.
 //!
-//! Handlers run on the threads that also carry commits, so they only start work in a pool and wait
-//! for it.
+//! Handlers run on the threads that carry messages, so they only start work in a pool and wait for
+//! it. The exception is a `Read` of a few rows, which takes less time than handing it over would.
 
+mod read;
 mod sample;
 mod stages;
 
@@ -85,6 +86,14 @@ impl Server {
     /// asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
+            Request::Read { view, slices, scans, max_rows } => {
+                self.node.host.note_short_request();
+                let server = self.clone();
+                Box::pin(async move {
+                    let Server { worker, node, .. } = &*server;
+                    read::answer(worker, &node.pools, view, slices, scans, max_rows).await
+                })
+            }
             Request::Run { handle, task, plan, broadcasts, page_bytes } => {
                 match self.node.broadcast_cache.get_all(&broadcasts) {
                     Ok(broadcasts) => self.run(handle, task, plan, broadcasts, page_bytes),

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use understudy_rows::Column;
 
+use crate::Store;
 use crate::part::{Body, Part};
 use crate::recent::{Chunk, Run};
 use crate::segment::{Directory, Segment};
-use crate::store::CacheOrDisk;
+use crate::store::ReadMode;
 use crate::zone_map::ZoneMap;
-use crate::{Result, Store};
 
 /// A part, with its directory if it has one.
 pub(super) struct Blocks {
@@ -28,9 +28,8 @@ pub(super) enum Block<'a> {
 }
 
 impl Blocks {
-    pub fn open(store: &Store, part: &Arc<Part>) -> Result<Blocks> {
-        let directory =
-            part.segment().map(|segment| segment.directory::<CacheOrDisk>(store)).transpose()?;
+    pub fn open<R: ReadMode>(store: &Store, part: &Arc<Part>) -> Result<Blocks, R::Failure> {
+        let directory = part.segment().map(|segment| segment.directory::<R>(store)).transpose()?;
         Ok(Blocks { part: part.clone(), directory })
     }
 
@@ -82,11 +81,11 @@ impl<'a> Block<'a> {
         }
     }
 
-    pub fn array(self, store: &Store, index: usize) -> Result<ArrayRef> {
+    pub fn array<R: ReadMode>(self, store: &Store, index: usize) -> Result<ArrayRef, R::Failure> {
         Ok(match self {
-            Block::Stored { segment, directory, number } => ArrayRef::clone(
-                &*segment.open(store, directory).column::<CacheOrDisk>(number, index)?,
-            ),
+            Block::Stored { segment, directory, number } => {
+                ArrayRef::clone(&*segment.open(store, directory).column::<R>(number, index)?)
+            }
             Block::Chunk(chunk) => chunk.arrays[index].clone(),
             Block::Tail(run) => run.tail_array(index),
         })

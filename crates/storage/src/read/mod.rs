@@ -2,11 +2,13 @@
 //! pass a filter, block by block.
 
 mod block;
+mod few;
 mod scan;
 mod select;
 mod view;
 mod visible;
 
+pub use few::{Allowance, Few};
 pub use scan::Scan;
 pub(crate) use scan::ScanPlan;
 pub use select::passing;

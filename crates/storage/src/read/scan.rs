@@ -31,9 +31,9 @@ use crate::part::Part;
 use crate::part_id::PartId;
 use crate::parts::{Parts, SegmentGroup};
 use crate::segment::Segment;
-use crate::store::CacheOrDisk;
+use crate::store::{CacheOnly, CacheOrDisk, ReadMode};
 use crate::zone_map::Passing;
-use crate::{Result, Store};
+use crate::{Result, StorageError, Store};
 
 /// If a filter lists more keys than this, scanning is quicker than the key index.
 const MAX_PREFIXES: usize = 1024;
@@ -41,7 +41,7 @@ const MAX_PREFIXES: usize = 1024;
 const SMALL_BATCH_ROWS: usize = 2048;
 
 /// Tests, each with the index of the block's array that it applies to.
-type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
+pub(super) type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
 
 /// A projection and a filter, resolved against a shape.
 pub(crate) struct ScanPlan {
@@ -54,6 +54,8 @@ pub(crate) struct ScanPlan {
     prefixes: Option<(Keys, usize)>,
     /// The values that the filter lists for each column that has a secondary index.
     indexed_values: Vec<(Column, Keys)>,
+    /// Whether to fail with [`StorageError::NotCached`] instead of reading the disk.
+    pub(super) cached_only: bool,
 }
 
 impl ScanPlan {
@@ -79,6 +81,7 @@ impl ScanPlan {
             tests: tests.collect(),
             prefixes: listed_prefixes(shape, filter),
             indexed_values: Vec::new(),
+            cached_only: false,
         }
     }
 
@@ -92,6 +95,18 @@ impl ScanPlan {
             tests: vec![(column, test)],
             prefixes: None,
             indexed_values: Vec::new(),
+            cached_only: false,
+        }
+    }
+
+    /// Uses secondary indexes on these columns, where the filter lists values for them.
+    pub(super) fn use_indexes(&mut self, columns: &[ColumnId]) {
+        for (column, test) in self.tests.iter().filter(|(column, _)| columns.contains(&column.id)) {
+            if let Test::OneOf(listed) = test {
+                let mut values = Keys::default();
+                listed.iter().for_each(|value| values.push_values([value]));
+                self.indexed_values.push((column.clone(), values));
+            }
         }
     }
 
@@ -126,12 +141,12 @@ impl ScanPlan {
         if positions.is_empty() || self.tests.is_empty() {
             return Ok(!positions.is_empty());
         }
-        Ok(Cursor::new(&self.store, part, Visible::Only(positions))?.advance(self)?.is_some())
+        Ok(Cursor::new(self, part, Visible::Only(positions))?.advance(self)?.is_some())
     }
 
     /// The versions that pass, hidden or not.
     pub fn positions(&self, part: &Arc<Part>) -> Result<RoaringBitmap> {
-        let mut cursor = Cursor::new(&self.store, part, Visible::AllBut(Arc::default()))?;
+        let mut cursor = Cursor::new(self, part, Visible::AllBut(Arc::default()))?;
         let mut positions = RoaringBitmap::new();
         while let Some((block, chosen)) = cursor.advance(self)? {
             let start = block.positions().start;
@@ -147,37 +162,44 @@ impl ScanPlan {
 
     /// All of a part's `visible` rows that pass, in order of position.
     pub fn read(&self, part: &Arc<Part>, visible: Visible) -> Result<Vec<RecordBatch>> {
-        let (mut cursor, mut batches) = (Cursor::new(&self.store, part, visible)?, Vec::new());
+        let (mut cursor, mut batches) = (Cursor::new(self, part, visible)?, Vec::new());
         while let Some((block, chosen)) = cursor.advance(self)? {
             batches.push(self.project(block, &chosen)?);
         }
         Ok(batches)
     }
 
-    fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
+    pub(super) fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
         let candidates = match view.part().segment() {
             _ if !self.may_match(view.part()) => return Ok(None),
-            Some(segment) => self.candidates(segment)?,
+            Some(_) if self.cached_only && view.needs_stamps() => {
+                return Err(StorageError::NotCached);
+            }
+            Some(segment) if self.cached_only => self.candidates::<CacheOnly>(segment)?,
+            Some(segment) => self.candidates::<CacheOrDisk>(segment)?,
             None => None,
         };
         if candidates.as_ref().is_some_and(RoaringBitmap::is_empty) {
             return Ok(None);
         }
         let visible = view.visible(candidates)?;
-        Cursor::new(&self.store, view.part(), visible).map(Some)
+        Cursor::new(self, view.part(), visible).map(Some)
     }
 
     /// The only positions that can pass, if an index knows.
-    fn candidates(&self, segment: &Segment) -> Result<Option<RoaringBitmap>> {
+    fn candidates<R: ReadMode>(
+        &self,
+        segment: &Segment,
+    ) -> std::result::Result<Option<RoaringBitmap>, R::Failure> {
         if let Some((prefixes, columns)) = &self.prefixes {
-            let found = segment.find_prefixes::<CacheOrDisk>(&self.store, prefixes, *columns)?;
+            let found = segment.find_prefixes::<R>(&self.store, prefixes, *columns)?;
             return Ok(found.map(RoaringBitmap::from_iter));
         }
         for (column, values) in &self.indexed_values {
             // A column in ascending order needs no index, because binary search does as well.
             let stored = segment.columns.iter().position(|stored| stored == column);
             if let Some(index) = stored.filter(|&index| !segment.zone_maps[index].ascending)
-                && let Some(found) = segment.find_values(&self.store, index, values)?
+                && let Some(found) = segment.find_values::<R>(&self.store, index, values)?
             {
                 return Ok(Some(found));
             }
@@ -186,8 +208,7 @@ impl ScanPlan {
     }
 
     pub fn examines_at_least(&self, part: &Arc<Part>, enough: usize) -> Result<bool> {
-        let (blocks, everything) =
-            (Blocks::open(&self.store, part)?, Visible::AllBut(Arc::default()));
+        let (blocks, everything) = (self.blocks(part)?, Visible::AllBut(Arc::default()));
         let (mut position, mut examined) = (0, 0);
         while let Some(block) = blocks.containing(position).filter(|_| examined < enough) {
             position = block.positions().end;
@@ -196,9 +217,23 @@ impl ScanPlan {
         Ok(examined >= enough)
     }
 
+    fn blocks(&self, part: &Arc<Part>) -> Result<Blocks> {
+        match self.cached_only {
+            true => Ok(Blocks::open::<CacheOnly>(&self.store, part)?),
+            false => Blocks::open::<CacheOrDisk>(&self.store, part),
+        }
+    }
+
+    pub(super) fn array(&self, block: Block<'_>, index: usize) -> Result<ArrayRef> {
+        match self.cached_only {
+            true => Ok(block.array::<CacheOnly>(&self.store, index)?),
+            false => block.array::<CacheOrDisk>(&self.store, index),
+        }
+    }
+
     /// Applies a block's zone maps and binary searches. Returns the rows that remain, and the tests
     /// that they must still pass.
-    fn search(
+    pub(super) fn search(
         &self,
         block: Block<'_>,
         visible: &Visible,
@@ -217,22 +252,27 @@ impl ScanPlan {
         for (index, test) in undecided {
             let mut exact = false;
             if block.zone_map(index).ascending && !rows.is_empty() {
-                (rows, exact) =
-                    select::search_sorted(&block.array(&self.store, index)?, test, rows);
+                (rows, exact) = select::search_sorted(&self.array(block, index)?, test, rows);
             }
             open.extend((!exact).then_some((index, test)));
         }
         Ok((!rows.is_empty()).then_some((rows, open)))
     }
 
-    fn choose(&self, block: Block<'_>, visible: &Visible) -> Result<Option<Chosen>> {
-        let Some((rows, open)) = self.search(block, visible)? else { return Ok(None) };
+    /// Those of the `rows` that a search has left which are visible, and pass the `open` tests.
+    pub(super) fn test(
+        &self,
+        block: Block<'_>,
+        visible: &Visible,
+        rows: Range<usize>,
+        open: OpenTests<'_>,
+    ) -> Result<Option<Chosen>> {
         let mut passing: Option<BooleanBuffer> = None;
         for (index, test) in open {
             if passing.as_ref().is_some_and(|passing| passing.count_set_bits() == 0) {
                 return Ok(None);
             }
-            let array = block.array(&self.store, index)?;
+            let array = self.array(block, index)?;
             let passed = select::passing(&array.slice(rows.start, rows.len()), test);
             passing = Some(passing.map_or_else(|| passed.clone(), |passing| &passing & &passed));
         }
@@ -240,13 +280,10 @@ impl ScanPlan {
     }
 
     fn project(&self, block: Block<'_>, chosen: &Chosen) -> Result<RecordBatch> {
-        let rows = match chosen {
-            Chosen::Range(rows) => rows.len(),
-            Chosen::Listed(rows) => rows.len(),
-        };
+        let rows = chosen.len();
         let array = |column: &Column| -> Result<ArrayRef> {
             let Some(index) = block.index_of(column) else { return missing_values(column, rows) };
-            let whole = block.array(&self.store, index)?;
+            let whole = self.array(block, index)?;
             Ok(match chosen {
                 Chosen::Range(_) if rows == whole.len() => whole,
                 Chosen::Range(range) => whole.slice(range.start, rows),
@@ -271,15 +308,22 @@ fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)>
 }
 
 /// The progress of a scan through one part.
-struct Cursor {
+pub(super) struct Cursor {
     blocks: Blocks,
     visible: Visible,
     position: u32,
 }
 
 impl Cursor {
-    fn new(store: &Store, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
-        Ok(Cursor { blocks: Blocks::open(store, part)?, visible, position: 0 })
+    fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
+        Ok(Cursor { blocks: query.blocks(part)?, visible, position: 0 })
+    }
+
+    /// The next block that may have visible rows, and which of the part's rows are.
+    pub fn next_block(&mut self) -> Option<(Block<'_>, &Visible)> {
+        let block = self.blocks.containing(self.visible.skip_to(self.position)?)?;
+        self.position = block.positions().end;
+        Some((block, &self.visible))
     }
 
     /// The next block in which some visible rows pass.
@@ -288,7 +332,9 @@ impl Cursor {
             self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at))
         {
             self.position = block.positions().end;
-            if let Some(chosen) = query.choose(block, &self.visible)? {
+            if let Some((rows, open)) = query.search(block, &self.visible)?
+                && let Some(chosen) = query.test(block, &self.visible, rows, open)?
+            {
                 return Ok(Some((block, chosen)));
             }
         }
@@ -314,15 +360,7 @@ impl Scan {
     /// Uses secondary indexes on these columns, where the filter lists values for them. This
     /// changes only the speed of the scan.
     pub fn indexed_by(mut self, columns: &[ColumnId]) -> Scan {
-        for (column, test) in
-            self.query.tests.iter().filter(|(column, _)| columns.contains(&column.id))
-        {
-            if let Test::OneOf(listed) = test {
-                let mut values = Keys::default();
-                listed.iter().for_each(|value| values.push_values([value]));
-                self.query.indexed_values.push((column.clone(), values));
-            }
-        }
+        self.query.use_indexes(columns);
         self
     }
 

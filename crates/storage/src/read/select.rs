@@ -47,6 +47,9 @@ pub(super) fn search_sorted(
             _ => return (0..0, true),
         },
     };
+    if let Some(found) = search_integers(array, low, high, &within) {
+        return (found, exact);
+    }
     let first_where = |mut range: Range<usize>, holds: &dyn Fn(&Value) -> bool| {
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
@@ -61,6 +64,33 @@ pub(super) fn search_sorted(
     let start = first_where(within.clone(), &|value| (low, Bound::Unbounded).contains(value));
     let end = first_where(start..within.end, &|value| !(Bound::Unbounded, high).contains(value));
     (start..end, exact)
+}
+
+/// The same search without building a [`Value`] at each step, if the array holds integers.
+fn search_integers(
+    array: &dyn Array,
+    low: Bound<&Value>,
+    high: Bound<&Value>,
+    within: &Range<usize>,
+) -> Option<Range<usize>> {
+    let inclusive = |bound: Bound<&Value>, inward: i64, end: i64| match bound {
+        Bound::Included(Value::Integer(integer)) => Some(*integer),
+        Bound::Excluded(Value::Integer(integer)) => integer.checked_add(inward),
+        Bound::Unbounded => Some(end),
+        _ => None,
+    };
+    fn between<T: Copy + Into<i64>>(values: &[T], low: i64, high: i64) -> Range<usize> {
+        let start = values.partition_point(|&value| value.into() < low);
+        start..start + values[start..].partition_point(|&value| value.into() <= high)
+    }
+    let (low, high) = (inclusive(low, 1, i64::MIN)?, inclusive(high, -1, i64::MAX)?);
+    let found = match Native::of(array) {
+        Native::I16(values) => between(&values[within.clone()], low, high),
+        Native::I32(values) => between(&values[within.clone()], low, high),
+        Native::I64(values) => between(&values[within.clone()], low, high),
+        _ => return None,
+    };
+    Some(within.start + found.start..within.start + found.end)
 }
 
 /// `None` if the test holds something other than integers that fit the type.

@@ -215,11 +215,11 @@ impl TableView {
         Ok(rows)
     }
 
-    fn query(&self, projection: &[usize], filter: &Filter) -> ScanPlan {
+    pub(super) fn query(&self, projection: &[usize], filter: &Filter) -> ScanPlan {
         ScanPlan::new(&self.reader.store, self.shape(), projection, filter)
     }
 
-    fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
+    pub(super) fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
         possible
             .map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() })
@@ -242,7 +242,7 @@ impl PartView {
     /// `None` where that cannot be told cheaply.
     pub fn identity(&self) -> Option<PartIdentity> {
         let snapshot = self.reader.snapshot;
-        let settled = !self.part.has_stamps_after(snapshot) && self.unresolved().next().is_none();
+        let settled = !self.needs_stamps() && self.unresolved().next().is_none();
         let segment = self.part.segment().filter(|_| settled)?;
         Some(PartIdentity(segment.file, self.part.history.fingerprint_at(snapshot)))
     }
@@ -285,6 +285,11 @@ impl PartView {
     pub fn examines_at_least(&self, rows: usize, filter: &Filter) -> Result<bool> {
         ScanPlan::new(&self.reader.store, &self.reader.shape, &[], filter)
             .examines_at_least(&self.part, rows)
+    }
+
+    /// Whether its file must be read to find out which rows are visible.
+    pub(super) fn needs_stamps(&self) -> bool {
+        self.part.has_stamps_after(self.reader.snapshot)
     }
 
     pub(super) fn part(&self) -> &Arc<Part> {

@@ -19,6 +19,15 @@ pub(super) enum Chosen {
     Listed(UInt32Array),
 }
 
+impl Chosen {
+    pub fn len(&self) -> usize {
+        match self {
+            Chosen::Range(rows) => rows.len(),
+            Chosen::Listed(rows) => rows.len(),
+        }
+    }
+}
+
 impl Visible {
     /// The first position from `position` on that may be visible.
     pub(super) fn skip_to(&self, position: u32) -> Option<u32> {

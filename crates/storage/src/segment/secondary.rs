@@ -8,9 +8,8 @@ use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Segment;
-use crate::Result;
 use crate::key::Keys;
-use crate::store::{CacheOrDisk, Decoded, Store};
+use crate::store::{CacheOrDisk, Decoded, ReadMode, Store};
 
 /// If the index finds more than one row in this many, testing every row is quicker.
 const ROWS_PER_CANDIDATE: usize = 64;
@@ -31,17 +30,17 @@ fn hash(value: &[u8]) -> u64 {
 impl Segment {
     /// The positions at which the stored `column` may have one of `values`, or `None` if they are
     /// too many to help. Hashes can collide, so the caller must still test the rows.
-    pub fn find_values(
+    pub fn find_values<R: ReadMode>(
         &self,
         store: &Store,
         column: usize,
         values: &Keys,
-    ) -> Result<Option<RoaringBitmap>> {
+    ) -> Result<Option<RoaringBitmap>, R::Failure> {
         let most = (self.rows as usize).div_ceil(ROWS_PER_CANDIDATE);
         if values.len() > most {
             return Ok(None);
         }
-        let postings = store.derive(self.file, column, || self.postings(store, column))?;
+        let postings = store.derive::<R, _>(self.file, column, || self.postings(store, column))?;
         let mut found = Vec::new();
         for hash in values.iter().map(hash) {
             let later = &postings.0[postings.0.partition_point(|&posting| posting < hash)..];
@@ -54,7 +53,7 @@ impl Segment {
         Ok(Some(found.into_iter().collect()))
     }
 
-    fn postings(&self, store: &Store, column: usize) -> Result<Postings> {
+    fn postings(&self, store: &Store, column: usize) -> crate::Result<Postings> {
         let (directory, mut postings) =
             (self.directory::<CacheOrDisk>(store)?, Vec::with_capacity(self.rows as usize));
         for block in 0..directory.blocks.len() {

@@ -1,10 +1,11 @@
 //! The steps that ask storage a question, and compare its answer with the oracle's.
 
+use arrow::array::RecordBatch;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{Filter, Key, Row, rows_of};
-use understudy_storage::{Current, Result, TableView};
+use understudy_rows::{ColumnId, Filter, Key, Row, rows_of};
+use understudy_storage::{Allowance, Current, Few, Result, TableView};
 
 use crate::oracle::{Cells, row_of};
 use crate::{History, random, support};
@@ -92,6 +93,8 @@ impl History {
             .indexed_by(&columns)
             .flat_map(|batch| rows_of(&batch.unwrap()).unwrap());
         assert_eq!(sorted(found.collect()), expected, "{filter:?}, through secondary indexes");
+        let indexed = if self.random.random_bool(0.5) { &columns[..] } else { &[] };
+        check_few(&view, &filter, indexed, &expected);
 
         self.check_identities(&view).unwrap();
         if self.random.random_bool(0.1)
@@ -112,6 +115,27 @@ impl History {
         }
         Ok(())
     }
+}
+
+/// A bounded read gives exactly the rows of a scan, or none at all.
+fn check_few(view: &TableView, filter: &Filter, indexed: &[ColumnId], expected: &[Row]) {
+    let (views, every) =
+        ([view.clone(), view.clone()], Vec::from_iter(0..view.shape().columns.len()));
+    let read = |rows, may_read_disk| {
+        let allowance = &mut Allowance { rows, tests: usize::MAX, may_read_disk };
+        TableView::read_few(&views, &every, filter, indexed, allowance).unwrap()
+    };
+    let twice = sorted([expected, expected].concat());
+    for may_read_disk in [false, true] {
+        match read(twice.len(), may_read_disk) {
+            Few::Found { columns, .. } => {
+                let batch = RecordBatch::try_new(view.shape().schema(), columns).unwrap();
+                assert_eq!(sorted(rows_of(&batch).unwrap()), twice, "{filter:?}");
+            }
+            other => assert!(matches!(other, Few::Cold) && !may_read_disk, "{other:?}"),
+        }
+    }
+    assert!(twice.is_empty() || matches!(read(twice.len() - 1, true), Few::TooMany));
 }
 
 fn sorted(mut rows: Vec<Row>) -> Vec<Row> {

@@ -1,0 +1,172 @@
+//! Pushback: a worker that finds only a few rows sends them as they are, and the gateway runs the
+//! fragment once over the rows of all such workers.
+//!
+//! Pushing a plan down to the rows pays when they are many. For a few dozen, starting the plan's
+//! operators costs ten times what reading the rows does, and that cost is paid on every worker. So
+//! unless a fragment is expected to be large, the gateway first sends only its scans. A worker
+//! answers with their rows, or says that they are too many, and only then is it sent the plan.
+//!
+//! This gives the same answer because a task may cover any set of slices. The gateway simply acts
+//! as the task for all the slices whose rows it was sent. Each slice is still covered exactly
+//! once, and at the same snapshot.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use futures::{StreamExt, TryStreamExt};
+use understudy_dialect::LIKE_FUNCTIONS;
+use understudy_host::codec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Attempt;
+use crate::batches::Batches;
+use crate::dispatch::{Assignment, Read, Scatter};
+use crate::operators::{
+    Concat, Expression, Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, nodes_of,
+    over_rows,
+};
+use crate::pools::PriorityPool;
+use crate::transport::{Count, ScannedRows};
+
+/// The gateway takes in no more rows than this many workers may each send.
+const FULL_SHARES: usize = 16;
+
+/// The planner takes a value to be its column's most common one, so most scans find far fewer rows
+/// than it expects.
+const OVERESTIMATE: f64 = 32.0;
+
+/// Longer lists of values are not worth sending twice.
+const MAX_SCAN_BYTES: usize = 16 << 10;
+
+/// These only pass on one of their arguments, whatever its type.
+const LIGHT_FUNCTIONS: [&str; 2] = ["unchanged", "first_present"];
+
+/// A fragment for which pushback is worth trying.
+pub(super) struct Pushback {
+    read: Read,
+    /// Stands for the scans, with their values.
+    fingerprint: u64,
+}
+
+impl Pushback {
+    pub fn of(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> Option<Pushback> {
+        let tuning = &attempt.context.tuning;
+        let max_rows = tuning.pushback_rows * FULL_SHARES / tasks.max(FULL_SHARES);
+        let is_promising = max_rows > 0
+            && tasks <= tuning.max_direct_tasks
+            && fragment.rows <= (tasks * max_rows) as f64 * OVERESTIMATE
+            && attempt.expected_pool() <= PriorityPool::Steady
+            && nodes_of(&fragment.plan).all(|node| suits_gateway(node) && is_light(node));
+        let scans = Vec::from_iter(nodes_of(&fragment.plan).filter_map(Scan::of));
+        if !is_promising || scans.is_empty() {
+            return None;
+        }
+        let (view, scans) = (attempt.view.clone(), codec::encode(&scans));
+        let read = Read { view, scans, max_rows, workers: tasks };
+        let fingerprint = xxh3_64(&read.scans);
+        (read.scans.len() <= MAX_SCAN_BYTES && !attempt.gateway.feedback.were_too_many(fingerprint))
+            .then_some(Pushback { read, fingerprint })
+    }
+
+    /// Asks each worker for its rows. Gives the fragment's result for those that sent them, if any
+    /// did, and the assignments of those that must run it themselves.
+    pub async fn run(
+        self,
+        attempt: &Attempt,
+        fragment: &Fragment,
+        assignments: Vec<Assignment>,
+        context: Arc<TaskContext>,
+    ) -> Result<(Option<Batches>, Vec<Assignment>)> {
+        let scans = Vec::from_iter(nodes_of(&fragment.plan).filter(|it| Scan::of(it).is_some()));
+        let mut pieces =
+            Vec::from_iter(scans.iter().map(|_| Vec::with_capacity(assignments.len())));
+        let mut answers = Scatter::start(
+            attempt.caller.clone(),
+            self.read,
+            None,
+            assignments,
+            &attempt.retry_state,
+        );
+        let mut declined = Vec::new();
+        while let Some((assignment, scanned)) = answers.try_next().await? {
+            let Some(scanned) = scanned else {
+                declined.push(assignment);
+                continue;
+            };
+            assert_eq!(scanned.len(), scans.len(), "a worker answers for every scan");
+            let rows = scanned.iter().map(|piece| piece.rows as u64).sum();
+            let count = Count { rows_read: rows, rows_sent: rows };
+            attempt.caller.row_counts.add([((fragment.id, assignment.0), count)]);
+            pieces.iter_mut().zip(scanned).for_each(|(pieces, piece)| pieces.push(piece));
+        }
+        if !declined.is_empty() {
+            attempt.gateway.feedback.note_too_many(self.fingerprint);
+        }
+        if pieces[0].is_empty() {
+            return Ok((None, declined));
+        }
+        let decode = |(scan, pieces): (&Plan, Vec<_>)| ScannedRows::decode(&pieces, scan.schema());
+        let rows = scans.into_iter().zip(pieces).map(decode).collect::<Result<_>>()?;
+        Ok((Some(over_rows(&fragment.plan, rows)?.execute(0, context)?.boxed()), declined))
+    }
+}
+
+/// Whether a few rows surely make little work for the node's expressions. A function of texts or
+/// arrays can take any time over one row, so it stays on the workers, which share the rows.
+fn is_light(node: &Plan) -> bool {
+    let input = node.children().first().map(|input| input.schema());
+    let is_fixed =
+        |data_type: &DataType| data_type.is_primitive() || *data_type == DataType::Boolean;
+    let is_heavy = |expression: &Expression| {
+        let Some(call) = expression.downcast_ref::<ScalarFunctionExpr>() else { return Ok(false) };
+        let is_light_argument = |argument: &Expression| {
+            let of_input = |schema: &SchemaRef| argument.data_type(schema).ok();
+            argument.is::<Literal>()
+                || input.as_ref().and_then(of_input).is_some_and(|it| is_fixed(&it))
+        };
+        let has_fixed_widths =
+            is_fixed(call.return_type()) && call.args().iter().all(is_light_argument);
+        Ok(!has_fixed_widths
+            && !LIGHT_FUNCTIONS.contains(&call.name())
+            && !LIKE_FUNCTIONS.contains(&call.name()))
+    };
+    let stop_at_heavy = &mut |expression: &Expression| {
+        Ok(if expression.exists(is_heavy)? {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
+        })
+    };
+    matches!(node.apply_expressions(stop_at_heavy), Ok(TreeNodeRecursion::Continue))
+}
+
+/// Whether the gateway can run the node in a task's place. Joins that test pairs of rows are left
+/// out, because even a few rows can make much work for them, which is better shared.
+fn suits_gateway(node: &Plan) -> bool {
+    Scan::of(node).is_some()
+        || node.is::<AggregateExec>()
+        || node.is::<ProjectionExec>()
+        || node.is::<FilterExec>()
+        || node.is::<CooperativeExec>()
+        || node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_none())
+        || node.is::<SortExec>()
+        || node.is::<LocalLimitExec>()
+        || node.is::<WindowAggExec>()
+        || node.is::<BoundedWindowAggExec>()
+        || PerPart::of(node).is_some()
+        || Concat::of(node).is_some()
+        || GatewayBroadcast::of(node).is_some_and(|broadcast| !broadcast.once)
+}

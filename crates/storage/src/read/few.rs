@@ -1,0 +1,135 @@
+//! Reads of a few rows, which give up as soon as they prove to be anything more.
+//!
+//! Most tasks of a short query find a handful of rows, and handing such a task to another thread
+//! costs more than reading them. This read is bounded in the rows that it finds and in those that
+//! it tests, and can be kept from the disk. So it may run on a thread that others are waiting for.
+//!
+//! It chooses rows exactly as a [`Scan`](super::Scan) does. It then gathers each column from all
+//! the blocks in one step, where a scan would make a batch of each block's two or three rows.
+
+use arrow::array::{Array, ArrayRef, new_empty_array};
+use arrow::compute::interleave;
+use understudy_rows::{ColumnId, Filter};
+
+use super::visible::Chosen;
+use super::{ScanPlan, TableView};
+use crate::column::missing_values;
+use crate::{Result, StorageError};
+
+/// Opening a part or a block takes about as long as testing this many rows.
+const TESTS_PER_VISIT: usize = 2048;
+
+/// What is left for some reads that share their bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// The rows that they may find.
+    pub rows: usize,
+    /// The values that they may compare with a filter.
+    pub tests: usize,
+    /// If false, they give up at the first piece of a segment that is not in the cache.
+    pub may_read_disk: bool,
+}
+
+/// What came of [`TableView::read_few`].
+#[derive(Debug)]
+pub enum Few {
+    /// All the visible rows that pass the filter.
+    Found {
+        /// How many there are, which a projection of no columns would not show.
+        rows: usize,
+        /// An array for each projected column.
+        columns: Vec<ArrayRef>,
+    },
+    /// The allowance ran out.
+    TooMany,
+    /// The read needs the disk, and may not use it.
+    Cold,
+}
+
+impl TableView {
+    /// The visible rows that pass `filter` in all of `views`, which must be of one table, unless
+    /// finding them takes more than `allowance`. `indexed` is as for
+    /// [`Scan::indexed_by`](super::Scan::indexed_by). An error comes with the index of its view.
+    ///
+    /// # Panics
+    ///
+    /// If there are no views.
+    pub fn read_few(
+        views: &[TableView],
+        projection: &[usize],
+        filter: &Filter,
+        indexed: &[ColumnId],
+        allowance: &mut Allowance,
+    ) -> std::result::Result<Few, (usize, StorageError)> {
+        let mut query = views[0].query(&[], filter);
+        query.use_indexes(indexed);
+        query.cached_only = !allowance.may_read_disk;
+        let mut found = Found { blocks: 0, arrays: Vec::new(), rows: Vec::new() };
+        for (nth, view) in views.iter().enumerate() {
+            match found.add(&query, view, projection, allowance) {
+                Ok(Some(())) => {}
+                Ok(None) => return Ok(Few::TooMany),
+                Err(StorageError::NotCached) => return Ok(Few::Cold),
+                Err(error) => return Err((nth, error)),
+            }
+        }
+        let gather = |(nth, &position): (usize, &usize)| {
+            let arrays = found.arrays.iter().skip(nth).step_by(projection.len());
+            match Vec::<&dyn Array>::from_iter(arrays.map(AsRef::as_ref))[..] {
+                [] => new_empty_array(&views[0].shape().columns[position].column_type.arrow()),
+                ref arrays => interleave(arrays, &found.rows).expect("a column has one type"),
+            }
+        };
+        let columns = projection.iter().enumerate().map(gather).collect();
+        Ok(Few::Found { rows: found.rows.len(), columns })
+    }
+}
+
+/// Where the rows are that have been found so far.
+struct Found {
+    /// How many blocks have had some.
+    blocks: usize,
+    /// For each of those blocks in turn, an array for each projected column.
+    arrays: Vec<ArrayRef>,
+    /// For each row, the number of its block and its index there.
+    rows: Vec<(usize, usize)>,
+}
+
+impl Found {
+    /// Gives `None` if the allowance runs out.
+    fn add(
+        &mut self,
+        query: &ScanPlan,
+        view: &TableView,
+        projection: &[usize],
+        allowance: &mut Allowance,
+    ) -> Result<Option<()>> {
+        let spend = |left: &mut usize, spent| left.checked_sub(spent).map(|rest| *left = rest);
+        for part in view.parts_for(query) {
+            let Some(()) = spend(&mut allowance.tests, TESTS_PER_VISIT) else { return Ok(None) };
+            let Some(mut cursor) = query.open(&part)? else { continue };
+            while let Some((block, visible)) = cursor.next_block() {
+                let Some((rows, open)) = query.search(block, visible)? else { continue };
+                let tests = TESTS_PER_VISIT + rows.len() * open.len();
+                let Some(()) = spend(&mut allowance.tests, tests) else { return Ok(None) };
+                let Some(chosen) = query.test(block, visible, rows, open)? else { continue };
+                let Some(()) = spend(&mut allowance.rows, chosen.len()) else { return Ok(None) };
+                for column in projection.iter().map(|&position| &view.shape().columns[position]) {
+                    self.arrays.push(match block.index_of(column) {
+                        Some(index) => query.array(block, index)?,
+                        None => missing_values(column, block.positions().len())?,
+                    });
+                }
+                let in_block = |row| (self.blocks, row);
+                match chosen {
+                    Chosen::Range(rows) => self.rows.extend(rows.map(in_block)),
+                    Chosen::Listed(rows) => {
+                        self.rows.extend(rows.values().iter().map(|&row| in_block(row as usize)))
+                    }
+                }
+                self.blocks += 1;
+            }
+        }
+        Ok(Some(()))
+    }
+}
