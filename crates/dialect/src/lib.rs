@@ -28,7 +28,7 @@ mod wire;
 
 pub use barrier::Barrier;
 pub use bind::{
-    Binder, BoundQuery, Catalog, ForeignFunction, Relation, RelationColumn, ResultColumn,
+    Binder, BoundQuery, Catalog, ForeignFunction, NoTables, Relation, RelationColumn, ResultColumn,
     SessionLiteral, Typed, assign_value, assignment_cast, check_collation, column_name,
     computed_once, sort_key, subquery_result,
 };
@@ -50,13 +50,16 @@ pub use parse::{
 pub use postgres_names::{PostgresSetting, quote_identifier};
 pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use types::{Element, SqlType};
+pub use values::foreign::admit_column;
 pub use values::numeric::Numeric;
 pub use values::precision::{round_column, round_microseconds};
 pub use values::zone::TimeZone;
 pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, display_value};
 
 /// What the meaning of a statement or of a value's text depends on, besides the catalog.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct Context {
     pub time_zone: TimeZone,
     /// When the transaction began, in microseconds since 1970: the value of `now()`.

@@ -86,6 +86,7 @@ impl Rig {
             }
             let all_workers_bytes = 2 * MEMORY_BYTES as u64;
             let settings = understudy_sql::Settings {
+                file_locations: Default::default(),
                 memory_bytes: MEMORY_BYTES,
                 spill_directory,
                 disk_reserve: 0,

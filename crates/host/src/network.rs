@@ -40,6 +40,8 @@ pub enum Service {
     Query,
     /// Status, checks and metrics.
     Admin,
+    /// To a worker, files to load. To a gateway, the progress of a `COPY`.
+    Files,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

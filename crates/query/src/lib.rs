@@ -54,7 +54,7 @@ mod worker;
 
 pub use gateway::{Engine, Queueing, Reuse, Rows, WriteError};
 pub use node::Settings;
-pub use operators::Output;
+pub use operators::{Output, exported_files, exporting};
 pub use planner::{BoundPlan, GenericPlan, StoredTable, Tuning, filter_of, reads};
 pub use row_functions::{new_row_id, require, required_value, row_ids};
 pub use spool::Spool;

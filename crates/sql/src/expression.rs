@@ -11,6 +11,7 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::PhysicalExpr;
 use understudy_dialect::{
@@ -95,17 +96,8 @@ impl<'s> Compiler<'s> {
         tables: &Tables,
         target: Option<&ResultColumn>,
     ) -> Result<CompiledExpression> {
-        let Typed { expr: bound, sql_type } = self.binder.expression(expr, tables, target)?;
-        let is_storable = sql_type.column_type().is_ok();
-        let form = match (&bound, parameter_index(expr)) {
-            (Expr::Literal(value, _), _) if is_storable => Form::Constant(stored_value(value)?),
-            (Expr::Column(column), _) => Form::Column(locate(tables, column)?.0),
-            (_, Some(index)) if is_storable => {
-                Form::Parameter(index, self.binder.expression(expr, &[], None)?.sql_type)
-            }
-            _ => Form::Computed(Box::new(self.computed(bound, tables)?)),
-        };
-        Ok(CompiledExpression { sql_type, form })
+        let state = self.scope.services.engine().state();
+        CompiledExpression::new(&mut self.binder, state, expr, tables, target)
     }
 
     pub fn condition(&mut self, expr: &ast::Expr, tables: &Tables) -> Result<CompiledExpression> {
@@ -115,8 +107,31 @@ impl<'s> Compiler<'s> {
             Some(&ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }),
         )
     }
+}
 
-    fn computed(&self, bound: Expr, tables: &Tables) -> Result<Computed> {
+impl CompiledExpression {
+    /// As [`Compiler::compile`], for a node that has no scope.
+    pub fn new(
+        binder: &mut Binder,
+        state: &SessionState,
+        expr: &ast::Expr,
+        tables: &Tables,
+        target: Option<&ResultColumn>,
+    ) -> Result<CompiledExpression> {
+        let Typed { expr: bound, sql_type } = binder.expression(expr, tables, target)?;
+        let is_storable = sql_type.column_type().is_ok();
+        let form = match (&bound, parameter_index(expr)) {
+            (Expr::Literal(value, _), _) if is_storable => Form::Constant(stored_value(value)?),
+            (Expr::Column(column), _) => Form::Column(locate(tables, column)?.0),
+            (_, Some(index)) if is_storable => {
+                Form::Parameter(index, binder.expression(expr, &[], None)?.sql_type)
+            }
+            _ => Form::Computed(Box::new(Self::computed(state, bound, tables)?)),
+        };
+        Ok(CompiledExpression { sql_type, form })
+    }
+
+    fn computed(state: &SessionState, bound: Expr, tables: &Tables) -> Result<Computed> {
         let is_volatile = bound.is_volatile();
         let (mut operands, mut fields) = (Vec::new(), Vec::new());
         let mut field_for = |operand, data_type: DataType| {
@@ -145,14 +160,11 @@ impl<'s> Compiler<'s> {
             _ => Ok(Transformed::no(expr)),
         })?;
         let schema = Arc::new(Schema::new(fields));
-        let state = self.scope.services.engine().state();
         let expression =
             state.create_physical_expr(rewritten.data, &DFSchema::try_from(schema.clone())?)?;
         Ok(Computed { expression, operands, schema, is_volatile })
     }
-}
 
-impl CompiledExpression {
     /// The positions of the columns that it reads.
     pub fn columns(&self) -> Vec<usize> {
         match &self.form {

@@ -48,13 +48,14 @@ mod variables;
 
 pub use access::{ADMINISTRATOR, Account, Actor, RoleId};
 pub use activity::{
-    CancelKey, Histogram, LatencyHistograms, Report, SessionReport, TransactionStatus, gateway_of,
+    CancelKey, CopyReport, Histogram, LatencyHistograms, Report, SessionReport, TransactionStatus,
+    gateway_of,
 };
 pub use database::{Database, Image, Login, NamedTable, Settings, Tables};
 pub use interrupt::HANG_UP_GRACE;
 pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use results::{Notice, Rows};
 pub use session::{Prepared, Session};
-pub use statements::{CopyOut, Response};
+pub use statements::{CopyOut, Response, serve_loads};
 pub use syntax::Parsed;
 pub use variables::parse_milliseconds;

@@ -10,6 +10,8 @@ use tokio::sync::Semaphore;
 use understudy_budget::{Budget, with_room_for_copies};
 use understudy_council::Client;
 use understudy_dialect::{Result, SqlError};
+use understudy_files::Locations;
+use understudy_files::progress::Meters;
 use understudy_host::Host;
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
@@ -36,6 +38,8 @@ struct Shared {
     planners: Semaphore,
     live_system: Arc<dyn LiveSystem>,
     all_workers_bytes: u64,
+    file_locations: Locations,
+    meters: Meters,
 }
 
 impl Services {
@@ -46,10 +50,13 @@ impl Services {
         live_system: Arc<dyn LiveSystem>,
         threads: usize,
         all_workers_bytes: u64,
+        file_locations: Locations,
     ) -> Services {
         let counters = Counters::new(coordinator.clone());
         let planners = Semaphore::new(threads.div_ceil(2));
         Services(Arc::new(Shared {
+            meters: Meters::serve(coordinator.host()),
+            file_locations,
             coordinator,
             engine,
             counters,
@@ -81,6 +88,14 @@ impl Services {
 
     pub fn counters(&self) -> &Counters {
         &self.0.counters
+    }
+
+    pub fn file_locations(&self) -> &Locations {
+        &self.0.file_locations
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.0.meters
     }
 
     pub fn all_workers_bytes(&self) -> u64 {

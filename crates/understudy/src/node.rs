@@ -107,7 +107,8 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
     };
     limit_statements(location.node, "worker_memory", memory_bytes, system.machine.workers);
     let worker = Worker::start(host.clone(), settings).await?;
-    understudy_query::serve(worker.clone(), queries);
+    let (threads, serving) = (queries.threads, understudy_query::serve(worker.clone(), queries));
+    understudy_sql::serve_loads(worker.clone(), serving, memory_bytes as usize, threads);
     Ok(worker)
 }
 
@@ -156,6 +157,7 @@ async fn start_gateway(
         disk_reserve: system.topology.settings.disk_reserve_bytes(),
         max_connections,
         default_variables: chosen.default_variables(),
+        file_locations: chosen.file_locations(),
     };
     let council = understudy_council::Client::new(host, system.council_config()?);
     let database = loop {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use understudy_files::Locations;
 use understudy_placement::NodeId;
 use understudy_sql::parse_milliseconds;
 
@@ -29,7 +30,7 @@ pub enum SettingError {
     #[error(
         "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
          temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, \
-         login_timeout, \
+         login_timeout, file_locations, \
          statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
     )]
     Unknown(String),
@@ -37,6 +38,8 @@ pub enum SettingError {
     NotASize { name: String, value: String },
     #[error("{name} must be a time such as 30s or 5min, not \"{value}\"")]
     NotATime { name: String, value: String },
+    #[error("file_locations: {0}")]
+    NotALocation(String),
     #[error("{0} must be a number above zero")]
     NotPositive(&'static str),
     #[error("{name} must be at least {least}")]
@@ -53,6 +56,8 @@ pub struct Settings {
     worker_memory: Option<Size>,
     gateway_memory: Option<Size>,
     max_connections: Option<NonZeroU32>,
+    /// Prefixes, with commas between them.
+    file_locations: Option<String>,
     // Times are written as in SQL's `SET`.
     login_timeout: Option<String>,
     statement_timeout: Option<String>,
@@ -97,6 +102,7 @@ impl Settings {
                 self.max_connections =
                     Some(value.parse().map_err(|_| SettingError::NotPositive("max_connections"))?);
             }
+            "file_locations" => self.file_locations = Some(value.to_owned()),
             "login_timeout" => self.login_timeout = time(),
             "statement_timeout" => self.statement_timeout = time(),
             "lock_timeout" => self.lock_timeout = time(),
@@ -155,6 +161,8 @@ impl Settings {
                 return Err(SettingError::TooSmall { name, least });
             }
         }
+        Locations::parse(self.file_locations.as_deref().unwrap_or_default())
+            .map_err(|error| SettingError::NotALocation(error.message))?;
         let login_timeout =
             self.login_timeout.clone().map(|value| ("login_timeout".to_owned(), value));
         for (name, value) in self.default_variables().into_iter().chain(login_timeout) {
@@ -186,6 +194,11 @@ impl Settings {
             .as_deref()
             .and_then(parse_milliseconds)
             .map_or(DEFAULT_LOGIN_TIMEOUT, Duration::from_millis)
+    }
+
+    /// Where `COPY` may read and write files.
+    pub fn file_locations(&self) -> Locations {
+        Locations::parse(self.file_locations.as_deref().unwrap_or_default()).unwrap_or_default()
     }
 
     /// For each gateway.

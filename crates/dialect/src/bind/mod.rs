@@ -71,7 +71,7 @@ use casts::Coercion;
 use query::Rows;
 use scope::{Clause, Scope, ScopeColumn};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ResultColumn {
     /// Not necessarily unique, so not always the name of the plan's field.
     pub name: String,
@@ -343,7 +343,8 @@ impl<'a> Binder<'a> {
     }
 }
 
-struct NoTables;
+/// A catalog with no tables, and no functions but the dialect's own.
+pub struct NoTables;
 
 impl Catalog for NoTables {
     fn relation(&self, _: &[String]) -> Result<Option<Relation>> {

@@ -6,6 +6,7 @@ mod calendar_fields;
 pub mod calendar_input;
 pub mod calendar_text;
 pub mod decimal;
+pub mod foreign;
 pub mod interval;
 pub mod interval_input;
 pub mod json;

@@ -44,7 +44,11 @@ impl RuntimeHandles {
             Service::Ping => &self.heartbeats,
             // These carry megabytes, which a commit must not wait for, and queries, which must not
             // wait for commits.
-            Service::Query | Service::Bulk | Service::Transfer | Service::Admin => &self.streams,
+            Service::Query
+            | Service::Bulk
+            | Service::Transfer
+            | Service::Admin
+            | Service::Files => &self.streams,
             Service::Raft
             | Service::Council
             | Service::Replication

@@ -25,9 +25,12 @@ use crate::batches::Batches;
 pub(crate) struct Barrier;
 
 impl Barrier {
-    /// DataFusion's physical planner, taught to plan barriers.
+    /// DataFusion's physical planner, taught to plan barriers and exports.
     pub fn physical_planner() -> DefaultPhysicalPlanner {
-        DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Barrier)])
+        DefaultPhysicalPlanner::with_extension_planners(vec![
+            Arc::new(Barrier),
+            Arc::new(super::export::ExportPlanner),
+        ])
     }
 }
 

@@ -51,6 +51,7 @@ pub(super) enum Shipped {
     Scan(Scan),
     RuntimeFilter(RuntimeFilter),
     Sink(Sink),
+    ToFiles(super::ToFiles),
     Spilling,
     StageHead(StageHead),
 }
@@ -68,6 +69,7 @@ impl Shipped {
             .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
             .or_else(|| RuntimeFilter::of(plan).cloned().map(Shipped::RuntimeFilter))
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
+            .or_else(|| super::ToFiles::of(plan).cloned().map(Shipped::ToFiles))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
             .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
     }
@@ -85,6 +87,7 @@ impl Shipped {
             Shipped::Scan(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::RuntimeFilter(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Sink(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::ToFiles(operation) => operation.in_place_of(placeholder, inputs),
             Shipped::Spilling => Spilling.in_place_of(placeholder, inputs),
             Shipped::StageHead(operation) => operation.in_place_of(placeholder, inputs),
         }

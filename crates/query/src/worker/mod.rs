@@ -65,6 +65,11 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
 pub struct Serving(Arc<Node>);
 
 impl Serving {
+    /// The functions that every node has, as [`Engine::state`](crate::Engine::state) gives them.
+    pub fn state(&self) -> &datafusion::execution::SessionState {
+        self.0.state()
+    }
+
     /// The bytes that running queries have reserved.
     pub fn memory_in_use(&self) -> usize {
         self.0.memory_in_use()

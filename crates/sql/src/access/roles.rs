@@ -43,6 +43,16 @@ impl RoleId {
         RoleId { oid: Oid(understudy_introspection::Role::OWNER), name: ADMINISTRATOR.to_owned() }
     }
 
+    /// Its members may load files. The oid is PostgreSQL's, as is the next.
+    pub fn file_readers() -> RoleId {
+        RoleId { oid: Oid(4569), name: "pg_read_server_files".to_owned() }
+    }
+
+    /// Its members may export to files.
+    pub fn file_writers() -> RoleId {
+        RoleId { oid: Oid(4570), name: "pg_write_server_files".to_owned() }
+    }
+
     pub fn password_key(&self) -> String {
         format!("password/{}", self.oid.0)
     }
@@ -63,11 +73,17 @@ impl Role {
     }
 
     pub fn find(catalog: &impl Entries, name: &str) -> Result<Option<Role>> {
-        if name == ADMINISTRATOR {
-            Ok(Some(Role::administrator()))
-        } else {
-            catalog.decoded(Role::key(name))
+        match name {
+            ADMINISTRATOR => Ok(Some(Role::administrator())),
+            _ if name.starts_with("pg_") => Ok(Role::predefined().find(|it| it.id.name == name)),
+            _ => catalog.decoded(Role::key(name)),
         }
+    }
+
+    /// The groups that every system has. They have no entries, and cannot be changed.
+    fn predefined() -> impl Iterator<Item = Role> {
+        let group = |id| Role { id, can_login: false, is_superuser: false, member_of: Vec::new() };
+        [RoleId::file_readers(), RoleId::file_writers()].into_iter().map(group)
     }
 
     pub fn require(catalog: &impl Entries, name: &str) -> Result<Role> {
@@ -80,7 +96,10 @@ impl Role {
 /// The administrator first.
 pub fn all_roles(catalog: &Catalog) -> Result<Vec<Role>> {
     let created = catalog.scan("role/").map(|(_, entry)| decode(&entry.value));
-    std::iter::once(Ok(Role::administrator())).chain(created).collect()
+    std::iter::once(Ok(Role::administrator()))
+        .chain(Role::predefined().map(Ok))
+        .chain(created)
+        .collect()
 }
 
 impl Actor {

@@ -13,10 +13,11 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use understudy_files::progress::Meter;
 use understudy_query::{BoundPlan, Queueing};
 
 pub use registry::{CancelKey, SessionRegistry};
-pub use report::{Report, SessionReport, gateway_of, process_id};
+pub use report::{CopyReport, Report, SessionReport, gateway_of, process_id};
 pub use waits::{Histogram, LatencyHistograms};
 
 use crate::interrupt::Interrupt;
@@ -47,6 +48,8 @@ struct State {
     plan: Option<Arc<Plan>>,
     /// The same with its values, if it is a query's.
     query: Option<BoundPlan>,
+    /// Of a `COPY` with files: what it is, and the meter that says how far it has got.
+    copy: Option<(CopyReport, Meter)>,
     variables: Variables,
 }
 
@@ -71,6 +74,7 @@ impl Activity {
             timed: None,
             plan: None,
             query: None,
+            copy: None,
             variables,
         });
         Activity { identity, interrupt, termination, queueing, connected, state }
@@ -84,10 +88,13 @@ impl Activity {
     ) {
         self.end_statement(waits);
         let kind = match &*statement.command {
-            Command::Select { .. } | Command::CopyTo { .. } => Some(Kind::Query),
-            Command::Change(_) | Command::ModifyingWith(_) | Command::CopyFrom { .. } => {
-                Some(Kind::Change)
+            Command::Select { .. } | Command::CopyTo { .. } | Command::Export(_) => {
+                Some(Kind::Query)
             }
+            Command::Change(_)
+            | Command::ModifyingWith(_)
+            | Command::CopyFrom { .. }
+            | Command::Load(_) => Some(Kind::Change),
             _ => None,
         };
         let (now, state) = (now(), &mut *self.state.lock());
@@ -105,11 +112,16 @@ impl Activity {
         self.state.lock().query = Some(query.clone());
     }
 
+    pub fn set_copy(&self, copy: CopyReport, meter: Meter) {
+        self.state.lock().copy = Some((copy, meter));
+    }
+
     /// A statement's rows are sent after it has been run, so it lasts until whatever the session
     /// does next.
     pub fn end_statement(&self, waits: &LatencyHistograms) {
         let state = &mut *self.state.lock();
         (state.plan, state.query) = (None, None);
+        state.copy = None;
         match state.timed.take() {
             Some((Kind::Query, began)) => waits.queries.record(began.elapsed()),
             Some((Kind::Change, began)) => waits.changes.record(began.elapsed()),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use understudy_dialect::Result;
+use understudy_files::progress::Counts;
 use understudy_placement::{GatewayId, NodeId};
 use understudy_transaction::OpenTransaction;
 
@@ -56,6 +57,18 @@ pub struct SessionReport {
     pub now: i64,
     /// Once it has locked or written.
     pub transaction: Option<OpenTransaction>,
+    /// Only for a viewer who may see its statement.
+    pub copy: Option<CopyReport>,
+}
+
+/// A `COPY` from or to files, while it runs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// The oid of the table that is being loaded, or `None` for an export.
+    pub table: Option<u64>,
+    /// The size of a load's files.
+    pub total_bytes: u64,
+    pub done: Counts,
 }
 
 impl SessionReport {
@@ -116,6 +129,9 @@ impl SessionRegistry {
                 statement_began: state.statement.as_ref().map(|(_, began)| *began),
                 state_changed: state.changed,
                 now: now(),
+                copy: (state.copy.clone())
+                    .filter(|_| state.idle_status.is_none() && viewer.acts_for(&identity.role))
+                    .map(|(copy, meter)| CopyReport { done: meter.read(), ..copy }),
                 transaction: open.remove(&identity.process_id),
             }
         };

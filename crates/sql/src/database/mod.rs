@@ -51,6 +51,8 @@ pub struct Settings {
     pub max_connections: usize,
     /// The variables with which every session starts, unless its role or its client sets them.
     pub default_variables: Vec<(String, String)>,
+    /// Where `COPY` may read and write files.
+    pub file_locations: understudy_files::Locations,
 }
 
 /// What a client says when it connects.
@@ -89,6 +91,7 @@ impl Database {
             all_workers_bytes,
             max_connections,
             default_variables,
+            file_locations,
         } = settings;
         let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
         let of_process = format!("{of_gateway}{incarnation}_");
@@ -105,8 +108,14 @@ impl Database {
         )
         .for_workers_with(all_workers_bytes);
         let registry = Arc::new(SessionRegistry::new(host.clone(), max_connections));
-        let services =
-            Services::new(coordinator, engine, registry.clone(), threads, all_workers_bytes);
+        let services = Services::new(
+            coordinator,
+            engine,
+            registry.clone(),
+            threads,
+            all_workers_bytes,
+            file_locations,
+        );
         let database = Database(Arc::new(Shared {
             services,
             plans: Arc::new(PlanCache::new(memory_bytes)),

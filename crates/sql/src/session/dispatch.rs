@@ -13,7 +13,7 @@ use crate::plan::Plan;
 use crate::results::{Rows, text_columns};
 use crate::statements::{
     CopyIn, CopyOut, Response, current_plan, define, describe_shape, drop_temporary_relations,
-    execute, explain, explain_columns, find_plan, lock_tables, maintain, run_generic,
+    execute, explain, explain_columns, export, find_plan, load, lock_tables, maintain, run_generic,
 };
 use crate::syntax::{Command, Discard, Parsed};
 
@@ -156,6 +156,14 @@ impl Session {
                 let time_zone = self.client.variables.time_zone;
                 return CopyOut::new(self.services.clone(), rows, options, time_zone)
                     .map(Response::CopyOut);
+            }
+            Command::Load(statement) => {
+                let count = load(&mut self.statement_context().await?, statement).await?;
+                return Ok(Response::Done(format!("COPY {count}")));
+            }
+            Command::Export(statement) => {
+                let count = export(&mut self.statement_context().await?, statement).await?;
+                return Ok(Response::Done(format!("COPY {count}")));
             }
             Command::Explain { statement, analyze, asks_for_detail } => {
                 if *asks_for_detail {

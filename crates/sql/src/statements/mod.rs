@@ -2,7 +2,7 @@
 //!
 //! A query or a change of rows gets its plan in `planning`, and is run by `execute`. `bulk` runs
 //! the changes that the workers write, and `integrity` then enforces `UNIQUE` and foreign keys.
-//! `ddl` changes the catalog, and `copy` streams rows from and to the client.
+//! `ddl` changes the catalog, and `copy` streams rows from and to the client or files.
 //!
 //! No function here commits or rolls back the client's transaction. A statement that fails may
 //! leave some of its changes behind, and the session must then roll back.
@@ -21,7 +21,7 @@ mod response;
 mod skew;
 
 pub use before_commit::before_commit;
-pub use copy::{CopyIn, CopyOut};
+pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
 pub use ddl::{define, drop_temporary_relations, remove_within, sweep_schemas};
 pub use execute::execute;
 pub use explain::{explain, explain_columns};

@@ -22,11 +22,12 @@ mod shape;
 use std::sync::Arc;
 
 use understudy_dialect::{Result, SqlType, ast};
+use understudy_files::text::CopyOptions;
 use understudy_transaction::LockMode;
 
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
-pub use copy::{CopyFormat, CopyOptions};
+pub use copy::{Export, Load, Rejects};
 pub use definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
@@ -98,6 +99,10 @@ pub enum Command {
         source: Parsed,
         options: CopyOptions,
     },
+    /// `COPY .. FROM` files.
+    Load(Box<Load>),
+    /// `COPY .. TO` files.
+    Export(Box<Export>),
     Explain {
         statement: Parsed,
         analyze: bool,

@@ -12,7 +12,13 @@ use super::Monitor;
 
 pub fn all(monitor: &Arc<Monitor>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
     let source = Source(monitor, viewer);
-    vec![source.activity(), source.queries(), source.transactions(), source.lock_waits()]
+    vec![
+        source.activity(),
+        source.queries(),
+        source.transactions(),
+        source.lock_waits(),
+        source.copies(),
+    ]
 }
 
 struct Source<'s>(&'s Arc<Monitor>, &'s Viewer);
@@ -89,6 +95,26 @@ impl Source<'_> {
         .column("seconds", Float8, |session| session.seconds_since(session.statement_began))
         .column("rows_written", Int8, |session| session.transaction.as_ref()?.bulk_rows)
         .column("query", Text, |session| session.text.clone())
+        .finish()
+    }
+
+    fn copies(&self) -> Arc<dyn SystemTable> {
+        self.table("pg_stat_progress_copy", |all| {
+            all.into_iter()
+                .filter_map(|session| Some((session.process_id, session.copy?)))
+                .collect()
+        })
+        .column("pid", Int4, |(pid, _)| *pid)
+        .fixed("datid", Oid, 5)
+        .fixed("datname", Name, "understudy")
+        .column("relid", Oid, |(_, copy)| copy.table.unwrap_or(0))
+        .column("command", Text, |(_, copy)| copy.table.map_or("COPY TO", |_| "COPY FROM"))
+        .fixed("type", Text, "FILE")
+        .column("bytes_processed", Int8, |(_, copy)| copy.done.bytes)
+        .column("bytes_total", Int8, |(_, copy)| copy.total_bytes)
+        .column("tuples_processed", Int8, |(_, copy)| copy.done.rows)
+        .fixed("tuples_excluded", Int8, 0)
+        .column("tuples_skipped", Int8, |(_, copy)| copy.done.rejected_rows)
         .finish()
     }
 

@@ -65,7 +65,8 @@ async fn who_may_log_in() {
     assert_eq!(refusal(&root, "DROP USER bob").await.0, "2BP01");
     assert_eq!(refusal(&root, "GRANT staff TO ann; GRANT ann TO staff").await.0, "0LP01");
     assert_eq!(refusal(&root, "ALTER USER understudy PASSWORD 'x'").await.0, "0A000");
-    let listed = "SELECT rolname, rolcanlogin, rolsuper FROM pg_roles ORDER BY 1";
+    let listed =
+        "SELECT rolname, rolcanlogin, rolsuper FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1";
     assert_eq!(rows(&root, listed).await, ["ann t f", "bob t t", "staff f f", "understudy t t"]);
 
     rows(&root, "REVOKE CONNECT ON DATABASE understudy FROM PUBLIC").await;

@@ -38,7 +38,7 @@ use super::lineage::{Join, column_of};
 use super::{Estimator, Executor, PlanContext};
 use crate::operators::{
     Barrier, Concat, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan,
-    Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, with_inputs,
+    Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles, with_inputs,
 };
 use placement::{Key, Place, Placed, is_hashable};
 
@@ -148,6 +148,7 @@ impl Distributor<'_> {
                     || node.is::<FilterExec>()
                     || node.is::<UnnestExec>()
                     || RuntimeFilter::of(node).is_some()
+                    || ToFiles::of(node).is_some()
                 {
                     return self.place(node.children()[0]).await?.under(node);
                 }

@@ -2,27 +2,21 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_dialect::{ColumnDecoder, Context, Result, SqlError, pack_column, round_column};
-use understudy_query::row_ids;
+use understudy_dialect::{Result, SqlError};
+use understudy_files::text::{BlockSplitter, CopyOptions};
 use understudy_transaction::{BulkAction, BulkWriter};
 
-use super::blocks::BlockSplitter;
-use super::fields::Fields;
-use super::{malformed, named_by};
-use crate::catalog::{ColumnDefinition, Table};
+use super::decoder::{BadRow, Block, Decoder};
+use crate::catalog::Table;
 use crate::context::StatementContext;
 use crate::error::failed;
-use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
-use crate::keyed::RowConstraints;
-use crate::scope::Scope;
 use crate::services::Services;
 use crate::statements::integrity::{TableChange, lock_for_checks};
 use crate::statements::response::Response;
-use crate::syntax::{CopyOptions, Name, Privileges};
+use crate::syntax::Name;
 
 /// How many blocks of one stream are decoded at once. When they are all waiting, so does the
 /// client.
@@ -39,36 +33,6 @@ pub struct CopyIn {
     awaits_header: bool,
     blocks: mpsc::Sender<Task<Result<Block, BadRow>>>,
     writer: Task<u64>,
-}
-
-/// Turns the rows of a block into whole, checked rows of the table.
-struct Decoder {
-    constraints: RowConstraints,
-    options: CopyOptions,
-    context: Context,
-    given: Vec<Given>,
-    /// The positions of the columns that the data does not give, and their defaults.
-    defaults: Vec<(usize, CompiledExpression)>,
-}
-
-struct Given {
-    position: usize,
-    force_null: bool,
-    force_not_null: bool,
-}
-
-struct Block {
-    rows: RecordBatch,
-    /// Its rows, and a header if it had one.
-    lines: u64,
-    ends_data: bool,
-}
-
-/// Lines are counted from zero within the block, since blocks do not know how many went before.
-struct BadRow {
-    line: u64,
-    column: Option<usize>,
-    error: SqlError,
 }
 
 impl CopyIn {
@@ -165,159 +129,4 @@ async fn write(
         }
     }
     writer.finish().await.map_err(failure)
-}
-
-impl Decoder {
-    fn new(
-        scope: &Scope,
-        table: &Name,
-        columns: &[String],
-        options: &CopyOptions,
-    ) -> Result<Decoder> {
-        let (table, compiler) =
-            (scope.writable_table(table, Privileges::INSERT)?, &mut Compiler::new(scope, &[]));
-        let positions = table.positions(columns)?;
-        let names: Vec<_> =
-            positions.iter().map(|&position| &*table.columns[position].name).collect();
-        let forced = named_by(&options.force_null, &names)?
-            .into_iter()
-            .zip(named_by(&options.force_not_null, &names)?);
-        let given =
-            positions.iter().zip(forced).map(|(&position, (force_null, force_not_null))| Given {
-                position,
-                force_null,
-                force_not_null,
-            });
-        let absent = (0..table.columns.len()).filter(|position| !positions.contains(position));
-        let default = |position| {
-            Ok((
-                position,
-                compiler.compile(
-                    &table.default_of(position)?,
-                    &[],
-                    Some(&table.target(position)),
-                )?,
-            ))
-        };
-        Ok(Decoder {
-            given: given.collect(),
-            defaults: absent.map(default).collect::<Result<_>>()?,
-            constraints: RowConstraints::compile(compiler, table)?,
-            options: options.clone(),
-            context: scope.context,
-        })
-    }
-
-    fn decode(&self, block: &[u8], has_header: bool) -> Result<Block, BadRow> {
-        let column = |given: &Given| {
-            ColumnDecoder::new(
-                self.constraints.table.columns[given.position].sql_type,
-                self.options.format.of_values(),
-                self.context,
-            )
-        };
-        let mut columns: Vec<_> = self.given.iter().map(column).collect();
-        let (mut fields, mut line) = (Fields::new(block, &self.options), 0);
-        let bad = |line, column| move |error| BadRow { line, column, error };
-        if has_header && fields.start_row().map_err(bad(0, None))? {
-            while !fields.next().map_err(bad(0, None))?.is_last {}
-            line += 1;
-        }
-        let first_row = line;
-        while fields.start_row().map_err(bad(line, None))? {
-            self.decode_row(&mut fields, &mut columns).map_err(|(column, error)| BadRow {
-                line,
-                column,
-                error,
-            })?;
-            line += 1;
-        }
-        let count = (line - first_row) as usize;
-        let arrays = self
-            .complete(columns.iter_mut().map(ColumnDecoder::finish), count)
-            .map_err(bad(first_row, None))?;
-        let violation = self
-            .constraints
-            .violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
-        if let Some((index, error)) = violation.map_err(bad(first_row, None))? {
-            return Err(BadRow { line: first_row + index as u64, column: None, error });
-        }
-        let table = &self.constraints.table;
-        let packed = arrays
-            .iter()
-            .zip(&table.columns)
-            .map(|(array, column)| pack_column(array, column.sql_type));
-        let rows = packed
-            .collect::<Result<_>>()
-            .and_then(|arrays| Ok(RecordBatch::try_new(table.shape.schema(), arrays)?));
-        Ok(Block {
-            rows: rows.map_err(bad(first_row, None))?,
-            lines: line,
-            ends_data: fields.has_ended,
-        })
-    }
-
-    /// An error comes with the position of its column, if it is about one value.
-    fn decode_row(
-        &self,
-        fields: &mut Fields,
-        columns: &mut [ColumnDecoder],
-    ) -> Result<(), (Option<usize>, SqlError)> {
-        let mut is_over = false;
-        for (given, column) in self.given.iter().zip(columns) {
-            if is_over {
-                let name = &self.constraints.table.columns[given.position].name;
-                return Err((None, malformed(format!("missing data for column \"{name}\""))));
-            }
-            let field = fields.next().map_err(|error| (None, error))?;
-            let is_null = match field.is_null {
-                true => !given.force_not_null,
-                false => given.force_null && field.bytes == self.options.null.as_bytes(),
-            };
-            column
-                .push((!is_null).then_some(field.bytes))
-                .map_err(|error| (Some(given.position), error))?;
-            is_over = field.is_last;
-        }
-        if is_over {
-            Ok(())
-        } else {
-            Err((None, malformed("extra data after last expected column")))
-        }
-    }
-
-    /// All the table's columns, in its order.
-    fn complete(
-        &self,
-        given: impl Iterator<Item = ArrayRef>,
-        count: usize,
-    ) -> Result<Vec<ArrayRef>> {
-        let mut arrays: Vec<_> = self.given.iter().map(|given| given.position).zip(given).collect();
-        for (position, default) in &self.defaults {
-            let array = match self.constraints.table.row_id() == Some(*position) {
-                true => row_ids(count),
-                false => {
-                    default.array(Inputs::Arrays(&[], count), Arguments::none(self.context))?
-                }
-            };
-            arrays.push((*position, array));
-        }
-        arrays.sort_by_key(|(position, _)| *position);
-        let rounded =
-            |((_, array), column): ((_, ArrayRef), &ColumnDefinition)| match column.precision {
-                Some(precision) => round_column(&array, precision),
-                None => Ok(array),
-            };
-        arrays.into_iter().zip(&self.constraints.table.definition.columns).map(rounded).collect()
-    }
-
-    fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {
-        let table = &self.constraints.table;
-        let column = column
-            .map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
-        let place = format!("COPY {}, line {}{column}", table.name, lines_before + line + 1);
-        let detail =
-            error.detail.as_ref().map_or(place.clone(), |detail| format!("{place}: {detail}"));
-        error.with_detail(detail)
-    }
 }

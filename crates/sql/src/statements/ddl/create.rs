@@ -108,7 +108,7 @@ pub(super) async fn create_table(
 
 /// Inserts the rows of a plan that has the table's first visible columns. Any others get their
 /// defaults.
-pub(super) async fn fill(
+pub async fn fill(
     context: &mut StatementContext<'_>,
     table: Arc<Table>,
     rows: LogicalPlan,

@@ -22,6 +22,7 @@ use understudy_rows::TableId;
 
 use alter::alter;
 use comment::comment_on;
+pub(super) use create::fill;
 use create::{create_schema, create_table, create_view};
 use drop::{drop_objects, truncate};
 pub use drop::{drop_relations, drop_temporary_relations, remove_within, sweep_schemas};

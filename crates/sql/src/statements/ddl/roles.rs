@@ -143,6 +143,7 @@ fn alter_role(
     mut role: Role,
     options: &[RoleOption],
 ) -> Result<()> {
+    refuse_predefined(&role.id)?;
     for option in options {
         match option {
             RoleOption::Login(allowed) => role.can_login = *allowed,
@@ -210,6 +211,7 @@ fn alter_variables(
 }
 
 fn store_role(context: &mut StatementContext<'_>, role: &Role) -> Result<()> {
+    refuse_predefined(&role.id)?;
     if role.id.name == ADMINISTRATOR {
         return Err(SqlError::unsupported(format!("changing the role {ADMINISTRATOR}"))
             .with_hint("Its password is in the file `password` among the credentials."));
@@ -218,7 +220,15 @@ fn store_role(context: &mut StatementContext<'_>, role: &Role) -> Result<()> {
     Ok(())
 }
 
+fn refuse_predefined(id: &RoleId) -> Result<()> {
+    match id.name.starts_with("pg_") {
+        true => Err(SqlState::new("42939").error(format!("role name \"{}\" is reserved", id.name))),
+        false => Ok(()),
+    }
+}
+
 fn drop_role(context: &mut StatementContext<'_>, id: &RoleId) -> Result<()> {
+    refuse_predefined(id)?;
     if *id == context.client.identity.role || id.name == ADMINISTRATOR {
         return Err(SqlState::new("55006")
             .error(format!("role \"{}\" is in use, and cannot be dropped", id.name)));

@@ -1,16 +1,17 @@
-//! Cutting a client's stream, whose chunks end anywhere, into blocks that hold whole rows.
+//! Cutting a stream, whose chunks end anywhere, into blocks that hold whole rows.
 
 use bytes::{Buf, Bytes, BytesMut};
 use memchr::{memchr_iter, memchr2_iter, memrchr_iter};
 use understudy_dialect::{Result, SqlError, SqlState};
 
+use super::{CopyFormat, CopyOptions};
 use super::{SIGNATURE, malformed};
-use crate::syntax::{CopyFormat, CopyOptions};
 
 const BLOCK_BYTES: usize = 1 << 20;
-/// This limit also stops an unclosed quote from using up the gateway's memory.
+/// This limit also stops an unclosed quote from using up a node's memory.
 const MAX_ROW_BYTES: usize = 256 << 20;
 
+/// Gives the same blocks whenever it is given the same chunks.
 pub struct BlockSplitter {
     options: CopyOptions,
     /// Always begins at the start of a row.

@@ -4,8 +4,9 @@ use bytes::Buf;
 use understudy_dialect::Result;
 
 use super::malformed;
-use crate::syntax::{CopyFormat, CopyOptions};
+use super::{CopyFormat, CopyOptions};
 
+/// A cursor over the rows of a block.
 pub struct Fields<'b> {
     rest: &'b [u8],
     options: &'b CopyOptions,
@@ -18,6 +19,7 @@ pub struct Fields<'b> {
     pub has_ended: bool,
 }
 
+/// One value as it is written, with its escapes undone.
 pub struct Field<'f> {
     pub bytes: &'f [u8],
     /// In CSV a column may overrule this: for it, `bytes` then holds the text that stands for null.
@@ -61,8 +63,23 @@ impl<'b> Fields<'b> {
         Ok(!self.has_ended)
     }
 
+    /// The part of the block that has not been read.
+    pub fn rest(&self) -> &'b [u8] {
+        self.rest
+    }
+
+    /// Goes back to where [`rest`](Self::rest) was `row`, and passes over the row that starts there.
+    pub fn skip_row(&mut self, row: &'b [u8]) -> Result<()> {
+        self.rest = row;
+        if self.start_row()? {
+            while !self.next_field()?.is_last {}
+        }
+        Ok(())
+    }
+
+    /// The next field of the row that has been started.
     #[inline]
-    pub fn next(&mut self) -> Result<Field<'_>> {
+    pub fn next_field(&mut self) -> Result<Field<'_>> {
         if self.options.format == CopyFormat::Binary {
             return self.binary_field();
         }

@@ -1,0 +1,9 @@
+//! Parquet files, as other programs write and read them.
+
+mod reader;
+mod types;
+mod writer;
+
+pub use reader::{ParquetBatch, ParquetReader};
+pub use types::{FileColumn, interval_parts, join_intervals, split_intervals};
+pub(crate) use writer::ParquetWriter;

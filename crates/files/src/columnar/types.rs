@@ -1,0 +1,122 @@
+//! Between the types of a file's columns and those of SQL.
+//!
+//! Parquet's interval is too coarse, so one is stored as its three parts. What has no counterpart
+//! on the other side travels as text, which loses nothing.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StructArray};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{
+    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+};
+use arrow::error::ArrowError;
+use understudy_dialect::{
+    ColumnDecoder, Context, Format, Result, SqlError, SqlState, SqlType, admit_column, pack_column,
+};
+
+/// How a column of a file becomes a value of SQL, which can then be assigned to a table's column.
+pub struct FileColumn {
+    /// The type of what [`convert`](Self::convert) gives.
+    pub sql_type: SqlType,
+    /// The nearest type to the file's.
+    nearest: SqlType,
+    context: Context,
+}
+
+impl FileColumn {
+    /// For a column that is meant for one of type `target`. Texts are read as that type, as in CSV.
+    pub fn new(field: &Field, target: SqlType, context: Context) -> Result<FileColumn> {
+        let nearest = nearest_type(field.data_type(), target).ok_or_else(|| {
+            let (name, data_type) = (field.name(), field.data_type());
+            SqlError::unsupported(format!("the type {data_type} of the file's column \"{name}\""))
+        })?;
+        let is_parsed = match nearest {
+            SqlType::Text => !target.is_text(),
+            SqlType::Bytea => target == SqlType::Uuid,
+            _ => nearest == SqlType::Text.array() && target.element().is_some(),
+        };
+        Ok(FileColumn { sql_type: if is_parsed { target } else { nearest }, nearest, context })
+    }
+
+    pub fn convert(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        let options = CastOptions { safe: false, ..CastOptions::default() };
+        let values = match values.as_struct_opt() {
+            Some(parts) => Ok(join_intervals(parts)),
+            None => cast_with_options(values, &self.nearest.arrow(), &options),
+        };
+        let values = values.map_err(|error| SqlState::DATA_EXCEPTION.error(error.to_string()))?;
+        let values = admit_column(values, self.nearest)?;
+        if self.sql_type == self.nearest {
+            return Ok(values);
+        }
+        let values = pack_column(&values, self.nearest)?;
+        let format = if self.nearest == SqlType::Bytea { Format::Binary } else { Format::Text };
+        let mut decoder = ColumnDecoder::new(self.sql_type, format, self.context);
+        match values.as_binary_view_opt() {
+            Some(bytes) => bytes.iter().try_for_each(|value| decoder.push(value))?,
+            None => (values.as_string_view().iter())
+                .try_for_each(|text| decoder.push(text.map(str::as_bytes)))?,
+        }
+        Ok(decoder.finish())
+    }
+}
+
+fn nearest_type(data_type: &DataType, target: SqlType) -> Option<SqlType> {
+    Some(match *data_type {
+        DataType::UInt32 => SqlType::Int8,
+        DataType::UInt64 => SqlType::Decimal { precision: 20, scale: 0 },
+        DataType::Float16 => SqlType::Float4,
+        DataType::Decimal32(precision, scale)
+        | DataType::Decimal64(precision, scale)
+        | DataType::Decimal128(precision, scale)
+        | DataType::Decimal256(precision, scale) => {
+            let fits = precision <= 38 && (0..=precision as i8).contains(&scale);
+            if fits { SqlType::Decimal { precision, scale } } else { SqlType::Text }
+        }
+        DataType::FixedSizeBinary(_) => SqlType::Bytea,
+        // Older writers do not mark their texts as such.
+        DataType::BinaryView if target.is_text() => SqlType::Text,
+        DataType::Struct(ref parts) => {
+            let describe = |part: &Arc<Field>| (part.name().clone(), part.data_type().clone());
+            let is_interval = parts.iter().map(describe).eq(interval_parts().iter().map(describe));
+            is_interval.then_some(SqlType::Interval)?
+        }
+        DataType::Dictionary(_, ref values) => nearest_type(values, target)?,
+        DataType::List(ref element)
+        | DataType::LargeList(ref element)
+        | DataType::FixedSizeList(ref element, _) => {
+            let element = Some(element.data_type()).filter(|it| !it.is_nested())?;
+            nearest_type(element, target.element().unwrap_or(target))?.array()
+        }
+        _ => SqlType::from_arrow(data_type).ok()?,
+    })
+}
+
+/// The fields in which a file holds an interval.
+pub fn interval_parts() -> Fields {
+    let parts =
+        [("months", DataType::Int32), ("days", DataType::Int32), ("nanoseconds", DataType::Int64)];
+    parts.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).collect()
+}
+
+/// Intervals as their [parts](interval_parts).
+pub fn split_intervals(intervals: &dyn Array) -> Result<ArrayRef, ArrowError> {
+    let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+    let parts: Vec<ArrayRef> = vec![
+        Arc::new(intervals.unary::<_, Int32Type>(|interval| interval.months)),
+        Arc::new(intervals.unary::<_, Int32Type>(|interval| interval.days)),
+        Arc::new(intervals.unary::<_, Int64Type>(|interval| interval.nanoseconds)),
+    ];
+    Ok(Arc::new(StructArray::try_new(interval_parts(), parts, intervals.nulls().cloned())?))
+}
+
+/// The inverse of [`split_intervals`].
+pub fn join_intervals(parts: &StructArray) -> ArrayRef {
+    let [months, days] = [0, 1].map(|part| parts.column(part).as_primitive::<Int32Type>());
+    let nanoseconds = parts.column(2).as_primitive::<Int64Type>();
+    let interval =
+        |row| IntervalMonthDayNano::new(months.value(row), days.value(row), nanoseconds.value(row));
+    let intervals = (0..parts.len()).map(interval).collect();
+    Arc::new(IntervalMonthDayNanoArray::new(intervals, parts.nulls().cloned()))
+}

@@ -1,0 +1,28 @@
+//! Users' files: where they may lie, how they are reached, and what formats they have.
+//!
+//! A [`Location`] is a path on a file system that every machine sees, or a key in an S3-compatible
+//! store. A statement gets one only from [`Locations`], the prefixes that the operator allows, and
+//! it stays confined to its prefix on whichever node it is used. A location holds no credential:
+//! each node takes those from its own environment, so they are in no statement, plan or message.
+//!
+//! Everything that touches a file blocks, and belongs on a thread from [`aside`].
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `export` | writes a stream of batches as files |
+//! | [`text`], [`columnar`] | the formats: those of PostgreSQL's `COPY`, and Parquet |
+//! | `store` | lists, reads and writes bytes, locally or through `object_store` |
+//! | `location`, [`progress`] | names files, and tells a gateway how far its workers have got |
+
+pub mod columnar;
+mod export;
+mod location;
+pub mod progress;
+mod store;
+pub mod text;
+mod thread;
+
+pub use export::{Compression, Export, FileFormat, WrittenFile};
+pub use location::{Location, Locations};
+pub use store::{Readers, Source, StoredFile, Target};
+pub use thread::aside;

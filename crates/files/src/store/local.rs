@@ -1,0 +1,160 @@
+//! Files on a file system, which no symbolic link can lead out of their prefix.
+//!
+//! Checking a path and then opening it would leave time to swap a folder for a link. So a path is
+//! first *pinned*: opened with `O_PATH`, which reads nothing and never blocks. The kernel is asked
+//! where that descriptor really is, and the file is then reached through the descriptor alone.
+//! `object_store`'s own file system follows links wherever they lead, and so is not used.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use understudy_dialect::{Result, SqlError, SqlState};
+
+use super::{Readers, StoredFile, Wanted, not_found};
+use crate::Location;
+
+/// A file or a folder that is known to be within its location's prefix.
+struct Pinned(File);
+
+impl Pinned {
+    fn of(location: &Location) -> Result<Pinned> {
+        let opened =
+            File::options().read(true).custom_flags(libc::O_PATH).open(location.to_string());
+        let pinned = match opened {
+            Ok(file) => Pinned(file),
+            Err(error) => {
+                // Whether something exists behind a link that leads out is not to be told either.
+                if location.components.len() > location.confined_to
+                    && let Err(refusal) = Pinned::of(&location.parent())
+                    && refusal.state == SqlState::INSUFFICIENT_PRIVILEGE
+                {
+                    return Err(location.outside());
+                }
+                return Err(failure(location, error));
+            }
+        };
+        let root = location.prefix(location.confined_to.min(location.components.len()));
+        let real_root = fs::canonicalize(root.to_string()).at(&root)?;
+        let is_within = fs::read_link(pinned.path()).at(location)?.starts_with(real_root);
+        match is_within && location.components.len() >= location.confined_to {
+            true => Ok(pinned),
+            false => Err(location.outside()),
+        }
+    }
+
+    /// A path that leads to it for as long as it is pinned.
+    fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
+    }
+}
+
+/// Calls `change` with a path to the location's own entry in its folder. `change` must not follow
+/// that entry if it is a link.
+fn at_entry<T>(location: &Location, change: impl FnOnce(PathBuf) -> io::Result<T>) -> Result<T> {
+    let folder = Pinned::of(&location.parent())?;
+    change(folder.path().join(location.name())).at(location)
+}
+
+/// The size of a file, or `None` for a folder.
+pub fn size(location: &Location) -> Result<Option<u64>> {
+    size_of(&Pinned::of(location)?, location)
+}
+
+fn size_of(pinned: &Pinned, location: &Location) -> Result<Option<u64>> {
+    match pinned.0.metadata().at(location)? {
+        found if found.is_file() => Ok(Some(found.len())),
+        found if found.is_dir() => Ok(None),
+        _ => Err(not_a_file(location)),
+    }
+}
+
+pub fn open(location: &Location) -> Result<(File, u64)> {
+    let pinned = Pinned::of(location)?;
+    let size = size_of(&pinned, location)?.ok_or_else(|| not_a_file(location))?;
+    Ok((File::open(pinned.path()).at(location)?, size))
+}
+
+pub fn create(location: &Location, readers: Readers) -> Result<File> {
+    let mode = if readers == Readers::Owner { 0o600 } else { 0o644 };
+    at_entry(location, |path| File::options().write(true).create_new(true).mode(mode).open(path))
+}
+
+pub fn create_folder(location: &Location) -> Result<()> {
+    match Pinned::of(location) {
+        Err(error) if error.state == SqlState::UNDEFINED_FILE => {
+            create_folder(&location.parent())?;
+            let created = at_entry(location, |path| match fs::create_dir(path) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+                created => created,
+            });
+            created.and_then(|()| sync_folder(&location.parent()))
+        }
+        found => found.map(drop),
+    }
+}
+
+pub fn sync_folder(location: &Location) -> Result<()> {
+    let folder = Pinned::of(location)?;
+    File::open(folder.path()).and_then(|folder| folder.sync_all()).at(location)
+}
+
+pub fn rename(from: &Location, to: &Location) -> Result<()> {
+    let folder = Pinned::of(&from.parent())?;
+    at_entry(to, |path| fs::rename(folder.path().join(from.name()), path))
+}
+
+pub fn remove(location: &Location) -> Result<()> {
+    at_entry(location, |path| match fs::symlink_metadata(&path)?.is_dir() {
+        true => fs::remove_dir_all(path),
+        false => fs::remove_file(path),
+    })
+}
+
+/// Adds the wanted files under `folder`. Links that form a circle end in the kernel's own error.
+pub fn list(folder: &Location, wanted: &Wanted, found: &mut Vec<StoredFile>) -> Result<()> {
+    let pinned = Pinned::of(folder)?;
+    for entry in fs::read_dir(pinned.path()).at(folder)? {
+        let entry = entry.at(folder)?;
+        let name = entry.file_name().into_string().map_err(|name| {
+            SqlState::CHARACTER_NOT_IN_REPERTOIRE
+                .error(format!("the name {name:?} in \"{folder}\" is not UTF-8"))
+        })?;
+        let location = folder.join(&name);
+        if entry.path().is_dir() {
+            if wanted.may_lie_in(&location) {
+                list(&location, wanted, found)?;
+            }
+        } else if wanted.includes(&location) {
+            found.extend(size(&location)?.map(|bytes| StoredFile { location, bytes }));
+        }
+    }
+    Ok(())
+}
+
+fn not_a_file(location: &Location) -> SqlError {
+    SqlState::WRONG_OBJECT_TYPE.error(format!("\"{location}\" is not a regular file"))
+}
+
+pub fn failure(location: &Location, error: io::Error) -> SqlError {
+    let state = match error.kind() {
+        ErrorKind::NotFound => return not_found(location),
+        ErrorKind::AlreadyExists => SqlState::DUPLICATE_FILE,
+        ErrorKind::PermissionDenied => SqlState::INSUFFICIENT_PRIVILEGE,
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
+        _ => SqlState::IO_ERROR,
+    };
+    state.error(format!("could not use \"{location}\": {error}"))
+}
+
+pub trait At<T> {
+    fn at(self, location: &Location) -> Result<T>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, location: &Location) -> Result<T> {
+        self.map_err(|error| failure(location, error))
+    }
+}

@@ -1,0 +1,229 @@
+//! What can be done at a location, whichever kind of store it is in. All of it blocks.
+
+mod local;
+mod s3;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use glob::{MatchOptions, Pattern};
+use serde::{Deserialize, Serialize};
+use understudy_dialect::{Result, SqlError, SqlState};
+
+use local::At;
+use s3::{Object, Upload};
+pub use source::Source;
+
+use crate::Location;
+
+/// A file that was found, and its size at that time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredFile {
+    pub location: Location,
+    pub bytes: u64,
+}
+
+/// Who may read a new file on a file system. In a store, the bucket's policy decides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Readers {
+    Owner,
+    Everybody,
+}
+
+impl Location {
+    /// The size of the file that is there, or `None` if there is no file.
+    pub fn size(&self) -> Result<Option<u64>> {
+        unless_missing(match self.is_local() {
+            true => local::size(self),
+            false => Object::at(self)?.describe().map(|object| Some(object.size)),
+        })
+    }
+
+    /// Whether it is a folder that exists. A store has none.
+    pub fn is_folder(&self) -> Result<bool> {
+        Ok(self.is_local() && unless_missing(local::size(self).map(|size| size.is_none()))?)
+    }
+
+    /// The files that it names, in order: itself, those at any depth in a folder, or those that
+    /// match a pattern. The last two leave out names that begin with `.` or `_`, which by custom
+    /// are markers and unfinished work.
+    pub fn files(&self) -> Result<Vec<StoredFile>> {
+        if let Some(bytes) = self.size()? {
+            return Ok(vec![StoredFile { location: self.clone(), bytes }]);
+        }
+        let is_plain = |part: &&String| !part.contains(['*', '?', '[']);
+        let free = &self.components[self.confined_to..];
+        let depth = self.confined_to + free.iter().take_while(is_plain).count();
+        let pattern = (depth < self.components.len())
+            .then(|| Pattern::new(&self.components[depth..].join("/")))
+            .transpose()
+            .map_err(|error| SqlError::invalid_parameter(format!("\"{self}\": {error}")))?;
+        self.prefix(depth).list(&Wanted { depth, pattern, includes_hidden: false })
+    }
+
+    /// The files at any depth in this folder that are not hidden.
+    pub fn visible_contents(&self) -> Result<Vec<StoredFile>> {
+        self.list(&Wanted { depth: self.components.len(), pattern: None, includes_hidden: false })
+    }
+
+    /// Every file at any depth in this folder, in order.
+    pub fn contents(&self) -> Result<Vec<StoredFile>> {
+        self.list(&Wanted { depth: self.components.len(), pattern: None, includes_hidden: true })
+    }
+
+    fn list(&self, wanted: &Wanted) -> Result<Vec<StoredFile>> {
+        let mut found = Vec::new();
+        if !self.is_local() {
+            Object::at(self)?.list(wanted, &mut found)?;
+        } else if self.is_folder()? {
+            local::list(self, wanted, &mut found)?;
+        }
+        found.sort_by(|one, other| one.location.components.cmp(&other.location.components));
+        Ok(found)
+    }
+
+    pub fn open(&self) -> Result<Source> {
+        Source::open(self)
+    }
+
+    /// Starts a new file, whose folder must exist.
+    pub fn create(&self, readers: Readers) -> Result<Target> {
+        let sink = match self.is_local() {
+            true => Sink::Local(local::create(self, readers)?),
+            false => Sink::Store(Box::new(Object::at(self)?.upload())),
+        };
+        Ok(Target { location: self.clone(), sink, bytes: 0 })
+    }
+
+    /// Makes a small file, or fails with `58P02` if there is one. Of several callers, one succeeds.
+    pub fn claim(&self, contents: &[u8]) -> Result<()> {
+        match self.is_local() {
+            true => local::create(self, Readers::Owner)?.write_all(contents).at(self),
+            false => Object::at(self)?.put_new(contents.to_vec().into()),
+        }
+    }
+
+    /// Makes this folder and any that it lies in, unless they exist.
+    pub fn create_folder(&self) -> Result<()> {
+        if self.is_local() { local::create_folder(self) } else { Ok(()) }
+    }
+
+    /// Makes durable the names that this folder has gained.
+    pub fn sync_folder(&self) -> Result<()> {
+        if self.is_local() { local::sync_folder(self) } else { Ok(()) }
+    }
+
+    /// Moves a file, over any that is there. A store makes a copy, of at most 5 GB.
+    pub fn rename(&self, to: &Location) -> Result<()> {
+        match self.is_local() {
+            true => local::rename(self, to),
+            false => Object::at(self)?.rename(&Object::at(to)?),
+        }
+    }
+
+    /// Removes a file, or a folder with all that it holds, if there is one.
+    pub fn remove(&self) -> Result<()> {
+        unless_missing(match self.is_local() {
+            true => local::remove(self),
+            false => Object::at(self)?.remove(),
+        })
+    }
+}
+
+/// Which of the files under a folder are listed.
+struct Wanted {
+    /// How many components the folder has.
+    depth: usize,
+    pattern: Option<Pattern>,
+    includes_hidden: bool,
+}
+
+impl Wanted {
+    fn includes(&self, file: &Location) -> bool {
+        let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
+        let path = file.components[self.depth..].join("/");
+        !self.hides(file) && self.pattern.as_ref().is_none_or(|it| it.matches_with(&path, options))
+    }
+
+    fn may_lie_in(&self, folder: &Location) -> bool {
+        let reaches = |pattern: &str| {
+            pattern.contains("**")
+                || pattern.matches('/').count() >= folder.components.len() - self.depth
+        };
+        !self.hides(folder) && self.pattern.as_ref().is_none_or(|it| reaches(it.as_str()))
+    }
+
+    fn hides(&self, location: &Location) -> bool {
+        let mut names = location.components[self.depth..].iter();
+        !self.includes_hidden && names.any(|name| name.starts_with(['.', '_']))
+    }
+}
+
+/// A file that is being written. It does no buffering, and its errors hold an [`SqlError`].
+pub struct Target {
+    location: Location,
+    sink: Sink,
+    bytes: u64,
+}
+
+enum Sink {
+    Local(File),
+    Store(Box<Upload>),
+}
+
+impl Target {
+    /// How much has been written.
+    pub fn size(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Makes the contents durable, and gives their size.
+    pub fn finish(self) -> Result<u64> {
+        match self.sink {
+            Sink::Local(file) => file.sync_all().at(&self.location)?,
+            Sink::Store(mut upload) => upload.finish()?,
+        }
+        Ok(self.bytes)
+    }
+
+    /// The failure to write that lies behind an encoder's error, or else that error itself.
+    pub fn explain(error: impl std::error::Error + 'static) -> SqlError {
+        let outermost: &(dyn std::error::Error + 'static) = &error;
+        let mut causes = std::iter::successors(Some(outermost), |&cause| cause.source());
+        let own = causes
+            .find_map(|it| it.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
+        own.unwrap_or_else(|| SqlState::IO_ERROR.error(format!("could not write a file: {error}")))
+    }
+}
+
+impl Write for Target {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = match &mut self.sink {
+            Sink::Local(file) => file.write_all(bytes).at(&self.location),
+            Sink::Store(upload) => upload.write(bytes),
+        };
+        written.map_err(io::Error::other)?;
+        self.bytes += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn not_found(location: &Location) -> SqlError {
+    SqlState::UNDEFINED_FILE
+        .error(format!("\"{location}\" does not exist"))
+        .with_hint("Every machine must see the files at the same location.")
+}
+
+fn unless_missing<T: Default>(outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(error) if error.state == SqlState::UNDEFINED_FILE => Ok(T::default()),
+        outcome => outcome,
+    }
+}

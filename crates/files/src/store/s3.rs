@@ -1,0 +1,179 @@
+//! Objects in an S3-compatible store, through `object_store`.
+//!
+//! The endpoint, the region and the credentials are those of the node's environment, by the names
+//! that AWS's own tools use. A store's complaints may quote the key that signed the request, so
+//! none of their text is passed on but the error's code.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::runtime::Runtime;
+use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_host::real::Priority;
+
+use super::{StoredFile, Wanted, not_found};
+use crate::Location;
+
+/// An object has at most 10,000 parts, so this allows files of 160 GB.
+const PART_BYTES: usize = 16 << 20;
+
+/// Carries the connections, so that their TLS never runs on the threads that carry commits.
+static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
+    // `reqwest` is built without ciphers of its own, and uses the ones that the process installs.
+    _ = rustls::crypto::ring::default_provider().install_default();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("s3").on_thread_start(|| Priority::Compute.adopt());
+    builder.enable_all().build().expect("threads can be started")
+});
+
+static BUCKETS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+
+/// A key, and the store of its bucket.
+pub struct Object {
+    store: Arc<dyn ObjectStore>,
+    key: Path,
+    location: Location,
+}
+
+impl Object {
+    pub fn at(location: &Location) -> Result<Object> {
+        let _entered = CONNECTIONS.enter();
+        let bucket = location.bucket.as_ref().expect("the location is in a store");
+        let mut buckets = BUCKETS.lock();
+        if !buckets.contains_key(bucket) {
+            let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+            buckets.insert(bucket.clone(), Arc::new(store.map_err(|it| failure(location, &it))?));
+        }
+        let key = Path::parse(location.components.join("/"))
+            .map_err(|error| failure(location, &error.into()))?;
+        Ok(Object { store: buckets[bucket].clone(), key, location: location.clone() })
+    }
+
+    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+        CONNECTIONS.block_on(request).map_err(|error| failure(&self.location, &error))
+    }
+
+    pub fn describe(&self) -> Result<ObjectMeta> {
+        if self.key.is_root() {
+            return Err(not_found(&self.location));
+        }
+        self.wait(self.store.head(&self.key))
+    }
+
+    /// Fails if the object is no longer the one with this tag.
+    pub fn read(&self, range: Range<u64>, tag: Option<String>) -> Result<Bytes> {
+        let options = GetOptions { range: Some(range.into()), if_match: tag, ..Default::default() };
+        self.wait(async { self.store.get_opts(&self.key, options).await?.bytes().await })
+    }
+
+    pub fn list(&self, wanted: &Wanted, found: &mut Vec<StoredFile>) -> Result<()> {
+        let bucket = self.location.prefix(0);
+        self.wait(self.store.list(Some(&self.key)).try_for_each(|object| {
+            let location = bucket.join(object.location.as_ref());
+            // An empty object may only stand for a folder.
+            if location.is_within(&self.location) && object.size > 0 && wanted.includes(&location) {
+                found.push(StoredFile { location, bytes: object.size });
+            }
+            std::future::ready(Ok(()))
+        }))
+    }
+
+    pub fn put_new(&self, bytes: Bytes) -> Result<()> {
+        self.wait(self.store.put_opts(&self.key, bytes.into(), PutMode::Create.into())).map(drop)
+    }
+
+    pub fn rename(&self, to: &Object) -> Result<()> {
+        self.wait(self.store.rename(&self.key, &to.key))
+    }
+
+    /// Removes the object, and all that lie under its key.
+    pub fn remove(&self) -> Result<()> {
+        let under = self.store.list(Some(&self.key)).map_ok(|object| object.location);
+        self.wait(self.store.delete_stream(Box::pin(under)).try_collect::<Vec<_>>())?;
+        self.wait(self.store.delete(&self.key))
+    }
+
+    pub fn upload(self) -> Upload {
+        let writer = BufWriter::with_capacity(self.store.clone(), self.key.clone(), PART_BYTES);
+        Upload { writer: Some(writer.with_max_concurrency(1)), object: self }
+    }
+}
+
+/// An object that is being written. It appears, whole, only when it is finished.
+pub struct Upload {
+    object: Object,
+    writer: Option<BufWriter>,
+}
+
+impl Upload {
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let writer = self.writer.as_mut().expect("the upload is not finished");
+        self.object.wait(writer.put(Bytes::copy_from_slice(bytes)))
+    }
+
+    pub fn finish(&mut self) -> Result<()> {
+        let mut writer = self.writer.take().expect("an upload is finished once");
+        let generic = |error: std::io::Error| Error::Generic { store: "S3", source: error.into() };
+        self.object.wait(async { writer.shutdown().await.map_err(generic) })
+    }
+}
+
+impl Drop for Upload {
+    /// A store keeps the parts of an unfinished upload, and charges for them.
+    fn drop(&mut self) {
+        if let Some(mut writer) = self.writer.take() {
+            CONNECTIONS.spawn(async move { writer.abort().await });
+        }
+    }
+}
+
+fn failure(location: &Location, error: &Error) -> SqlError {
+    let (state, reason) = match error {
+        Error::NotFound { .. } => return not_found(location),
+        Error::AlreadyExists { .. } => (SqlState::DUPLICATE_FILE, "it already exists"),
+        Error::Precondition { .. } => (SqlState::IO_ERROR, "it changed while it was being read"),
+        Error::InvalidPath { .. } => (SqlState::INVALID_PARAMETER_VALUE, "it is not a valid key"),
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
+            (SqlState::INSUFFICIENT_PRIVILEGE, "the store refused the node's credentials")
+        }
+        _ => (SqlState::IO_ERROR, "the request to the store failed"),
+    };
+    let cause = cause_of(error).map_or(String::new(), |cause| format!(" ({cause})"));
+    state.error(format!("could not use \"{location}\": {reason}{cause}")).with_hint(
+        "Every node takes AWS_ENDPOINT, AWS_REGION, AWS_ALLOW_HTTP and its credentials from its \
+         environment.",
+    )
+}
+
+/// The code in the store's answer, or the kind of failure to get one.
+fn cause_of(error: &Error) -> Option<String> {
+    let text = error.to_string();
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+    let outermost: &(dyn std::error::Error + 'static) = error;
+    let mut causes = std::iter::successors(Some(outermost), |&cause| cause.source());
+    code.map(|(code, _)| code.to_owned()).or_else(|| {
+        Some(causes.find_map(|cause| cause.downcast_ref::<std::io::Error>())?.kind().to_string())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_complaint_keeps_only_the_stores_code() {
+        let answer = "<Error><Code>InvalidToken</Code><Token-0>secret</Token-0></Error>";
+        let error = Error::Generic { store: "S3", source: answer.into() };
+        let shown = format!("{:?}", failure(&Location::parse("s3://lake/x").unwrap(), &error));
+        assert!(shown.contains("InvalidToken") && !shown.contains("secret"), "{shown}");
+    }
+}

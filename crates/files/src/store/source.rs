@@ -1,0 +1,152 @@
+//! Reading one file, in any order.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use parquet::errors::ParquetError;
+use parquet::file::reader::{ChunkReader, Length};
+use understudy_dialect::{Result, SqlError};
+
+use super::local::{self, At};
+use super::s3::Object;
+use crate::Location;
+use crate::text::malformed;
+
+const MIN_BLOCK_BYTES: usize = 64 << 10;
+const MAX_BLOCK_BYTES: usize = 8 << 20;
+
+/// An open file. Each clone has a position of its own, from which it implements [`Read`].
+#[derive(Clone)]
+pub struct Source {
+    file: Arc<OpenFile>,
+    position: u64,
+}
+
+struct OpenFile {
+    location: Location,
+    bytes: u64,
+    medium: Medium,
+    /// Decoders turn errors into text, so the last failure to read is kept here.
+    failure: Mutex<Option<SqlError>>,
+}
+
+enum Medium {
+    Local(File),
+    Store { object: Object, tag: Option<String>, cache: Mutex<BlockCache> },
+}
+
+/// A request to a store takes tens of milliseconds, so whole blocks are fetched and kept.
+struct BlockCache {
+    block_bytes: u64,
+    capacity: usize,
+    /// By their offsets, with the most recently used last.
+    blocks: VecDeque<(u64, Bytes)>,
+}
+
+impl Source {
+    pub(super) fn open(location: &Location) -> Result<Source> {
+        let (medium, bytes) = if location.is_local() {
+            local::open(location).map(|(file, bytes)| (Medium::Local(file), bytes))?
+        } else {
+            let object = Object::at(location)?;
+            let described = object.describe()?;
+            let (block_bytes, blocks) = (MIN_BLOCK_BYTES as u64, VecDeque::new());
+            let cache = Mutex::new(BlockCache { block_bytes, capacity: 1, blocks });
+            (Medium::Store { object, tag: described.e_tag, cache }, described.size)
+        };
+        let file = OpenFile { location: location.clone(), bytes, medium, failure: None.into() };
+        Ok(Source { file: Arc::new(file), position: 0 })
+    }
+
+    /// The size of the file.
+    pub fn size(&self) -> u64 {
+        self.file.bytes
+    }
+
+    /// Says that so many parts of the file are about to be read side by side, each in order, and
+    /// how much memory may be used to read ahead of them.
+    pub fn read_ahead(&self, streams: usize, memory_bytes: usize) {
+        if let Medium::Store { cache, .. } = &self.file.medium {
+            let capacity = 2 * streams.max(1);
+            let block_bytes = (memory_bytes / capacity).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+            *cache.lock() =
+                BlockCache { block_bytes: block_bytes as u64, capacity, blocks: VecDeque::new() };
+        }
+    }
+
+    /// The error for a decoder's complaint: the failure to read, if that was its cause.
+    pub fn explain(&self, complaint: impl std::fmt::Display) -> SqlError {
+        self.file.failure.lock().take().unwrap_or_else(|| {
+            malformed(format!("could not decode \"{}\": {complaint}", self.file.location))
+        })
+    }
+
+    fn read_some(&self, into: &mut [u8]) -> Result<usize> {
+        let (OpenFile { location, bytes, medium, .. }, at) = (&*self.file, self.position);
+        match medium {
+            _ if at >= *bytes => Ok(0),
+            Medium::Local(file) => {
+                let length = into.len().min((bytes - at) as usize);
+                file.read_exact_at(&mut into[..length], at).at(location).map(|()| length)
+            }
+            Medium::Store { object, tag, cache } => {
+                let BlockCache { block_bytes, capacity, blocks } = &mut *cache.lock();
+                let start = at - at % *block_bytes;
+                let known = blocks.iter().position(|(offset, _)| *offset == start);
+                let block = match known.and_then(|index| blocks.remove(index)) {
+                    Some((_, block)) => block,
+                    None => object.read(start..(start + *block_bytes).min(*bytes), tag.clone())?,
+                };
+                if blocks.len() == *capacity {
+                    blocks.pop_front();
+                }
+                blocks.push_back((start, block.clone()));
+                block.get((at - start) as usize..).unwrap_or_default().read(into).at(location)
+            }
+        }
+    }
+
+    fn from(&self, position: u64) -> Source {
+        Source { file: self.file.clone(), position }
+    }
+}
+
+impl Read for Source {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let length = self.read_some(into).map_err(|error| {
+            *self.file.failure.lock() = Some(error.clone());
+            io::Error::other(error)
+        })?;
+        self.position += length as u64;
+        Ok(length)
+    }
+}
+
+impl Length for Source {
+    fn len(&self) -> u64 {
+        self.size()
+    }
+}
+
+impl ChunkReader for Source {
+    type T = BufReader<Source>;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
+        Ok(BufReader::new(self.from(start)))
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        // A damaged file must not be able to ask for more memory than it has bytes.
+        if start.saturating_add(length as u64) > self.size() {
+            return Err(ParquetError::EOF("the file is cut short".to_owned()));
+        }
+        let mut bytes = vec![0; length];
+        self.from(start).read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
+}

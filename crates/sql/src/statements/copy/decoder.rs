@@ -1,0 +1,220 @@
+//! From the values that `COPY` is given to whole, checked rows of its table.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use datafusion::execution::SessionState;
+use understudy_dialect::{
+    Binder, ColumnDecoder, Context, Result, ResultColumn, SqlError, SqlType, pack_column,
+    round_column,
+};
+use understudy_files::text::{CopyOptions, Fields, malformed, named_by};
+use understudy_query::row_ids;
+
+use crate::catalog::{ColumnDefinition, Table};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
+use crate::keyed::RowConstraints;
+use crate::scope::Scope;
+use crate::syntax::{Name, Privileges};
+
+/// Turns the rows of a block into whole, checked rows of the table.
+pub(super) struct Decoder {
+    pub constraints: RowConstraints,
+    pub options: CopyOptions,
+    pub context: Context,
+    pub given: Vec<Given>,
+    /// The positions of the columns that the data does not give, and their defaults.
+    defaults: Vec<(usize, CompiledExpression)>,
+}
+
+pub(super) struct Given {
+    pub position: usize,
+    force_null: bool,
+    force_not_null: bool,
+}
+
+pub(super) struct Block {
+    pub rows: RecordBatch,
+    /// Its rows, and a header if it had one.
+    pub lines: u64,
+    pub ends_data: bool,
+}
+
+/// Lines are counted from zero within the block, since blocks do not know how many went before.
+pub(super) struct BadRow {
+    pub line: u64,
+    pub column: Option<usize>,
+    pub error: SqlError,
+}
+
+impl Decoder {
+    pub fn new(
+        scope: &Scope,
+        table: &Name,
+        columns: &[String],
+        options: &CopyOptions,
+    ) -> Result<Decoder> {
+        let table = scope.writable_table(table, Privileges::INSERT)?;
+        let (binder, state) = (Compiler::new(scope, &[]).binder, scope.services.engine().state());
+        Decoder::compile(binder, state, scope.context, table, columns, options)
+    }
+
+    /// Binds the table's defaults and checks with `binder`, which decides what they may call.
+    pub fn compile(
+        mut binder: Binder,
+        state: &SessionState,
+        context: Context,
+        table: Arc<Table>,
+        columns: &[String],
+        options: &CopyOptions,
+    ) -> Result<Decoder> {
+        let positions = table.positions(columns)?;
+        let names: Vec<_> =
+            positions.iter().map(|&position| &*table.columns[position].name).collect();
+        let forced = named_by(&options.force_null, &names)?
+            .into_iter()
+            .zip(named_by(&options.force_not_null, &names)?);
+        let given =
+            positions.iter().zip(forced).map(|(&position, (force_null, force_not_null))| Given {
+                position,
+                force_null,
+                force_not_null,
+            });
+        let absent = (0..table.columns.len()).filter(|position| !positions.contains(position));
+        let (mut defaults, mut checks) = (Vec::new(), Vec::new());
+        for position in absent {
+            let (default, target) = (table.default_of(position)?, table.target(position));
+            let default = CompiledExpression::new(&mut binder, state, &default, &[], Some(&target));
+            defaults.push((position, default?));
+        }
+        for check in &table.definition.checks {
+            let (condition, columns) = table.condition_of(check)?;
+            let target = ResultColumn { name: check.name.clone(), sql_type: SqlType::Bool };
+            let (tables, target) = ([(&*table.name, &*columns)], Some(&target));
+            checks.push(CompiledExpression::new(&mut binder, state, &condition, &tables, target)?);
+        }
+        let (given, constraints) = (given.collect(), RowConstraints { table, checks });
+        Ok(Decoder { given, defaults, constraints, options: options.clone(), context })
+    }
+
+    /// An empty column for each that the data gives.
+    pub fn columns(&self) -> Vec<ColumnDecoder> {
+        let column = |given: &Given| {
+            let sql_type = self.constraints.table.columns[given.position].sql_type;
+            ColumnDecoder::new(sql_type, self.options.format.of_values(), self.context)
+        };
+        self.given.iter().map(column).collect()
+    }
+
+    pub fn decode(&self, block: &[u8], has_header: bool) -> Result<Block, BadRow> {
+        let mut columns = self.columns();
+        let (mut fields, mut line) = (Fields::new(block, &self.options), 0);
+        let bad = |line, column| move |error| BadRow { line, column, error };
+        if has_header && fields.start_row().map_err(bad(0, None))? {
+            while !fields.next_field().map_err(bad(0, None))?.is_last {}
+            line += 1;
+        }
+        let first_row = line;
+        while fields.start_row().map_err(bad(line, None))? {
+            self.decode_row(&mut fields, &mut columns).map_err(|(column, error)| BadRow {
+                line,
+                column,
+                error,
+            })?;
+            line += 1;
+        }
+        let count = (line - first_row) as usize;
+        let rows = self
+            .whole_rows(columns.iter_mut().map(ColumnDecoder::finish), count)
+            .map_err(|(index, error)| bad(first_row + index as u64, None)(error))?;
+        Ok(Block { rows, lines: line, ends_data: fields.has_ended })
+    }
+
+    /// Adds the defaults to the given columns, and checks the rows. An error comes with the index
+    /// of its row, or with zero if that is not known.
+    pub fn whole_rows(
+        &self,
+        given: impl Iterator<Item = ArrayRef>,
+        count: usize,
+    ) -> Result<RecordBatch, (usize, SqlError)> {
+        let somewhere = |error| (0, error);
+        let arrays = self.complete(given, count).map_err(somewhere)?;
+        let violation = self
+            .constraints
+            .violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
+        violation.map_err(somewhere)?.map_or(Ok(()), Err)?;
+        let table = &self.constraints.table;
+        let packed = arrays
+            .iter()
+            .zip(&table.columns)
+            .map(|(array, column)| pack_column(array, column.sql_type));
+        packed
+            .collect::<Result<_>>()
+            .and_then(|arrays| Ok(RecordBatch::try_new(table.shape.schema(), arrays)?))
+            .map_err(somewhere)
+    }
+
+    /// An error comes with the position of its column, if it is about one value.
+    pub fn decode_row(
+        &self,
+        fields: &mut Fields,
+        columns: &mut [ColumnDecoder],
+    ) -> Result<(), (Option<usize>, SqlError)> {
+        let mut is_over = false;
+        for (given, column) in self.given.iter().zip(columns) {
+            if is_over {
+                let name = &self.constraints.table.columns[given.position].name;
+                return Err((None, malformed(format!("missing data for column \"{name}\""))));
+            }
+            let field = fields.next_field().map_err(|error| (None, error))?;
+            let is_null = match field.is_null {
+                true => !given.force_not_null,
+                false => given.force_null && field.bytes == self.options.null.as_bytes(),
+            };
+            column
+                .push((!is_null).then_some(field.bytes))
+                .map_err(|error| (Some(given.position), error))?;
+            is_over = field.is_last;
+        }
+        if is_over {
+            Ok(())
+        } else {
+            Err((None, malformed("extra data after last expected column")))
+        }
+    }
+
+    /// All the table's columns, in its order.
+    fn complete(
+        &self,
+        given: impl Iterator<Item = ArrayRef>,
+        count: usize,
+    ) -> Result<Vec<ArrayRef>> {
+        let mut arrays: Vec<_> = self.given.iter().map(|given| given.position).zip(given).collect();
+        for (position, default) in &self.defaults {
+            let array = match self.constraints.table.row_id() == Some(*position) {
+                true => row_ids(count),
+                false => {
+                    default.array(Inputs::Arrays(&[], count), Arguments::none(self.context))?
+                }
+            };
+            arrays.push((*position, array));
+        }
+        arrays.sort_by_key(|(position, _)| *position);
+        let rounded =
+            |((_, array), column): ((_, ArrayRef), &ColumnDefinition)| match column.precision {
+                Some(precision) => round_column(&array, precision),
+                None => Ok(array),
+            };
+        arrays.into_iter().zip(&self.constraints.table.definition.columns).map(rounded).collect()
+    }
+
+    pub fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {
+        let table = &self.constraints.table;
+        let column = column
+            .map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
+        let place = format!("COPY {}, line {}{column}", table.name, lines_before + line + 1);
+        let detail =
+            error.detail.as_ref().map_or(place.clone(), |detail| format!("{place}: {detail}"));
+        error.with_detail(detail)
+    }
+}

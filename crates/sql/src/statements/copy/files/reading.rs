@@ -1,0 +1,287 @@
+//! From the pieces of files to checked rows of a table, on a thread that may block.
+//!
+//! Casts, defaults and checks work on whole batches, and fail for a whole batch. A batch that fails
+//! is halved until the bad row is alone, so good data pays nothing for naming a line.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::Fields as FileFields;
+use arrow::util::display::array_value_to_string;
+use datafusion::execution::SessionState;
+use memchr::memchr_iter;
+use understudy_dialect::{
+    Binder, ColumnDecoder, NoTables, RelationColumn, Result, SqlError, SqlState,
+};
+use understudy_files::columnar::{FileColumn, ParquetReader};
+use understudy_files::progress::Counts;
+use understudy_files::text::{CopyFormat, Fields, TextBlock, TextReader, malformed};
+use understudy_files::{FileFormat, Source};
+
+use super::pieces::Piece;
+use super::rejects::Reject;
+use crate::expression::{Arguments, CompiledExpression, Inputs};
+use crate::statements::copy::decoder::Decoder;
+use crate::syntax::build;
+
+/// What is done with a file's rows. An error from any method ends the reading.
+pub trait RowConsumer {
+    /// `line_of` gives the line of a row of the batch.
+    fn accept(&mut self, rows: RecordBatch, line_of: &dyn Fn(usize) -> u64) -> Result<()>;
+    fn reject(&mut self, reject: Reject) -> Result<()>;
+    fn advance(&mut self, counts: Counts);
+}
+
+/// Reads pieces for one load.
+pub struct PieceReader<'r> {
+    pub decoder: &'r Decoder,
+    pub state: &'r SessionState,
+    pub format: &'r FileFormat,
+    /// Whether the statement lists its columns, so that a Parquet file may have others too.
+    pub lists_columns: bool,
+    pub memory_bytes: usize,
+}
+
+/// An error, with the position in the table of its column if it is about one value.
+type Fault = (Option<usize>, SqlError);
+
+/// Consecutive rows of a file, with a column for each that the statement is given.
+struct Rows<'r> {
+    piece: &'r Piece,
+    columns: &'r [ArrayRef],
+    /// Empty if the columns already have the table's types.
+    conversions: &'r [(FileColumn, Option<CompiledExpression>)],
+    line_of: &'r dyn Fn(usize) -> u64,
+    data_of: &'r dyn Fn(usize) -> String,
+}
+
+impl PieceReader<'_> {
+    pub fn read(&self, piece: &Piece, consumer: &mut dyn RowConsumer) -> Result<()> {
+        let source = piece.file.location.open()?;
+        // Otherwise the pieces of a file might overlap, or leave some of it out.
+        if source.size() != piece.file.bytes {
+            let message = format!("\"{}\" changed while it was being read", piece.file.location);
+            return Err(SqlState::IO_ERROR.error(message));
+        }
+        match self.format {
+            FileFormat::Parquet => self.read_parquet(piece, source, consumer),
+            FileFormat::Text(options) => {
+                let range = piece.range.clone();
+                let mut reader = TextReader::new(source, options, range, self.memory_bytes)?;
+                let (mut rows_before, mut unreported) = (0, piece.bytes());
+                while let Some(block) = reader.next_block()? {
+                    self.read_block(piece, &block, &mut rows_before, consumer)?;
+                    // A compressed file is counted too early.
+                    let bytes = unreported.min(block.rows.len() as u64);
+                    unreported -= bytes;
+                    consumer.advance(Counts { bytes, ..Counts::default() });
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn read_parquet(
+        &self,
+        piece: &Piece,
+        source: Source,
+        consumer: &mut dyn RowConsumer,
+    ) -> Result<()> {
+        let (reader, table) = (ParquetReader::new(source)?, &self.decoder.constraints.table);
+        let in_file = |error: SqlError| {
+            error.with_detail(format!("COPY {}, file \"{}\"", table.name, piece.file.location))
+        };
+        let chosen = self.match_columns(reader.fields()).map_err(in_file)?;
+        let mut conversions = Vec::new();
+        for (given, &index) in self.decoder.given.iter().zip(&chosen) {
+            let (target, context) = (table.target(given.position), self.decoder.context);
+            let column = FileColumn::new(&reader.fields()[index], target.sql_type, context)
+                .map_err(in_file)?;
+            let (name, sql_type) = (target.name.clone(), column.sql_type);
+            let assignment = (sql_type != target.sql_type).then(|| {
+                CompiledExpression::new(
+                    &mut Binder::new(&NoTables, context, &[]),
+                    self.state,
+                    &build::column("file", &target.name),
+                    &[("file", &[RelationColumn { name, sql_type, hidden: false }])],
+                    Some(&target),
+                )
+            });
+            conversions.push((column, assignment.transpose().map_err(in_file)?));
+        }
+        reader.read(&chosen, piece.range.clone(), self.memory_bytes, |batch| {
+            let data_of = |row| {
+                let text =
+                    |column: &ArrayRef| array_value_to_string(column, row).unwrap_or_default();
+                batch.columns.iter().map(text).collect::<Vec<_>>().join(",")
+            };
+            let rows = Rows {
+                piece,
+                columns: &batch.columns,
+                conversions: &conversions,
+                line_of: &|row| batch.rows_before + row as u64 + 1,
+                data_of: &data_of,
+            };
+            self.deliver(&rows, 0..batch.columns[0].len(), consumer)?;
+            consumer.advance(Counts { bytes: batch.bytes, ..Counts::default() });
+            Ok(())
+        })
+    }
+
+    /// For each column that the statement is given, the index of the file's. They are matched by
+    /// name, and by position only if the file has none of the names.
+    fn match_columns(&self, fields: &FileFields) -> Result<Vec<usize>> {
+        let table = &self.decoder.constraints.table;
+        let names = self.decoder.given.iter().map(|given| &*table.columns[given.position].name);
+        let find = |name: &str| {
+            let is_like = |field: &Arc<arrow::datatypes::Field>| {
+                field.name().eq_ignore_ascii_case(name) && table.find(field.name()).is_none()
+            };
+            fields.find(name).map(|(index, _)| index).or_else(|| fields.iter().position(is_like))
+        };
+        let found: Vec<_> = names.clone().map(find).collect();
+        if found.is_empty() {
+            return Err(SqlError::unsupported("loading a table without columns"));
+        } else if found.iter().all(Option::is_none) && found.len() == fields.len() {
+            return Ok((0..fields.len()).collect());
+        }
+        let hint = "List the columns to load after the table's name.";
+        if let Some((name, _)) = names.zip(&found).find(|(_, index)| index.is_none()) {
+            return Err(malformed(format!("missing data for column \"{name}\"")).with_hint(hint));
+        }
+        let found: Vec<_> = found.into_iter().flatten().collect();
+        if let Some(&index) = found.iter().find(|&it| found.iter().filter(|&o| o == it).count() > 1)
+        {
+            let name = fields[index].name();
+            return Err(SqlState::AMBIGUOUS_COLUMN
+                .error(format!("the file's column \"{name}\" matches several of the table's")));
+        }
+        match (0..fields.len()).find(|index| !self.lists_columns && !found.contains(index)) {
+            Some(extra) => {
+                let name = fields[extra].name();
+                Err(malformed(format!("extra data in column \"{name}\"")).with_hint(hint))
+            }
+            None => Ok(found),
+        }
+    }
+
+    fn read_block(
+        &self,
+        piece: &Piece,
+        block: &TextBlock,
+        rows_before: &mut u64,
+        consumer: &mut dyn RowConsumer,
+    ) -> Result<()> {
+        let (decoder, bytes) = (self.decoder, &block.rows[..]);
+        let (mut fields, mut columns) = (Fields::new(bytes, &decoder.options), decoder.columns());
+        let mut has_header = block.has_header;
+        loop {
+            // Where each good row begins, and last where they end.
+            let mut starts = vec![bytes.len() - fields.rest().len()];
+            let fault = loop {
+                if std::mem::take(&mut has_header) {
+                    match fields.skip_row(bytes) {
+                        Ok(()) => starts[0] = bytes.len() - fields.rest().len(),
+                        Err(error) => break Some((None, error)),
+                    }
+                }
+                let decoded = match fields.start_row() {
+                    Ok(true) => decoder.decode_row(&mut fields, &mut columns),
+                    Ok(false) => break None,
+                    Err(error) => Err((None, error)),
+                };
+                match decoded {
+                    Ok(()) => starts.push(bytes.len() - fields.rest().len()),
+                    Err(fault) => break Some(fault),
+                }
+            };
+            let line_of = |row: usize| match decoder.options.format {
+                CopyFormat::Binary => *rows_before + row as u64 + 1,
+                _ => {
+                    let ends = memchr_iter(b'\n', &bytes[..starts[row]]).count();
+                    block.lines_before + ends as u64 + 1
+                }
+            };
+            let text_of = |range: Range<usize>| {
+                String::from_utf8_lossy(&bytes[range]).trim_end_matches(['\r', '\n']).to_owned()
+            };
+            // A bad row may have left values at the ends of some columns, which are not used.
+            let (arrays, count) =
+                (Vec::from_iter(columns.iter_mut().map(ColumnDecoder::finish)), starts.len() - 1);
+            let data_of = |row: usize| text_of(starts[row]..starts[row + 1]);
+            let (line_of, data_of) = (&line_of, &data_of);
+            let rows = Rows { piece, columns: &arrays, conversions: &[], line_of, data_of };
+            self.deliver(&rows, 0..count, consumer)?;
+
+            let fatal = |fault| {
+                let reject = self.reject(piece, line_of(count), fault, String::new());
+                reject.into_error(&decoder.constraints.table.name)
+            };
+            let Some(fault) = fault else {
+                // The readers of later pieces would not know that the data had ended.
+                let is_followed = !block.is_last || fields.rest().trim_ascii().len() > 2;
+                if fields.has_ended && is_followed {
+                    return Err(fatal((None, malformed("data follows the end-of-copy marker"))));
+                }
+                *rows_before += count as u64;
+                return Ok(());
+            };
+            // After an open quote, say, nobody can tell where the next row begins.
+            if fields.skip_row(&bytes[starts[count]..]).is_err() || !Reject::is_for(&fault.1) {
+                return Err(fatal(fault));
+            }
+            let data = text_of(starts[count]..bytes.len() - fields.rest().len());
+            consumer.reject(self.reject(piece, line_of(count), fault, data))?;
+            *rows_before += count as u64 + 1;
+        }
+    }
+
+    /// Gives the consumer some of the rows, in order, each as accepted or as rejected.
+    fn deliver(
+        &self,
+        rows: &Rows,
+        range: Range<usize>,
+        consumer: &mut dyn RowConsumer,
+    ) -> Result<()> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        match self.whole_rows(rows, range.clone()) {
+            Ok(batch) => consumer.accept(batch, &|row| (rows.line_of)(range.start + row)),
+            Err((_, error)) if !Reject::is_for(&error) => Err(error),
+            Err(fault) if range.len() == 1 => {
+                let (line, data) = ((rows.line_of)(range.start), (rows.data_of)(range.start));
+                consumer.reject(self.reject(rows.piece, line, fault, data))
+            }
+            Err(_) => {
+                let middle = range.start + range.len() / 2;
+                self.deliver(rows, range.start..middle, consumer)?;
+                self.deliver(rows, middle..range.end, consumer)
+            }
+        }
+    }
+
+    fn whole_rows(&self, rows: &Rows, range: Range<usize>) -> Result<RecordBatch, Fault> {
+        let count = range.len();
+        let mut columns: Vec<_> =
+            rows.columns.iter().map(|it| it.slice(range.start, count)).collect();
+        let conversions = rows.conversions.iter().zip(&self.decoder.given);
+        for (values, ((column, assignment), given)) in columns.iter_mut().zip(conversions) {
+            let assign = |values| match assignment {
+                Some(assignment) => assignment
+                    .array(Inputs::Arrays(&[values], count), Arguments::none(self.decoder.context)),
+                None => Ok(values),
+            };
+            let converted = column.convert(values).and_then(assign);
+            *values = converted.map_err(|error| (Some(given.position), error))?;
+        }
+        self.decoder.whole_rows(columns.into_iter(), count).map_err(|(_, error)| (None, error))
+    }
+
+    fn reject(&self, piece: &Piece, line: u64, (column, error): Fault, data: String) -> Reject {
+        let columns = &self.decoder.constraints.table.columns;
+        let column = column.map(|position| columns[position].name.clone());
+        Reject { file: piece.file.location.to_string(), line, column, error, data }
+    }
+}
