@@ -51,7 +51,7 @@ pub use activity::{
     CancelKey, CopyReport, Histogram, LatencyHistograms, Report, SessionReport, TransactionStatus,
     gateway_of,
 };
-pub use database::{Database, Image, Login, NamedTable, Settings, Tables};
+pub use database::{Database, Image, Login, NamedTable, Settings, TableChoice, Tables};
 pub use interrupt::HANG_UP_GRACE;
 pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use results::{Notice, Rows};

@@ -1,10 +1,12 @@
 //! The command line.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+use understudy_files::Location;
 use understudy_placement::NodeId;
+use understudy_sql::TableChoice;
 
 use crate::backup::Job;
 use crate::commands::{
@@ -77,17 +79,24 @@ enum Command {
     Backup {
         #[command(flatten)]
         directory: Directory,
-        /// A new or empty directory, which every machine sees at this path
-        #[arg(long, value_name = "PATH", value_parser = absolute)]
-        to: PathBuf,
+        /// A new or empty directory, which every machine sees at this path, or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "PATH", value_parser = location)]
+        to: Location,
     },
-    /// Load a backup into a running, empty system of any size
+    /// Load a backup into a running, empty system of any size, or one table of it into any system
     Restore {
         #[command(flatten)]
         directory: Directory,
-        /// A backup, which every machine sees at this path
-        #[arg(long, value_name = "PATH", value_parser = absolute)]
-        from: PathBuf,
+        /// A backup, which every machine sees at this path, or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "PATH", value_parser = location)]
+        from: Location,
+        /// Restore only this table, without its foreign keys and its grants
+        #[arg(long, value_name = "[SCHEMA.]TABLE", value_parser = table_name)]
+        table: Option<(String, String)>,
+        /// Give that table another name, as when the original still exists
+        #[arg(long = "as", value_name = "[SCHEMA.]TABLE", value_parser = table_name)]
+        #[arg(requires = "table")]
+        new_name: Option<(String, String)>,
     },
     /// Let a bare majority of the council start, or a worker's last copies serve, on your word that
     /// their disks are current
@@ -162,8 +171,10 @@ impl Cli {
             Command::Backup { directory, to } => {
                 block_on(backup::run(&directory.open()?, Job::Backup(to)))
             }
-            Command::Restore { directory, from } => {
-                block_on(backup::run(&directory.open()?, Job::Restore(from)))
+            Command::Restore { directory, from, table, new_name } => {
+                let choice = table
+                    .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
+                block_on(backup::run(&directory.open()?, Job::Restore(from, choice)))
             }
             Command::Vouch { directory, worker } => {
                 block_on(vouch::run(&directory.open()?, worker))
@@ -181,13 +192,26 @@ impl Cli {
 }
 
 /// The nodes have working directories of their own. A URL would pass for a relative path.
-fn absolute(path: &str) -> std::io::Result<PathBuf> {
-    if path.split_once(":/").is_some_and(|(scheme, _)| !scheme.contains('/')) {
-        let reason =
-            "URLs and object stores are not supported; give a directory that every machine sees";
-        return Err(std::io::Error::other(reason));
+fn location(text: &str) -> std::result::Result<Location, String> {
+    let parse = |text: &str| Location::parse(text).map_err(|error| error.message);
+    if text.split_once(":/").is_some_and(|(scheme, _)| !scheme.contains('/')) {
+        return parse(text);
     }
-    std::path::absolute(path)
+    // A location cannot hold `..`, so the part of the path that exists is resolved here.
+    let path = std::path::absolute(text).map_err(|error| error.to_string())?;
+    let resolve =
+        |known: &Path| Some(known.canonicalize().ok()?.join(path.strip_prefix(known).ok()?));
+    let resolved = path.ancestors().find_map(resolve).unwrap_or(path.clone());
+    parse(resolved.to_str().ok_or("the path is not UTF-8")?)
+}
+
+/// A schema and a name, written as in SQL.
+fn table_name(text: &str) -> std::result::Result<(String, String), String> {
+    match &understudy_dialect::parse_name(text).map_err(|error| error.message)?[..] {
+        [name] => Ok(("public".to_owned(), name.clone())),
+        [schema, name] => Ok((schema.clone(), name.clone())),
+        _ => Err("a table's name has one part or two".to_owned()),
+    }
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -29,7 +29,9 @@ const PART_BYTES: usize = 16 << 20;
 /// Carries the connections, so that their TLS never runs on the threads that carry commits.
 static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
     // `reqwest` is built without ciphers of its own, and uses the ones that the process installs.
-    _ = rustls::crypto::ring::default_provider().install_default();
+    #[expect(deprecated, reason = "`ring` is the provider that the server is built with")]
+    let provider = rustls::crypto::ring::default_provider();
+    _ = provider.install_default();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(2).thread_name("s3").on_thread_start(|| Priority::Compute.adopt());
     builder.enable_all().build().expect("threads can be started")

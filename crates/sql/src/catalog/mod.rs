@@ -163,7 +163,7 @@ pub enum Subject {
     Column(Oid, ColumnId),
 }
 
-fn comment_key(subject: Subject) -> String {
+pub fn comment_key(subject: Subject) -> String {
     match subject {
         Subject::Object(oid) => format!("comment/{}/", oid.0),
         Subject::Column(oid, column) => format!("comment/{}/{}", oid.0, column.0),

@@ -93,14 +93,20 @@ impl Database {
     }
 }
 
+impl NamedTable {
+    pub(super) fn of(relation: catalog::Relation) -> Result<NamedTable> {
+        let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
+        let (schema, name, shape, columns) =
+            (schema.clone(), name.clone(), shape.clone(), columns.clone());
+        Ok(NamedTable { schema, name, shape, columns })
+    }
+}
+
 fn tables_of(transaction: Transaction) -> Result<Tables> {
     let mut tables = Vec::new();
     for relation in catalog::relations(transaction.catalog())? {
         if let Body::Table(_) = relation.body {
-            let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
-            let (schema, name, shape, columns) =
-                (schema.clone(), name.clone(), shape.clone(), columns.clone());
-            tables.push(NamedTable { schema, name, shape, columns });
+            tables.push(NamedTable::of(relation)?);
         }
     }
     Ok(Tables { transaction, tables })

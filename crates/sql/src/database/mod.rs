@@ -1,6 +1,7 @@
 //! A gateway's entry point: it starts the shared services, and makes a session for each client.
 
 mod image;
+mod one_table;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 
 pub use image::{Image, NamedTable, Tables};
+pub use one_table::TableChoice;
 
 use crate::access::{Account, Actor, RoleId};
 use crate::activity::{CancelKey, Report, SessionRegistry, process_id};

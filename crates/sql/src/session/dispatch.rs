@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
+use futures::FutureExt;
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
 
 use super::{Prepared, Session};
@@ -158,11 +159,11 @@ impl Session {
                     .map(Response::CopyOut);
             }
             Command::Load(statement) => {
-                let count = load(&mut self.statement_context().await?, statement).await?;
+                let count = load(&mut self.statement_context().await?, statement).boxed().await?;
                 return Ok(Response::Done(format!("COPY {count}")));
             }
             Command::Export(statement) => {
-                let count = export(&mut self.statement_context().await?, statement).await?;
+                let count = export(&mut self.statement_context().await?, statement).boxed().await?;
                 return Ok(Response::Done(format!("COPY {count}")));
             }
             Command::Explain { statement, analyze, asks_for_detail } => {

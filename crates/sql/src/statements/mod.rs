@@ -22,7 +22,7 @@ mod skew;
 
 pub use before_commit::before_commit;
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
-pub use ddl::{define, drop_temporary_relations, remove_within, sweep_schemas};
+pub use ddl::{define, drop_temporary_relations, invented_name, remove_within, sweep_schemas};
 pub use execute::execute;
 pub use explain::{explain, explain_columns};
 pub use generic::{describe_shape, run_generic};

@@ -27,7 +27,7 @@ use understudy_transaction::LockMode;
 
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
-pub use copy::{Export, Load, Rejects};
+pub use copy::{Export, Load};
 pub use definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };

@@ -2,11 +2,15 @@
 //!
 //! A backup that fails removes what it wrote. One whose gateway dies cannot, so the next backup
 //! does. It knows such remains by their `unfinished` directory and the absence of a manifest, and
-//! knows that nobody is still writing them because it can take their lock.
+//! knows that nobody is still writing them because it can take their lock. A store has no
+//! lock that ends with its holder, so there the operator must remove them.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
+
+use understudy_dialect::SqlState;
+use understudy_files::Location;
 
 use super::{At, BackupError, Result, manifest};
 
@@ -18,19 +22,37 @@ const LOCK: &str = "lock";
 
 /// The sole right to write a backup to a directory.
 pub struct Destination {
-    root: PathBuf,
-    lock: Option<File>,
+    root: Location,
+    lock: Option<Lock>,
 }
+
+/// The locked file, or in a store nothing but the existence of an object.
+type Lock = Option<File>;
 
 impl Destination {
     /// Takes a directory that is new, or empty, or holds only what a failed backup left.
-    pub fn claim(root: PathBuf) -> Result<Destination> {
-        fs::create_dir_all(&root).at(&root)?;
+    pub fn claim(root: Location) -> Result<Destination> {
+        let lock = root.join(UNFINISHED).join(LOCK);
+        if !root.is_local() {
+            return match lock.claim(b"A backup is being written here.\n") {
+                Err(error) if error.state == SqlState::DUPLICATE_FILE => {
+                    Err(BackupError::InUse(root))
+                }
+                Err(error) => Err(error.into()),
+                Ok(()) => match root.contents().map(|all| all.iter().all(|it| it.location == lock))
+                {
+                    Ok(true) => Ok(Destination { root, lock: Some(None) }),
+                    listed => {
+                        lock.remove().and(listed)?;
+                        Err(BackupError::Occupied(root))
+                    }
+                },
+            };
+        }
+        root.create_folder()?;
         let was_empty = require_vacant(&root)?;
-        let path = root.join(UNFINISHED).join(LOCK);
-        let lock = fs::create_dir_all(root.join(UNFINISHED))
-            .and_then(|()| File::create(&path))
-            .at(&root)?;
+        lock.parent().create_folder()?;
+        let lock = File::create(lock.to_string()).at(&root)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(BackupError::InUse(root)),
@@ -40,20 +62,18 @@ impl Destination {
         }
         // Another backup may have finished just before the lock was taken.
         require_vacant(&root)?;
-        remove_saved(&root).and_then(|()| fs::create_dir(root.join(TABLES))).at(&root)?;
-        Ok(Destination { root, lock: Some(lock) })
+        remove_saved(&root).and_then(|()| root.join(TABLES).create_folder())?;
+        Ok(Destination { root, lock: Some(Some(lock)) })
     }
 
     /// Removes the unfinished files, and everything else unless the manifest has been written.
     pub fn close(mut self) {
         let _lock = self.lock.take();
-        let is_complete = self.root.join(manifest::NAME).try_exists();
-        let removed = is_complete
-            .and_then(|is_complete| if is_complete { Ok(()) } else { remove_saved(&self.root) })
-            .and_then(|()| fs::remove_dir_all(self.root.join(UNFINISHED)));
+        let removed = (self.root.join(manifest::NAME).size())
+            .and_then(|manifest| manifest.map_or_else(|| remove_saved(&self.root), |_| Ok(())))
+            .and_then(|()| self.root.join(UNFINISHED).remove());
         if let Err(error) = removed {
-            tracing::warn!(%error, path = %self.root.display(), "unfinished files are left in a \
-                backup");
+            tracing::warn!(%error, path = %self.root, "unfinished files are left in a backup");
         }
     }
 }
@@ -70,13 +90,15 @@ impl Drop for Destination {
 }
 
 /// Fails if `root` holds anything but the remains of a backup. Says whether it is empty.
-fn require_vacant(root: &Path) -> Result<bool> {
+fn require_vacant(location: &Location) -> Result<bool> {
+    let root = location.to_string();
+    let root = Path::new(&root);
     let names = |directory: &Path| -> io::Result<Vec<String>> {
         fs::read_dir(directory)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     };
-    let entries = names(root).at(root)?;
+    let entries = names(root).at(location)?;
     let is_ours =
         |name: &String| [TABLES, UNFINISHED, manifest::TEMPORARY_NAME].contains(&name.as_str());
     let is_unfinished = |name: &String| name == LOCK || u64::from_str_radix(name, 16).is_ok();
@@ -85,15 +107,10 @@ fn require_vacant(root: &Path) -> Result<bool> {
     if entries.is_empty() || holds_remains {
         Ok(entries.is_empty())
     } else {
-        Err(BackupError::Occupied(root.to_owned()))
+        Err(BackupError::Occupied(location.clone()))
     }
 }
 
-fn remove_saved(root: &Path) -> io::Result<()> {
-    let if_present = |removed: io::Result<()>| match removed {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    };
-    if_present(fs::remove_file(root.join(manifest::TEMPORARY_NAME)))?;
-    if_present(fs::remove_dir_all(root.join(TABLES)))
+fn remove_saved(root: &Location) -> understudy_dialect::Result<()> {
+    root.join(manifest::TEMPORARY_NAME).remove().and_then(|()| root.join(TABLES).remove())
 }

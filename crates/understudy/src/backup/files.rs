@@ -4,17 +4,11 @@
 //! hidden row id, which a restore makes anew. Parquet's interval is too coarse, so one is stored as
 //! its three parts.
 
-use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, RecordBatch, StructArray};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{
-    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    Schema, SchemaRef,
-};
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
@@ -23,6 +17,8 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
+use understudy_files::columnar::{interval_parts, join_intervals, split_intervals};
+use understudy_files::{Location, Readers};
 use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnType, Filter, TableShape};
 use understudy_sql::NamedTable;
@@ -39,7 +35,7 @@ const BATCH_ROWS: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
 pub struct FileTask {
-    pub path: PathBuf,
+    pub path: Location,
     pub columns: Columns,
     pub direction: Direction,
 }
@@ -130,7 +126,7 @@ fn unreadable(error: TransactionError) -> BackupError {
 }
 
 fn write(
-    path: &Path,
+    path: &Location,
     columns: &Columns,
     batches: impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<Summary> {
@@ -139,9 +135,9 @@ fn write(
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path).at(path)?;
+    let file = path.create(Readers::Owner)?;
     let schema = columns.schema();
-    let mut writer = ArrowWriter::try_new_with_options(&file, schema.clone(), options).at(path)?;
+    let mut writer = ArrowWriter::try_new_with_options(file, schema.clone(), options).at(path)?;
     let mut rows = 0;
     for batch in batches {
         let batch = batch?;
@@ -154,28 +150,30 @@ fn write(
             writer.flush().at(path)?;
             // A backup that has ended or failed takes its unfinished files away, which is the word
             // to stop.
-            std::fs::metadata(path).at(path)?;
+            if path.is_local() {
+                path.open()?;
+            }
         }
         rows += batch.num_rows() as u64;
     }
-    writer.close().at(path)?;
-    file.sync_all().at(path)?;
-    Summary::of(path, rows)
+    writer.into_inner().at(path)?.finish()?;
+    Summary::of(path.open()?, rows)
 }
 
 /// Nothing is decoded until the whole file has matched its checksum.
 fn read(
-    path: &Path,
+    path: &Location,
     columns: &Columns,
     expected: &Summary,
     rows: &mpsc::Sender<RecordBatch>,
 ) -> Result<()> {
-    if Summary::of(path, expected.rows)? != *expected {
+    let file = path.open()?;
+    if Summary::of(file.clone(), expected.rows)? != *expected {
         return Err(damaged(path, "does not match its checksum"));
     }
+    file.read_ahead(columns.saved.len(), BUFFER_BYTES / 2);
     let options = ArrowReaderOptions::new().with_schema(columns.schema());
-    let reader =
-        ParquetRecordBatchReaderBuilder::try_new_with_options(File::open(path).at(path)?, options);
+    let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options);
     for batch in reader.at(path)?.with_batch_size(BATCH_ROWS).build().at(path)? {
         let whole = batch.and_then(|batch| columns.whole_rows(&batch)).at(path)?;
         if rows.blocking_send(whole).is_err() {
@@ -227,31 +225,10 @@ impl Columns {
     }
 }
 
-fn interval_parts() -> Fields {
-    let parts =
-        [("months", DataType::Int32), ("days", DataType::Int32), ("nanoseconds", DataType::Int64)];
-    parts.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).collect()
-}
-
 fn convert(array: &ArrayRef, to: &DataType) -> std::result::Result<ArrayRef, ArrowError> {
-    if let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() {
-        let parts: Vec<ArrayRef> = vec![
-            Arc::new(intervals.unary::<_, Int32Type>(|interval| interval.months)),
-            Arc::new(intervals.unary::<_, Int32Type>(|interval| interval.days)),
-            Arc::new(intervals.unary::<_, Int64Type>(|interval| interval.nanoseconds)),
-        ];
-        Ok(Arc::new(StructArray::try_new(interval_parts(), parts, array.nulls().cloned())?))
-    } else if let Some(parts) = array.as_struct_opt() {
-        let [months, days] = [0, 1].map(|part| parts.column(part).as_primitive::<Int32Type>());
-        let nanoseconds = parts.column(2).as_primitive::<Int64Type>();
-        let interval = |row| {
-            IntervalMonthDayNano::new(months.value(row), days.value(row), nanoseconds.value(row))
-        };
-        Ok(Arc::new(IntervalMonthDayNanoArray::new(
-            (0..array.len()).map(interval).collect(),
-            array.nulls().cloned(),
-        )))
-    } else {
-        cast(array, to)
+    match array.data_type() {
+        DataType::Interval(_) => split_intervals(array),
+        DataType::Struct(_) => Ok(join_intervals(array.as_struct())),
+        _ => cast(array, to),
     }
 }

@@ -1,14 +1,14 @@
 //! The file that makes a directory a backup. It vouches for every other file, and a checksum
 //! vouches for it.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use understudy_dialect::SqlState;
+use understudy_files::{Location, Readers, Source, Target};
 use understudy_host::codec;
 use understudy_sql::Image;
 
@@ -36,7 +36,7 @@ pub struct Manifest {
     catalog: Vec<(String, String)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedTable {
     pub schema: String,
     pub name: String,
@@ -65,7 +65,7 @@ impl Manifest {
         }
     }
 
-    pub fn image(&self, directory: &Path) -> Result<Image> {
+    pub fn image(&self, directory: &Location) -> Result<Image> {
         let entry = |(key, value): &(String, String)| {
             Ok((key.clone(), BASE64.decode(value).at(directory)?.into()))
         };
@@ -76,29 +76,28 @@ impl Manifest {
     }
 
     /// Only its owner may read it, because the catalog holds the verifiers of passwords.
-    pub fn write(&self, directory: &Path) -> Result<()> {
+    pub fn write(&self, directory: &Location) -> Result<()> {
         let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
-        let temporary = directory.join(TEMPORARY_NAME);
-        let write = || {
-            let mut file =
-                File::options().write(true).create_new(true).mode(0o600).open(&temporary)?;
-            file.write_all(&serde_json::to_vec_pretty(&sealed)?)?;
-            file.sync_all()?;
-            fs::rename(&temporary, directory.join(NAME))?;
-            File::open(directory)?.sync_all()
-        };
-        write().at(&temporary)
+        // An object in a store appears only when it is whole.
+        let first = directory.join(if directory.is_local() { TEMPORARY_NAME } else { NAME });
+        let mut file = first.create(Readers::Owner)?;
+        file.write_all(&serde_json::to_vec_pretty(&sealed).at(&first)?).map_err(Target::explain)?;
+        file.finish()?;
+        if directory.is_local() {
+            first.rename(&directory.join(NAME))?;
+        }
+        Ok(directory.sync_folder()?)
     }
 
-    /// Also makes sure that every file is there, at its full size.
-    pub fn read(directory: &Path) -> Result<Manifest> {
+    pub fn read(directory: &Location) -> Result<Manifest> {
         let path = directory.join(NAME);
-        let text = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                Err(BackupError::Incomplete(directory.into()))
+        let mut text = Vec::new();
+        match path.open() {
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => {
+                return Err(BackupError::Incomplete(directory.clone()));
             }
-            read => read.at(&path),
-        }?;
+            opened => opened?.read_to_end(&mut text).at(&path)?,
+        };
         let unreadable = |error| damaged(&path, format!("is unreadable: {error}"));
         let sealed: Sealed<serde_json::Value> =
             serde_json::from_slice(&text).map_err(unreadable)?;
@@ -109,18 +108,6 @@ impl Manifest {
         if manifest.checksum() != sealed.checksum {
             return Err(damaged(&path, "does not match its checksum"));
         }
-        for (file, summary) in manifest.tables.iter().flat_map(|table| &table.files) {
-            let path = directory.join(file);
-            match fs::metadata(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    return Err(damaged(&path, "is missing"));
-                }
-                Ok(found) if found.len() != summary.bytes => {
-                    return Err(damaged(&path, "has the wrong size"));
-                }
-                found => found.at(&path)?,
-            };
-        }
         Ok(manifest)
     }
 
@@ -129,20 +116,41 @@ impl Manifest {
     }
 }
 
-impl Summary {
-    pub fn of(path: &Path, rows: u64) -> Result<Summary> {
-        let (mut file, mut hasher, mut bytes) = (File::open(path).at(path)?, Sha256::new(), 0);
-        let mut buffer = vec![0; 1 << 20];
-        while let count @ 1.. = file.read(&mut buffer).at(path)? {
-            hasher.update(&buffer[..count]);
-            bytes += count as u64;
+impl SavedTable {
+    /// Makes sure that every file is there, at its full size.
+    pub fn check_files(&self, directory: &Location) -> Result<()> {
+        for (file, summary) in &self.files {
+            let path = within(directory, file);
+            match path.size()? {
+                None => return Err(damaged(&path, "is missing")),
+                Some(bytes) if bytes != summary.bytes => {
+                    return Err(damaged(&path, "has the wrong size"));
+                }
+                Some(_) => {}
+            }
         }
-        Ok(Summary { rows, bytes, sha256: hexadecimal(&hasher.finalize()) })
+        Ok(())
     }
 }
 
-pub fn damaged(path: &Path, flaw: impl Into<String>) -> BackupError {
-    BackupError::Damaged { path: path.to_owned(), flaw: flaw.into() }
+impl Summary {
+    pub fn of(mut file: Source, rows: u64) -> Result<Summary> {
+        let (mut hasher, mut buffer) = (Sha256::new(), vec![0; 1 << 20]);
+        file.read_ahead(1, 16 << 20);
+        while let count @ 1.. = file.read(&mut buffer).map_err(|error| file.explain(error))? {
+            hasher.update(&buffer[..count]);
+        }
+        Ok(Summary { rows, bytes: file.size(), sha256: hexadecimal(&hasher.finalize()) })
+    }
+}
+
+/// Where a file of the backup in `directory` is.
+pub fn within(directory: &Location, file: &Path) -> Location {
+    directory.join(&file.to_string_lossy())
+}
+
+pub fn damaged(path: &Location, flaw: impl Into<String>) -> BackupError {
+    BackupError::Damaged { path: path.clone(), flaw: flaw.into() }
 }
 
 fn hexadecimal(bytes: &[u8]) -> String {

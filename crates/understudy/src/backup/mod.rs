@@ -6,9 +6,9 @@
 //! ```
 //!
 //! A gateway holds the transaction and hands out the work, and the workers read and write the
-//! files, so every machine must see the backup at the same path. The manifest is written last: a
-//! directory without one is not a backup. A restore is one transaction, so it leaves everything or
-//! nothing.
+//! files, so a backup lies in an S3-compatible store or at a path that every machine sees. The
+//! manifest is written last: a directory without one is not a backup. A restore is one transaction,
+//! so it leaves everything or nothing.
 
 mod destination;
 mod files;
@@ -16,16 +16,16 @@ mod manifest;
 mod restoring;
 mod saving;
 
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use understudy_dialect::SqlError;
+use understudy_files::{Location, aside};
 use understudy_host::Host;
-use understudy_host::real::Priority;
 use understudy_placement::WorkerId;
-use understudy_sql::Database;
+use understudy_sql::{Database, TableChoice};
 
 pub use files::{FileTask, FileWork};
 pub use manifest::Summary;
@@ -35,20 +35,21 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum BackupError {
-    #[error("{} is not empty", .0.display())]
-    Occupied(PathBuf),
-    #[error("another backup is being written to {}", .0.display())]
-    InUse(PathBuf),
-    #[error("{} holds no complete backup: it has no manifest", .0.display())]
-    Incomplete(PathBuf),
-    #[error("the backup is damaged: {} {flaw}", path.display())]
-    Damaged { path: PathBuf, flaw: String },
+    #[error("{0} is not empty")]
+    Occupied(Location),
+    #[error("another backup is being written to {0}")]
+    InUse(Location),
+    #[error("{0} holds no complete backup: it has no manifest")]
+    Incomplete(Location),
+    #[error("the backup is damaged: {path} {flaw}")]
+    Damaged { path: Location, flaw: String },
     #[error("the backup has format {0}, and this version reads only format \
              {expected}", expected = manifest::FORMAT)]
     Format(u32),
-    #[error("cannot use {}: {reason} (every machine must see the backup at the same \
-             path)", path.display())]
-    File { path: PathBuf, reason: String },
+    #[error("cannot use {path}: {reason}")]
+    File { path: Location, reason: String },
+    #[error("{}{}", .0.message, .0.hint.as_ref().map_or(String::new(), |it| format!(". {it}")))]
+    Store(#[from] SqlError),
     #[error("{0}")]
     Unavailable(String),
     #[error("{0}")]
@@ -66,31 +67,20 @@ fn database_error(error: impl std::fmt::Display) -> BackupError {
 }
 
 trait At<T> {
-    fn at(self, path: &Path) -> Result<T>;
+    fn at(self, path: &Location) -> Result<T>;
 }
 
 impl<T, E: std::fmt::Display> At<T> for std::result::Result<T, E> {
-    fn at(self, path: &Path) -> Result<T> {
-        self.map_err(|error| BackupError::File { path: path.to_owned(), reason: error.to_string() })
+    fn at(self, path: &Location) -> Result<T> {
+        self.map_err(|error| BackupError::File { path: path.clone(), reason: error.to_string() })
     }
-}
-
-/// On a thread of its own, of low priority: files may be on a slow or hung mount, which must hold
-/// up nothing else.
-async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    let run = move || {
-        Priority::Compute.adopt();
-        drop(sender.send(work()));
-    };
-    std::thread::Builder::new().name("backup".to_owned()).spawn(run).map_err(database_error)?;
-    receiver.await.map_err(|_| database_error("the work on a file panicked"))?
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
-    Backup(PathBuf),
-    Restore(PathBuf),
+    Backup(Location),
+    /// Of everything, or of one table.
+    Restore(Location, Option<TableChoice>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -135,8 +125,9 @@ impl Jobs {
         let work = async {
             match &job {
                 Job::Backup(to) => saving::run(database, to, self.send_task, &self.progress).await,
-                Job::Restore(from) => {
-                    restoring::run(database, from, self.send_task, &self.progress).await
+                Job::Restore(from, choice) => {
+                    restoring::run(database, from, choice.as_ref(), self.send_task, &self.progress)
+                        .await
                 }
             }
         };

@@ -5,27 +5,34 @@
 //! others.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use understudy_files::Location;
 use understudy_placement::WorkerId;
-use understudy_sql::{Database, Tables};
+use understudy_sql::{Database, TableChoice, Tables};
 
 use super::files::{Columns, Direction};
-use super::manifest::{Manifest, damaged};
+use super::manifest::{Manifest, damaged, within};
 use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
 pub async fn run(
     database: &Database,
-    from: &Path,
+    from: &Location,
+    choice: Option<&TableChoice>,
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
-    let root = from.to_owned();
-    let manifest = aside(move || Manifest::read(&root)).await?;
-    let begun = database.begin_restore(manifest.image(from)?).await;
-    let Tables { mut transaction, tables } = begun.map_err(database_error)?;
+    let root = from.clone();
+    let mut manifest = aside(move || Manifest::read(&root)).await?;
+    manifest.tables.retain(|it| choice.is_none_or(|choice| choice.is(&it.schema, &it.name)));
+    let (root, saved) = (from.clone(), manifest.tables.clone());
+    aside(move || saved.iter().try_for_each(|table| table.check_files(&root))).await?;
+    let begun = match choice {
+        Some(choice) => database.begin_restore_of_table(manifest.image(from)?, choice).await,
+        None => database.begin_restore(manifest.image(from)?).await,
+    };
+    let Tables { mut transaction, tables } = begun?;
     let total_files = manifest.tables.iter().map(|table| table.files.len() as u64).sum();
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
@@ -34,7 +41,7 @@ pub async fn run(
         let saved = manifest
             .tables
             .iter()
-            .find(|it| (&it.schema, &it.name) == (&table.schema, &table.name));
+            .find(|it| choice.is_some() || (&it.schema, &it.name) == (&table.schema, &table.name));
         let saved =
             saved.ok_or_else(|| damaged(from, format!("lists no files for {}", table.name)))?;
         transaction.next_statement().await.map_err(database_error)?;
@@ -46,8 +53,11 @@ pub async fn run(
                 |((file, summary), worker)| {
                     let direction =
                         Direction::Read { expected: summary.clone(), grant: grant.clone() };
-                    let task =
-                        FileTask { path: from.join(file), columns: Columns::of(table), direction };
+                    let task = FileTask {
+                        path: within(from, file),
+                        columns: Columns::of(table),
+                        direction,
+                    };
                     async move {
                         let read = send_task(database.host(), worker, task).await;
                         read.map(|file| progress.lock().count(file.as_ref()))

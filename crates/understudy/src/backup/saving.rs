@@ -2,22 +2,23 @@
 //!
 //! Either copy of a slice can write its file, so a dead worker costs only time. A worker writes
 //! under a name of its own in `unfinished/`, and the gateway moves the file into place: one that
-//! was given up on can finish late and disturb nothing.
+//! was given up on can finish late and disturb nothing. A store cannot move a large file, so
+//! there each keeps its own name, and only the manifest says which belong to the backup.
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use understudy_files::Location;
 use understudy_placement::SliceId;
 use understudy_sql::{Database, NamedTable, Tables};
 use understudy_transaction::ReadView;
 
 use super::destination::{Destination, TABLES, UNFINISHED};
 use super::files::{Columns, Direction};
-use super::manifest::{Manifest, SavedTable, Summary};
-use super::{At, BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
+use super::manifest::{Manifest, SavedTable, Summary, within};
+use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
 /// A slice is given up when each copy has been tried twice, and for as long as a statement waits
 /// for a failover.
@@ -27,17 +28,17 @@ const PAUSE: Duration = Duration::from_millis(500);
 
 pub async fn run(
     database: &Database,
-    to: &Path,
+    to: &Location,
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
-    let root = to.to_owned();
+    let root = to.clone();
     let destination = aside(move || Destination::claim(root)).await?;
-    let (saved, root) = (save_tables(database, to, send_task, progress).await, to.to_owned());
+    let (saved, root) = (save_tables(database, to, send_task, progress).await, to.clone());
     aside(move || {
         let completed = saved.and_then(|manifest| {
-            sync(&root.join(TABLES))?;
-            root.parent().map_or(Ok(()), sync)?;
+            root.join(TABLES).sync_folder()?;
+            root.parent().sync_folder()?;
             manifest.write(&root)
         });
         destination.close();
@@ -48,7 +49,7 @@ pub async fn run(
 
 async fn save_tables(
     database: &Database,
-    to: &Path,
+    to: &Location,
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<Manifest> {
@@ -59,18 +60,21 @@ async fn save_tables(
     let total_files = (tables.len() * layout.slices().len()) as u64;
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
-    let unfinished = to.join(UNFINISHED);
     for (position, table) in tables.iter().enumerate() {
         let directory =
             Path::new(TABLES).join(directory_name(&table.schema, &table.name, position));
         let save = async |slice: SliceId| {
-            let saved = save_slice(database, send_task, table, slice, &view, &unfinished).await?;
+            let name_of = |attempt: u64| match to.is_local() {
+                true => Path::new(UNFINISHED).join(format!("{attempt:016x}")),
+                false => directory.join(format!("slice-{}-{attempt:016x}.parquet", slice.0)),
+            };
+            let saved = save_slice(database, send_task, table, slice, &view, to, name_of).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
             let name = directory.join(format!("slice-{}.parquet", slice.0));
             Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
         };
         let saved = try_join_all(layout.slices().iter().map(|slice| save(slice.id))).await?;
-        let root = to.to_owned();
+        let root = to.clone();
         let files =
             aside(move || move_into_place(&root, &directory, saved.into_iter().flatten())).await?;
         manifest.tables.push(SavedTable {
@@ -88,14 +92,15 @@ async fn save_slice(
     table: &NamedTable,
     slice: SliceId,
     view: &ReadView,
-    directory: &Path,
+    root: &Location,
+    name_of: impl Fn(u64) -> PathBuf,
 ) -> Result<Option<(PathBuf, Summary)>> {
     let (host, council) = (database.host(), database.council());
     let (mut attempt, began) = (0, Instant::now());
     loop {
         let roles = *council.map().roles(slice);
         let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
-        let path = directory.join(format!("{:016x}", host.random()));
+        let path = name_of(host.random());
         // Even an empty table gets one file, which shows its columns.
         let direction = Direction::Write {
             slice,
@@ -103,7 +108,7 @@ async fn save_slice(
             view: view.clone(),
             even_if_empty: slice.0 == 0,
         };
-        let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
+        let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
         attempt += 1;
         match send_task(host, worker, task).await {
             Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS || began.elapsed() < TIMEOUT => {
@@ -116,21 +121,26 @@ async fn save_slice(
 }
 
 fn move_into_place(
-    root: &Path,
+    root: &Location,
     directory: &Path,
     saved: impl Iterator<Item = (PathBuf, PathBuf, Summary)>,
 ) -> Result<Vec<(PathBuf, Summary)>> {
-    let (directory, mut files) = (root.join(directory), Vec::new());
-    fs::create_dir(&directory).at(&directory)?;
+    let (directory, mut files) = (within(root, directory), Vec::new());
+    directory.create_folder()?;
     for (written, name, summary) in saved {
-        fs::rename(&written, root.join(&name)).at(&written)?;
-        files.push((name, summary));
+        if root.is_local() {
+            within(root, &written).rename(&within(root, &name))?;
+        }
+        files.push((if root.is_local() { name } else { written }, summary));
     }
-    sync(&directory).map(|()| files)
-}
-
-fn sync(directory: &Path) -> Result<()> {
-    File::open(directory).and_then(|directory| directory.sync_all()).at(directory)
+    // A worker that was given up on may have finished a file all the same.
+    for found in directory.contents()? {
+        if !files.iter().any(|(name, _)| within(root, name) == found.location) {
+            found.location.remove()?;
+        }
+    }
+    directory.sync_folder()?;
+    Ok(files)
 }
 
 /// `SCHEMA.TABLE`. If escaping makes that too long for a file system, it is cut short, and the

@@ -52,9 +52,9 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     let (progress, seconds) = (outcome?, started.elapsed().as_secs_f64());
     let what = format!("{} tables ({})", progress.tables, amount(progress));
     match job {
-        Job::Backup(to) => println!("Backed up {what} to {} in {seconds:.1} s.", to.display()),
-        Job::Restore(from) => {
-            println!("Restored {what} from {} in {seconds:.1} s.", from.display())
+        Job::Backup(to) => println!("Backed up {what} to {to} in {seconds:.1} s."),
+        Job::Restore(from, _) => {
+            println!("Restored {what} from {from} in {seconds:.1} s.")
         }
     }
     Ok(())

@@ -138,3 +138,39 @@ async fn an_incomplete_or_damaged_backup_leaves_nothing() {
     succeed(&mut restore(&system, saved.path()));
     assert_eq!(rows(&client, "SELECT * FROM total").await, ["20000 2000000.00"]);
 }
+
+#[tokio::test]
+async fn one_table_is_restored_beside_the_original() {
+    let (system, saved) = (System::start(&["--workers", "3"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    let tables = "CREATE TABLE shelf (id int PRIMARY KEY); INSERT INTO shelf VALUES (1);
+        CREATE TABLE item (id serial PRIMARY KEY, name text UNIQUE CHECK (name <> ''),
+            shelf int REFERENCES shelf);
+        INSERT INTO item (name, shelf) SELECT 'item ' || n, 1 FROM generate_series(1, 5000) n;
+        COMMENT ON TABLE item IS 'for sale'";
+    rows(&client, tables).await;
+    succeed(&mut backup(&system, saved.path()));
+    rows(&client, "UPDATE item SET shelf = NULL").await;
+
+    let restore = |options: &[&str]| {
+        let mut command = restore(&system, saved.path());
+        command.args(options);
+        command
+    };
+    assert!(fail(&mut restore(&["--table", "item"])).contains("--as"));
+    assert!(fail(&mut restore(&["--table", "other"])).contains("no table public.other"));
+    assert!(fail(&mut restore(&["--table", "item", "--as", "no.item"])).contains("schema"));
+    succeed(&mut restore(&["--table", "item", "--as", "old_item"]));
+    let counts =
+        "SELECT count(*), count(shelf), obj_description('old_item'::regclass) FROM old_item";
+    assert_eq!(rows(&client, counts).await, ["5000 5000 for sale"]);
+
+    rows(&client, "DROP TABLE item").await;
+    let insert =
+        |name| format!("INSERT INTO old_item (name) VALUES ('{name}') RETURNING id > 5000");
+    assert_eq!(rows(&client, &insert("new")).await, ["t"]);
+    assert_eq!(refusal(&client, &insert("item 7")).await.0, "23505");
+    assert_eq!(refusal(&client, &insert("")).await.0, "23514");
+    succeed(&mut restore(&["--table", "public.item"]));
+    assert_eq!(rows(&client, "SELECT count(*) FROM item").await, ["5000"]);
+}

@@ -12,6 +12,7 @@ mod constraints;
 mod copy;
 mod fair_shares;
 mod faults;
+mod files;
 mod fills;
 mod isolation;
 mod layouts;

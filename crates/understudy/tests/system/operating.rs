@@ -94,12 +94,12 @@ async fn a_restart_takes_changed_settings_or_says_why_not() {
 }
 
 #[tokio::test]
-async fn a_url_is_refused_and_a_failed_backup_can_be_retried() {
+async fn an_unknown_url_is_refused_and_a_failed_backup_can_be_retried() {
     let (system, saved) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
     for (command, option) in [("backup", "--to"), ("restore", "--from")] {
         let complaint =
-            fail(system.command(command).args([option, "s3://bucket/x"]).current_dir(&saved));
-        assert!(complaint.contains("object stores are not supported"), "{complaint}");
+            fail(system.command(command).args([option, "gs://bucket/x"]).current_dir(&saved));
+        assert!(complaint.contains("or begin with s3:"), "{complaint}");
     }
     let backup = || {
         let mut command = system.command("backup");

@@ -62,7 +62,7 @@ pub fn free_port() -> u16 {
     }
 }
 
-fn give_back(port: u16) {
+pub fn give_back(port: u16) {
     RESERVATIONS.lock().unwrap().remove(&port);
 }
 
@@ -123,12 +123,18 @@ impl System {
     }
 
     pub fn start_restarting(options: &[&str]) -> System {
+        System::start_in(&[], options)
+    }
+
+    /// A system whose nodes have these variables in their environment.
+    pub fn start_in(environment: &[(&str, String)], options: &[&str]) -> System {
         let system = System { directory: TempDir::new().unwrap(), port: free_port() };
         succeed(
             system
                 .command("up")
                 .args(["--detach", "--port", &system.port.to_string()])
-                .args(options),
+                .args(options)
+                .envs(environment.iter().cloned()),
         );
         system
     }

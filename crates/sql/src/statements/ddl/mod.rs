@@ -28,6 +28,7 @@ use drop::{drop_objects, truncate};
 pub use drop::{drop_relations, drop_temporary_relations, remove_within, sweep_schemas};
 use indexes::create_index;
 use materialized::refresh;
+pub use names::invented_name;
 use roles::change_access;
 use sequences::{create_sequence, sequence_owner};
 

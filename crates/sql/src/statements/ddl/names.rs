@@ -6,7 +6,7 @@ use understudy_dialect::{MAX_NAME_BYTES, clip_name};
 ///
 /// As in PostgreSQL, a name that would be too long keeps its label, and the longer of the other two
 /// parts gives way first.
-pub(super) fn invented_name(
+pub fn invented_name(
     table: &str,
     columns: &str,
     label: &str,

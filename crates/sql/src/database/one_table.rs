@@ -1,0 +1,149 @@
+//! Restoring one table of a backup into a system that is in use.
+//!
+//! The table is a new one, with its columns, layout, checks, indexes and comments, and with copies
+//! of the sequences that it owned. Whatever tied it to other objects is left out, because their
+//! oids may mean something else here: its foreign keys, its owner and its grants.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_dialect::{Result, SqlError, SqlState, SqlText};
+use understudy_transaction::{Catalog, CatalogEntry};
+
+use super::{Database, Image, NamedTable, Tables};
+use crate::catalog::{self, Body, Entries, Oid, Relation, Subject};
+use crate::error::failed;
+use crate::scope::{next_value_of, oid_literals};
+use crate::sequences::COUNTERS;
+use crate::statements::invented_name;
+
+/// Which table to restore, and what to call it. Each is a schema and a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableChoice {
+    pub saved: (String, String),
+    pub new: (String, String),
+}
+
+impl TableChoice {
+    /// Whether this table of the backup is the chosen one.
+    pub fn is(&self, schema: &str, name: &str) -> bool {
+        self.saved.0 == schema && self.saved.1 == name
+    }
+}
+
+struct Saved(BTreeMap<String, Bytes>);
+
+impl Entries for Saved {
+    fn read(&self, key: String) -> Option<Bytes> {
+        self.0.get(&key).cloned()
+    }
+}
+
+impl Saved {
+    fn relation(&self, oid: Oid) -> Result<Option<Relation>> {
+        self.decoded(catalog::relation_key(oid))
+    }
+
+    fn table(&self, (schema, name): &(String, String)) -> Result<Relation> {
+        let oid = self.decoded(catalog::name_key(schema, name))?;
+        let found = oid.map_or(Ok(None), |oid| self.relation(oid))?;
+        found.filter(|relation| relation.table().is_some()).ok_or_else(|| {
+            SqlState::UNDEFINED_TABLE.error(format!("the backup has no table {schema}.{name}"))
+        })
+    }
+}
+
+impl Database {
+    /// A transaction that has made the chosen table, with no rows yet.
+    pub async fn begin_restore_of_table(
+        &self,
+        image: Image,
+        choice: &TableChoice,
+    ) -> Result<Tables> {
+        let saved = Saved(image.entries.into_iter().collect());
+        let (old, (schema, name)) = (saved.table(&choice.saved)?, choice.new.clone());
+        let mut transaction = self.0.services.coordinator().begin();
+        transaction.next_statement().await.map_err(failed)?;
+        ensure_room(transaction.catalog(), &schema, &name)?;
+        let mut table = old.table().expect("it is a table").clone();
+        table.id = transaction.create_table().await.map_err(failed)?;
+        let oid = Oid::numbered(table.id.number());
+        (table.foreign_keys, table.referrers) = (Vec::new(), Vec::new());
+        (table.query, table.is_populated) = (None, true);
+
+        // An index's name belongs to its schema, where the original may still have it.
+        let neighbours = catalog::relations_in(transaction.catalog(), &schema)?;
+        let tables = neighbours.iter().filter_map(Relation::table);
+        let indexes =
+            tables.flat_map(|it| it.indexes.iter().map(|it| &it.name).chain(&it.key_name));
+        let mut taken: Vec<_> =
+            indexes.chain(neighbours.iter().map(|it| &it.name)).cloned().collect();
+        let mut free_name = |wanted: &str, column: &str, label: &str| {
+            let is_taken = |name: &str| taken.iter().any(|other| other == name);
+            let free = match is_taken(wanted) {
+                true => invented_name(&name, column, label, is_taken),
+                false => wanted.to_owned(),
+            };
+            taken.push(free.clone());
+            free
+        };
+        table.key_name = table.key_name.map(|wanted| free_name(&wanted, "", "pkey"));
+        table.indexes.iter_mut().for_each(|index| index.name = free_name(&index.name, "", "idx"));
+
+        for column in &mut table.columns {
+            let Some(default) = &column.default else { continue };
+            let Some(&(_, named)) = oid_literals(default)?.first() else { continue };
+            let owned = saved.relation(named)?.filter(|sequence| {
+                sequence.sequence().is_some_and(|it| it.owner == Some((old.oid, column.id)))
+            });
+            // Any other default that names a relation would name the wrong one here.
+            column.default = None;
+            if let Some(Relation { name: wanted, body: Body::Sequence(mut own), .. }) = owned {
+                let id = self.council().allocate_ids(1).await.map_err(failed)?.start;
+                let (sequence, counter) = (Oid::numbered(id), own.counter);
+                let value = saved.read(format!("{COUNTERS}{}", counter.0));
+                let entry = value.map(|value| CatalogEntry { value, table: None });
+                transaction.change_catalog(format!("{COUNTERS}{}", sequence.0), entry);
+                (own.counter, own.owner) = (sequence, Some((oid, column.id)));
+                let (schema, name) = (schema.clone(), free_name(&wanted, &column.name, "seq"));
+                let body = Body::Sequence(own);
+                catalog::store(&mut transaction, &Relation { oid: sequence, schema, name, body });
+                column.default = Some(next_value_of(sequence));
+            }
+        }
+        table.checks.iter().try_for_each(|check| refuse_relations(&check.condition))?;
+
+        let columns =
+            table.columns.iter().map(|it| [old.oid, oid].map(|of| Subject::Column(of, it.id)));
+        for [from, to] in columns.chain([[old.oid, oid].map(Subject::Object)]) {
+            if let Some(text) = saved.read(catalog::comment_key(from)) {
+                catalog::set_comment(&mut transaction, to, Some(&String::from_utf8_lossy(&text)));
+            }
+        }
+        let relation = Relation { oid, schema, name, body: Body::Table(table) };
+        catalog::store(&mut transaction, &relation);
+        Ok(Tables { transaction, tables: vec![NamedTable::of(relation)?] })
+    }
+}
+
+fn ensure_room(catalog: &Catalog, schema: &str, name: &str) -> Result<()> {
+    if schema != "public" && catalog.get(&catalog::schema_key(schema)).is_none() {
+        Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist")))
+    } else if catalog.get(&catalog::name_key(schema, name)).is_some() {
+        Err(SqlState::DUPLICATE_TABLE
+            .error(format!("relation \"{name}\" already exists"))
+            .with_hint("Give the restored table another name with --as."))
+    } else {
+        Ok(())
+    }
+}
+
+fn refuse_relations(check: &SqlText) -> Result<()> {
+    match oid_literals(check)?.is_empty() {
+        true => Ok(()),
+        false => {
+            Err(SqlError::unsupported("restoring by itself a table whose check names another"))
+        }
+    }
+}

@@ -1,0 +1,66 @@
+"""Writes into a folder the files that the tests of COPY load, with other programs' libraries."""
+
+import datetime
+import decimal
+import gzip
+import os
+import sys
+import uuid
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+os.chdir(sys.argv[1])
+os.mkdir("sales")
+SALES = "SELECT n AS id, 'item ' || n AS name, (n % 1000 / 100)::decimal(6,2) AS price FROM range"
+for number, codec in enumerate(["snappy", "zstd", "gzip", "lz4", "uncompressed"]):
+    rows = f"{SALES}({number * 100000}, {(number + 1) * 100000}) AS numbers(n)"
+    duckdb.execute(f"COPY ({rows}) TO 'sales/{codec}.parquet' (COMPRESSION {codec})")
+open("sales/_SUCCESS", "w").close()
+
+# Large enough for several readers to share it, with line ends and quotes inside its values.
+lines = ["id,name,price\n"] + [f'{n},"item\n""{n}""",1.5\n' for n in range(600000)]
+with open("long.csv", "w") as file:
+    file.writelines(lines)
+with gzip.open("long.csv.gz", "wt", compresslevel=1) as file:
+    file.writelines(lines)
+with pa.CompressedOutputStream("long.zst", "zstd") as file:
+    file.write("".join(lines).encode())
+with open("long-bad.csv", "w") as file:
+    file.writelines(lines[:550001] + ["x,y,1\n"] + lines[550001:])
+
+# A hole before the footer makes a file of 8 GiB, which is loaded in several rounds.
+pq.write_table(pq.read_table("sales/zstd.parquet"), "dense.parquet", row_group_size=1000)
+data = open("dense.parquet", "rb").read()
+footer = len(data) - 8 - int.from_bytes(data[-8:-4], "little")
+with open("sparse.parquet", "wb") as file:
+    file.write(data[:footer])
+    file.seek(8 << 30)
+    file.write(data[footer:])
+open("cut.parquet", "wb").write(data[:5000] + data[footer:])
+
+moment = datetime.datetime(2024, 2, 29, 1, 2, 3, 456789)
+foreign = {
+    "small": pa.array([200], pa.uint8()),
+    "big": pa.array([2**64 - 1], pa.uint64()),
+    "Ratio": pa.array([1.5], pa.float32()),
+    "exact": pa.array([decimal.Decimal("1.235")], pa.decimal256(50, 3)),
+    "label": pa.array(["ab  "]).dictionary_encode(),
+    "day": pa.array(["2024-02-29"], pa.large_string()),
+    "local": pa.array([moment], pa.timestamp("ns")),
+    "instant": pa.array([moment.replace(microsecond=0)], pa.timestamp("ms", "Europe/Paris")),
+    "span": pa.array([datetime.timedelta(seconds=90)], pa.duration("s")),
+    "token": pa.array([uuid.UUID(int=7).bytes], pa.binary(16)),
+    "list": pa.array([[1, None]], pa.list_(pa.int16())),
+    "document": pa.array(['{"b":1,  "a":2}']),
+    "nothing": pa.nulls(1),
+}
+pq.write_table(pa.table(dict(reversed(foreign.items()))), "foreign.parquet")
+old = pa.table({"local": pa.array([datetime.datetime(1500, 1, 1)], pa.timestamp("us"))})
+pq.write_table(old, "spark.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+
+ids = [2**40 if n == 12345 else n for n in range(20000)]
+names = [None if n == 15000 else "a\0" if n == 17000 else "a" for n in range(20000)]
+bad = pa.table({"id": ids, "name": names, "price": [1.0] * 20000})
+pq.write_table(bad, "bad.parquet", row_group_size=3000)
