@@ -10,12 +10,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
-use understudy_dialect::{Result, SqlError};
+use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::local::{self, At};
 use super::s3::Object;
 use crate::Location;
-use crate::text::malformed;
 
 const MIN_BLOCK_BYTES: usize = 64 << 10;
 const MAX_BLOCK_BYTES: usize = 8 << 20;
@@ -82,7 +81,8 @@ impl Source {
     /// The error for a decoder's complaint: the failure to read, if that was its cause.
     pub fn explain(&self, complaint: impl std::fmt::Display) -> SqlError {
         self.file.failure.lock().take().unwrap_or_else(|| {
-            malformed(format!("could not decode \"{}\": {complaint}", self.file.location))
+            SqlState::BAD_COPY_FILE_FORMAT
+                .error(format!("could not decode \"{}\": {complaint}", self.file.location))
         })
     }
 

@@ -68,7 +68,8 @@ impl<'b> Fields<'b> {
         self.rest
     }
 
-    /// Goes back to where [`rest`](Self::rest) was `row`, and passes over the row that starts there.
+    /// Goes back to where [`rest`](Self::rest) was `row`, and passes over the row that starts
+    /// there.
     pub fn skip_row(&mut self, row: &'b [u8]) -> Result<()> {
         self.rest = row;
         if self.start_row()? {

@@ -75,6 +75,11 @@ impl GenericPlan {
         let reads = self.scans.iter().map(read).collect::<Option<_>>()?;
         Some(BoundPlan { generic: self.clone(), values: values.into(), reads })
     }
+
+    /// The optimized plan. Only that of a custom plan can be used without its parameters.
+    pub fn logical(&self) -> &LogicalPlan {
+        &self.plan
+    }
 }
 
 impl BoundPlan {

@@ -202,7 +202,7 @@ async fn what_is_exported_comes_back_the_same() {
     assert!(names("sale-a").len() >= 3, "each worker writes its own rows");
     let read = format!(
         "import duckdb; print(*duckdb.sql(\"{}\").fetchone())",
-        TOTALS.replace("sale", &format!("'{path}/sale-a/*'"))
+        TOTALS.replace("sale", &format!("'{path}/sale-a/*.parquet'"))
     );
     assert_eq!(succeed(python().args(["-c", &read])).trim(), ALL_SALES);
 

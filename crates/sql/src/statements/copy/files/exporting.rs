@@ -9,7 +9,7 @@ use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_files::progress::Counts;
 use understudy_files::text::named_by;
 use understudy_files::{self as files, FileFormat, Location, WrittenFile, aside};
-use understudy_query::{exported_files, exporting};
+use understudy_query::{exported_files, exporting, reads};
 
 use super::permitted;
 use crate::access::RoleId;
@@ -53,8 +53,8 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
     let mut written: Vec<WrittenFile> = match &plan.path {
         ExecutionPath::Query(query) if output.is_folder && is_plain => {
             plan.dependencies.declare_private(context.transaction);
-            let query =
-                Query { plan: exporting(query.plan.clone(), export.clone())?, ..query.clone() };
+            let writing = exporting(query.logical().clone(), export.clone())?;
+            let query = Query { reads: reads(&writing), plan: writing };
             let results = context.stream(&query).await?;
             results.map_ok(|batch| exported_files(&batch)).try_concat().await?
         }
