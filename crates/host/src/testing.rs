@@ -10,6 +10,18 @@ pub enum Bug {
     AcceptOldEpoch,
     /// A snapshot moves forward, and its view of the catalog stays behind.
     KeepOldCatalog,
+    /// An addition does not wait for a lock on its row.
+    AddPastLocks,
+    /// A lock on a row does not wait for the additions to it.
+    LockPastAdditions,
+    /// A range lock does not keep out new rows and additions that are sent as operations.
+    OperatePastRanges,
+    /// A reader does not add the amounts that the stored versions lack.
+    SkipPendingAmounts,
+    /// A statement that is sent as operations finds newer rows, and the snapshot stays behind.
+    KeepSnapshotOnAdding,
+    /// A transaction commits its addition although it has left the queue for that row's lock.
+    CommitOutOfTurn,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed
@@ -25,13 +37,19 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 11] = [
+    pub const ALL: [Bug; 17] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
         Bug::SkipOneUndo,
         Bug::AcceptOldEpoch,
         Bug::KeepOldCatalog,
+        Bug::AddPastLocks,
+        Bug::LockPastAdditions,
+        Bug::OperatePastRanges,
+        Bug::SkipPendingAmounts,
+        Bug::KeepSnapshotOnAdding,
+        Bug::CommitOutOfTurn,
         Bug::IgnoreReadSets,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{TableId, TableShape};
 
+use crate::escrow::{Addition, Address};
 use crate::journal::Effect;
+use crate::key::IndexKey;
 use crate::part::Part;
 use crate::part_id::PartId;
 use crate::recent::SharedRow;
@@ -41,6 +43,14 @@ pub enum Change {
         /// The first statement to undo. All later ones are undone too.
         from: Statement,
     },
+    /// Takes back operations whose statement was not admitted on another slice. Unlike `Undo`, it
+    /// leaves nothing in escrow.
+    Withdraw {
+        /// The transaction that sent them.
+        transaction: TransactionId,
+        /// Their statement, which is its latest.
+        from: Statement,
+    },
     /// Discards the history that only snapshots older than this timestamp need. The horizon never
     /// moves back, so an earlier timestamp is ignored.
     AdvanceHorizon(Timestamp),
@@ -58,6 +68,10 @@ pub struct Written {
     pub(crate) recent: Option<(PartId, Vec<SharedRow>)>,
     pub(crate) segments: Vec<(PartId, Arc<Segment>)>,
     pub(crate) entries: Vec<(PartId, Statement, Effect)>,
+    /// Each with its row's committed version, unless that is in escrow already.
+    pub(crate) additions: Vec<(Addition, Option<(Address, SharedRow)>)>,
+    /// The open run is full, so the versions that commits make of additions must start another.
+    pub(crate) closes_run: bool,
 }
 
 /// A flush or a compaction: parts replaced by segments that show every reader the same rows.
@@ -68,6 +82,8 @@ pub struct Rewritten {
     pub(crate) outputs: Vec<(PartId, Part)>,
     /// The journal entries that referred to the inputs, translated to addresses in the outputs.
     pub(crate) entries: Vec<(TransactionId, PartId, Statement, Effect)>,
+    /// The new addresses of the rows in escrow that were in the inputs.
+    pub(crate) in_escrow: Vec<(IndexKey, Address)>,
 }
 
 impl Change {

@@ -23,6 +23,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::Statement;
 
+use crate::escrow::{Addition, Address, Escrow};
 use crate::part_id::PartId;
 
 /// An operation on two bitmaps rewrites a whole container of up to 4,096 positions. For up to this
@@ -123,6 +124,8 @@ impl Effect {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UndoJournal {
     pub parts: BTreeMap<PartId, Entries>,
+    /// In order of statement.
+    pub additions: Vec<Addition>,
 }
 
 /// One unresolved transaction's changes to one part.
@@ -156,6 +159,29 @@ impl UndoJournal {
             }
             !entries.by_statement.is_empty()
         });
+        let undone = self.additions.iter_mut().filter(|addition| addition.statement >= first);
+        undone.for_each(|addition| addition.is_undone = true);
+    }
+
+    /// The additions that change their rows, among the statements `before` one or among all. If
+    /// the transaction has gone on to replace a row, its new version includes the amounts.
+    pub fn effective_additions<'j>(
+        &'j self,
+        escrow: &Escrow,
+        before: Option<Statement>,
+    ) -> impl Iterator<Item = &'j Addition> {
+        let counts = move |statement: &Statement| before.is_none_or(|before| *statement < before);
+        let is_replaced = move |(part, position): Address| {
+            let entries = self.parts.get(&part);
+            let entries = entries.filter(|entries| entries.total.replaced.contains(position));
+            let mut effects = entries.into_iter().flat_map(|entries| &entries.by_statement);
+            effects.any(|(statement, it)| counts(statement) && it.replaced.contains(position))
+        };
+        self.additions.iter().filter(move |addition| {
+            addition.changes_the_row()
+                && counts(&addition.statement)
+                && (self.parts.is_empty() || !is_replaced(escrow.rows[&addition.key].address))
+        })
     }
 }
 

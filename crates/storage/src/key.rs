@@ -11,6 +11,7 @@
 
 use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use understudy_rows::{TableShape, Value};
 
 use crate::column::{Native, stored_value};
@@ -20,6 +21,17 @@ const BYTES_TAG: u8 = 0x01;
 /// this, minus its length. Either way, the tags sort as the integers do.
 const ZERO_TAG: u8 = 0x80;
 const NULL_TAG: u8 = 0xff;
+
+/// One encoded index key.
+pub(crate) type IndexKey = SmallVec<[u8; 16]>;
+
+/// The index key of the row with this primary key.
+pub(crate) fn index_key(shape: &TableShape, key: &[Value]) -> IndexKey {
+    let mut bytes = Vec::new();
+    let values = index_columns(shape).into_iter().filter_map(|at| shape.key_value(key, at));
+    values.for_each(|value| encode(value, &mut bytes));
+    bytes.into()
+}
 
 /// The positions of the columns of the index key.
 pub(crate) fn index_columns(shape: &TableShape) -> Vec<usize> {

@@ -31,6 +31,10 @@
 //! The *horizon* is the oldest snapshot that may still be read. History behind it is discarded, and
 //! compaction then reclaims the versions that only that history could show.
 //!
+//! A change that only adds to some columns of a row is journaled as the amounts, and gets its
+//! version when it commits. Any number of transactions can therefore add to one row at once. The
+//! `escrow` module explains that.
+//!
 //! # Invariants
 //!
 //! 1. A version is hidden from the moment that it is written until its transaction commits. No
@@ -65,6 +69,7 @@
 mod change;
 mod column;
 mod error;
+mod escrow;
 mod file;
 mod journal;
 mod key;
@@ -93,4 +98,7 @@ pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};
 pub use snapshot::{Digest, StateSnapshot};
 pub use store::Store;
-pub use write::{Attempt, BulkAction, Current, Edit, Lookup, Planned, Write};
+pub use write::{
+    AddedColumn, Admission, Applicant, Applied, Attempt, BulkAction, Current, Edit, Lookup,
+    Operation, Operations, Planned, Write,
+};

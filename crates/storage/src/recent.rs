@@ -13,11 +13,10 @@ use arrow::array::ArrayRef;
 use arrow::compute::concat;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 use understudy_rows::{Column, Row, TableShape, Value, array_of};
 
 use crate::column::{check_types, row_bytes, stored_value};
-use crate::key;
+use crate::key::{self, IndexKey};
 use crate::zone_map::ZoneMap;
 
 const TAIL_ROWS: usize = 64;
@@ -113,7 +112,8 @@ impl Run {
     }
 }
 
-fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize) -> Value) -> Row {
+/// A row of the `wanted` columns, given the value of each `stored` one by its index.
+pub(crate) fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize) -> Value) -> Row {
     let value_of = |column: &Column| match stored.iter().position(|stored| stored == column) {
         Some(index) => value(index),
         None => column.missing.clone(),
@@ -178,7 +178,7 @@ impl<'de> Deserialize<'de> for Run {
 /// slice's lock, so it is never copied.
 #[derive(Default)]
 pub(crate) struct RunIndex {
-    newest: HashMap<SmallVec<[u8; 16]>, u32, FixedState>,
+    newest: HashMap<IndexKey, u32, FixedState>,
     /// For each position, that of the previous version of the same key.
     previous: Vec<Option<u32>>,
 }
@@ -205,12 +205,12 @@ impl RunIndex {
         buffer.clear();
         key.into_iter().for_each(|value| key::encode(value, buffer));
         let position = self.previous.len() as u32;
-        self.previous.push(self.newest.insert(SmallVec::from_slice(buffer), position));
+        self.previous.push(self.newest.insert(IndexKey::from_slice(buffer), position));
     }
 
     /// The distinct keys of the run, in no particular order.
     pub fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.newest.keys().map(SmallVec::as_slice)
+        self.newest.keys().map(IndexKey::as_slice)
     }
 
     /// The positions of a key's versions, newest first.

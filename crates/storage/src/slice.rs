@@ -137,15 +137,23 @@ impl SliceRows {
             }
             Change::Resolve { transaction, outcome } => {
                 for table in self.written.remove(&transaction).unwrap_or_default() {
+                    if let Outcome::Committed(at) = outcome {
+                        self.fold(table, transaction, at);
+                    }
                     self.alter(table, |tablet| match outcome {
                         Outcome::Committed(at) => tablet.commit(transaction, at, horizon),
-                        Outcome::Aborted => tablet.undo(transaction, Statement(0), horizon),
+                        Outcome::Aborted => tablet.withdraw(transaction, Statement(0), horizon),
                     });
                 }
             }
             Change::Undo { transaction, from } => {
                 for table in self.written.get(&transaction).cloned().unwrap_or_default() {
                     self.alter(table, |tablet| tablet.undo(transaction, from, horizon));
+                }
+            }
+            Change::Withdraw { transaction, from } => {
+                for table in self.written.get(&transaction).cloned().unwrap_or_default() {
+                    self.alter(table, |tablet| tablet.withdraw(transaction, from, horizon));
                 }
             }
             Change::AdvanceHorizon(to) if to > horizon => {
@@ -173,7 +181,7 @@ impl SliceRows {
     }
 
     fn write(&mut self, written: &Written) {
-        if written.entries.is_empty() {
+        if written.entries.is_empty() && written.additions.is_empty() {
             return;
         }
         let table = written.shape.id;
@@ -188,6 +196,13 @@ impl SliceRows {
         if let Some((run, rows)) = &written.recent {
             self.run_indexes.entry((table, *run)).or_default().append(&written.shape, rows);
         }
+    }
+
+    fn fold(&mut self, table: TableId, transaction: TransactionId, at: Timestamp) {
+        let tablet = self.state.tablets.get_mut(&table);
+        let Some((run, versions)) = tablet.and_then(|it| it.fold(transaction, at)) else { return };
+        let index = self.run_indexes.entry((table, run)).or_default();
+        versions.iter().for_each(|(shape, row)| index.append(shape, std::slice::from_ref(row)));
     }
 
     fn alter(&mut self, table: TableId, alter: impl FnOnce(&mut Tablet) -> Removed) {
@@ -258,6 +273,7 @@ impl SliceRows {
             part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon()))
         });
         committed
+            .chain(self.state.tablets.values().map(|tablet| tablet.escrow.late_bytes()))
             .chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction)))
             .sum()
     }
@@ -295,9 +311,11 @@ impl SliceRows {
             .flatten()
             .filter_map(|table| self.tablet(*table))
         {
-            for (id, entries) in
-                tablet.journals.get(&transaction).into_iter().flat_map(|journal| &journal.parts)
-            {
+            let Some(journal) = tablet.journals.get(&transaction) else { continue };
+            for addition in &journal.additions {
+                bytes += tablet.escrow.rows[&addition.key].memory_bytes();
+            }
+            for (id, entries) in &journal.parts {
                 bytes += entries.memory_bytes()
                     + tablet.parts[id].bytes_of(entries.total.replaced.len());
             }

@@ -71,7 +71,8 @@ impl StateSnapshot {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (table, tablet) in &self.state.tablets {
             let shape = Arc::new(tablet.shape_covering(tablet.parts.values()));
-            let view = TableView::committed(&self.store, &self.state, shape.clone(), at)?;
+            let mut view = TableView::committed(&self.store, &self.state, shape.clone(), at)?;
+            view.add_amounts(&[Filter::default()])?;
             for batch in view.scan(&Vec::from_iter(0..shape.columns.len()), &Filter::default()) {
                 digests.entry(*table).or_default().add(&shape, &batch?);
             }

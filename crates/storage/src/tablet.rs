@@ -23,7 +23,8 @@ use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
 
 use crate::change::{Rewritten, Written};
-use crate::journal::{Entries, UndoJournal, common, insert_all};
+use crate::escrow::{Escrow, EscrowRow, FoldedVersion};
+use crate::journal::{Effect, Entries, UndoJournal, common, insert_all};
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::parts::Parts;
@@ -39,6 +40,7 @@ pub(crate) struct Tablet {
     pub shape: Arc<TableShape>,
     pub parts: Parts,
     pub journals: BTreeMap<TransactionId, Arc<UndoJournal>>,
+    pub escrow: Escrow,
     pub next_part: PartId,
     /// The only run that may still grow.
     pub open_run: Option<PartId>,
@@ -61,6 +63,8 @@ impl Tablet {
         let is_run = |id: PartId| self.parts.get(&id).is_some_and(|part| part.segment().is_none());
         if !journaled.all(|id| self.parts.contains_key(id)) {
             Some("a journal names a part that does not exist")
+        } else if !self.is_escrow_sound() {
+            Some("the rows in escrow are not those that the journals add to")
         } else if !self.open_run.is_none_or(is_run) {
             Some("the open run is not a run")
         } else if self.parts.keys().any(|id| *id >= self.next_part) {
@@ -76,12 +80,25 @@ impl Tablet {
         }
     }
 
+    fn is_escrow_sound(&self) -> bool {
+        let is_counted = |(transaction, journal): (_, &Arc<UndoJournal>)| {
+            let mut rows = journal.additions.iter().map(|it| self.escrow.rows.get(&it.key));
+            rows.all(|row| row.is_some_and(|row| row.adders.contains(transaction)))
+        };
+        let exists = |row: &Arc<EscrowRow>| {
+            row.values.len() == row.shape.columns.len()
+                && self.parts.get(&row.address.0).is_some_and(|part| row.address.1 < part.rows())
+        };
+        self.journals.iter().all(is_counted) && self.escrow.rows.values().all(exists)
+    }
+
     pub fn new(shape: Arc<TableShape>) -> Tablet {
-        let (parts, journals, next_part, instance) = Default::default();
+        let (parts, journals, escrow, next_part, instance) = Default::default();
         Tablet {
             shape,
             parts,
             journals,
+            escrow,
             next_part,
             open_run: None,
             writes: 0,
@@ -95,14 +112,9 @@ impl Tablet {
         if self.shape != written.shape {
             self.shape = written.shape.clone();
         }
+        self.open_run.take_if(|_| written.closes_run);
         if let Some((id, rows)) = &written.recent {
-            if self.open_run.replace(*id) != Some(*id) {
-                self.add(*id, Part::new(Body::Recent(Run::default())));
-            }
-            let Body::Recent(run) = &mut self.parts.change(*id).body else {
-                panic!("{id:?} is not a run")
-            };
-            run.append(&written.shape.columns, rows);
+            self.run_mut(*id).append(&written.shape.columns, rows);
         }
         for (id, segment) in &written.segments {
             self.add(*id, Part::new(Body::Segment(segment.clone())));
@@ -118,6 +130,37 @@ impl Tablet {
             }
             self.journal_mut(written.transaction).record(*id, *statement, effect);
         }
+        for (addition, version) in &written.additions {
+            let row = |(address, row)| EscrowRow::new(written.shape.clone(), row, address);
+            self.escrow.deposit(written.transaction, addition, version.clone().map(row));
+            self.journal_mut(written.transaction).additions.push(addition.clone());
+        }
+    }
+
+    /// Turns the additions of a transaction that is about to [commit](Self::commit) into committed
+    /// versions. Gives the run to which those were appended, and the versions in their order.
+    pub fn fold(
+        &mut self,
+        transaction: TransactionId,
+        at: Timestamp,
+    ) -> Option<(PartId, Vec<FoldedVersion>)> {
+        let journal = self.journals.get(&transaction)?.clone();
+        let additions = Vec::from_iter(journal.effective_additions(&self.escrow, None));
+        if additions.is_empty() {
+            return None;
+        }
+        self.writes += 1;
+        let id = self.open_run.unwrap_or(self.next_part);
+        let first = (id, self.run_mut(id).rows);
+        let folded = self.escrow.fold(transaction, at, additions, first);
+        let run = self.run_mut(id);
+        for (shape, row) in &folded.versions {
+            run.append(&shape.columns, std::slice::from_ref(row));
+        }
+        for ((at, id), effect) in folded.effects {
+            self.record_commit(id, at, &effect);
+        }
+        Some((id, folded.versions))
     }
 
     pub fn commit(
@@ -128,24 +171,29 @@ impl Tablet {
     ) -> Removed {
         self.latest_commit = self.latest_commit.max(at);
         let journal = self.journals.remove(&transaction).unwrap_or_default();
-        for (id, entries) in &journal.parts {
-            let (part, effect) = (self.parts.change(*id), entries.total.net());
+        for (&id, Entries { total, .. }) in &journal.parts {
             assert!(
-                common(&effect.created, &part.hidden).len() == effect.created.len(),
+                common(&total.created, &self.parts[&id].hidden).len() == total.created.len(),
                 "a version was visible before transaction {transaction} committed it"
             );
-            assert!(
-                common(&effect.replaced, &part.hidden).is_empty(),
-                "transaction {transaction} replaced a version that is not the committed one"
-            );
-            effect.redo(Arc::make_mut(&mut part.hidden));
-            part.history.record(at, effect);
+            self.record_commit(id, at, &total.net());
         }
+        journal.additions.iter().for_each(|addition| self.escrow.release(transaction, addition));
         self.remove_dead_parts(journal.parts.keys().copied().collect(), horizon)
     }
 
+    fn record_commit(&mut self, id: PartId, at: Timestamp, effect: &Effect) {
+        let part = self.parts.change(id);
+        assert!(
+            common(&effect.replaced, &part.hidden).is_empty(),
+            "the commit at {at} replaced a version that is not the committed one"
+        );
+        effect.redo(Arc::make_mut(&mut part.hidden));
+        part.history.record(at, effect.net());
+    }
+
     /// Undoes the statements from `from` on. Their versions are hidden already, and become garbage
-    /// once no journal names them.
+    /// once no journal names them. Their additions stay in escrow, but will not be folded.
     pub fn undo(
         &mut self,
         transaction: TransactionId,
@@ -156,11 +204,28 @@ impl Tablet {
         let touched: Vec<PartId> = journal.parts.keys().copied().collect();
         if from > Statement(0) {
             Arc::make_mut(&mut journal).undo_from(from);
-            if !journal.parts.is_empty() {
+            if !journal.parts.is_empty() || !journal.additions.is_empty() {
                 self.journals.insert(transaction, journal);
             }
         }
         self.remove_dead_parts(touched, horizon)
+    }
+
+    /// Like [`undo`](Self::undo), but the additions leave escrow too.
+    pub fn withdraw(
+        &mut self,
+        transaction: TransactionId,
+        from: Statement,
+        horizon: Timestamp,
+    ) -> Removed {
+        let journal = self.journals.get_mut(&transaction);
+        if let Some(journal) = journal.filter(|journal| !journal.additions.is_empty()) {
+            let additions = &mut Arc::make_mut(journal).additions;
+            for addition in additions.extract_if(.., |addition| addition.statement >= from) {
+                self.escrow.release(transaction, &addition);
+            }
+        }
+        self.undo(transaction, from, horizon)
     }
 
     pub fn trim_history(&mut self, horizon: Timestamp) -> Removed {
@@ -170,6 +235,7 @@ impl Tablet {
                 self.parts.change(*id).history.trim(horizon);
             }
         }
+        self.escrow.trim(horizon);
         self.parts.forget_inactive(horizon);
         self.remove_dead_parts(ids, horizon)
     }
@@ -187,6 +253,9 @@ impl Tablet {
         }
         for (transaction, id, statement, effect) in &rewritten.entries {
             self.journal_mut(*transaction).record(*id, *statement, effect);
+        }
+        for (key, address) in &rewritten.in_escrow {
+            self.escrow.row_mut(key).address = *address;
         }
         for (id, part) in &rewritten.outputs {
             self.add(*id, part.clone());
@@ -225,6 +294,17 @@ impl Tablet {
                 && self.entries_of(*id).next().is_none()
         });
         candidates.into_iter().map(|id| self.remove(id)).collect()
+    }
+
+    /// The run with this id, which is started unless it is the open one.
+    fn run_mut(&mut self, id: PartId) -> &mut Run {
+        if self.open_run.replace(id) != Some(id) {
+            self.add(id, Part::new(Body::Recent(Run::default())));
+        }
+        let Body::Recent(run) = &mut self.parts.change(id).body else {
+            panic!("{id:?} is not a run")
+        };
+        run
     }
 
     fn add(&mut self, id: PartId, part: Part) {

@@ -27,6 +27,7 @@
 //! - settlement, its second phase, in `coordinator/settling.rs`;
 //! - snapshots and optimistic validation, in `coordinator/reading.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
+//! - inserts and additions in one visit, in `coordinator/operations.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
 //! - backdating, in `coordinator/backdating.rs`;
 //! - the resolution of orphans, in `participant/orphans.rs`.
@@ -45,10 +46,10 @@ mod router;
 
 pub use bulk::{BulkGrant, BulkWriter};
 pub use coordinator::{
-    Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, Savepoint, Transaction,
+    Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, ReadBack, Savepoint, Transaction,
 };
 pub use error::{Result, TransactionError};
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};
 pub use understudy_council::{CatalogEntry, CatalogVersion, CouncilError, Outcomes};
-pub use understudy_storage::{BulkAction, TableSize};
+pub use understudy_storage::{AddedColumn, Applied, BulkAction, Operation, Operations, TableSize};

@@ -16,7 +16,7 @@ use understudy_placement::{
     Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
-use understudy_storage::{BulkAction, Edit};
+use understudy_storage::{Applied, BulkAction, Edit, Operations};
 
 /// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take
 /// the epochs from the gateway's map *after* getting the view.
@@ -30,7 +30,7 @@ pub struct ReadView {
     pub outcomes: Outcomes,
 }
 
-/// The strength of a range lock. Key locks are always exclusive.
+/// The strength of a range lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
     /// Keeps out writers, and is compatible with other shared locks.
@@ -87,12 +87,16 @@ pub enum Request {
         call: RequestNumber,
     },
     Write(WriteRequest),
+    /// Answered with [`Answer::Applied`], or with the reason why the statement must be withdrawn.
+    Operate(OperationsRequest),
     Bulk(BulkRequest),
     /// Undoes the statements in `from..next`.
     Undo {
         caller: Caller,
         from: Statement,
         next: Statement,
+        /// The `Operate` request that is being withdrawn, and so is to leave no lock behind.
+        withdraws: Option<RequestNumber>,
     },
     Settle(Settlement),
     Get {
@@ -127,6 +131,11 @@ impl Request {
         matches!(self, Self::AwaitKeys(_))
     }
 
+    /// Whether the slice has the transaction prepared once it has acknowledged this.
+    pub fn prepares(&self) -> bool {
+        matches!(self, Self::Write(WriteRequest { prepare: Some(_), .. }) | Self::Operate(_))
+    }
+
     pub fn service(&self) -> Service {
         if matches!(self, Self::Bulk(_)) { Service::Bulk } else { Service::Transaction }
     }
@@ -137,6 +146,7 @@ impl Request {
             | Self::AwaitKeys(KeyLock { caller, .. })
             | Self::LockRange(RangeRequest { caller, .. })
             | Self::Write(WriteRequest { caller, .. })
+            | Self::Operate(OperationsRequest { caller, .. })
             | Self::Release { caller, .. }
             | Self::Undo { caller, .. } => Some(caller),
             _ => None,
@@ -151,6 +161,8 @@ pub struct KeyLock {
     pub snapshot: Timestamp,
     pub table: Arc<TableShape>,
     pub keys: Vec<Key>,
+    /// It only wants its turn to send operations, which it may share with others that do.
+    pub is_shared: bool,
 }
 
 /// A lock on the rows that pass a filter.
@@ -192,6 +204,17 @@ pub struct WriteRequest {
     pub read_set: Option<ReadSet>,
 }
 
+/// One slice's share of a statement's operations. It is also a prepare.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OperationsRequest {
+    pub caller: Caller,
+    pub snapshot: Timestamp,
+    pub operations: Operations,
+    pub prepare: Prepared,
+    /// The lock call with which it has waited for its turn, and which it now gives back.
+    pub queued_as: Option<RequestNumber>,
+}
+
 /// What a transaction read of one slice without locks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSet {
@@ -203,6 +226,8 @@ pub struct ReadSet {
 pub struct Prepared {
     /// It will validate its reads at an undecided stamp, so readers may have to wait for it.
     pub takes_early_stamp: bool,
+    /// The transaction's present statement. Bulk rows of earlier ones would now come too late.
+    pub statement: Statement,
 }
 
 /// Tells a slice what became of its transactions.
@@ -255,13 +280,24 @@ pub enum Answer {
     Waiting(Vec<Blocker>),
     /// A call with this later lock order is in the queue already.
     OutOfOrder(LockOrder),
-    /// The keys lie under a range lock or a bulk write, which may last long.
+    /// The keys lie under a range lock or an uncommitted row, which may last long. For operations,
+    /// any lock is an obstruction.
     Obstructed,
+    Applied(Applied),
+    /// The operations might fail, or cannot be applied without seeing the rows.
+    Refused,
     Found(Vec<Option<Row>>),
     /// `None` if there are more than the limit.
     Scanned(Option<Vec<Row>>),
     /// How many rows a batch changed.
     Written(u64),
+}
+
+impl Answer {
+    /// Whether its call is about to give back what it took on other slices.
+    pub fn gives_way(&self) -> bool {
+        matches!(self, Self::OutOfOrder(_) | Self::Obstructed | Self::Refused)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,4 +1,7 @@
-//! `INSERT .. VALUES`, with or without `ON CONFLICT`. Locking a key also tells whether it is taken.
+//! `INSERT .. VALUES`, with or without `ON CONFLICT`.
+//!
+//! The rows are first sent to their slices as they are. If that does not settle the statement, their
+//! keys are locked, which also tells whether they are taken.
 
 use std::sync::Arc;
 
@@ -6,9 +9,10 @@ use foldhash::HashSet;
 use understudy_dialect::Result;
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, Value, value_at};
-use understudy_transaction::Transaction;
+use understudy_transaction::{Operation, Transaction};
 
 use super::KeyedResult;
+use super::additions::Additions;
 use super::projection::Projection;
 use super::row_constraints::RowConstraints;
 use super::source::rows_of;
@@ -28,6 +32,8 @@ pub struct Insert {
     /// Whether the expressions call a sequence, and so may have to wait for the council.
     may_wait: bool,
     on_conflict: OnConflict,
+    /// What it adds to a row that is there, unless it has to see such a row.
+    additions: Option<Additions>,
     pub returning: Option<Projection>,
 }
 
@@ -69,6 +75,7 @@ impl Insert {
             })?);
         let may_wait = scope.notes.lock().uses_sequences;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
+        let mut additions = Some(Additions::default());
         let on_conflict = match targets::arbitration(
             &mut compiler.binder,
             (&table, &change.alias),
@@ -81,23 +88,25 @@ impl Insert {
                 return Ok(None);
             }
             Some(targets::Arbitration { arm, .. }) => match &arm.effect {
-                Effect::Update(written) => OnConflict::Update {
-                    assignments: Assignments::compile(compiler, &table, written, &both)?,
-                    condition: arm
-                        .condition
-                        .as_ref()
-                        .map(|condition| compiler.condition(condition, &both))
-                        .transpose()?,
-                },
+                Effect::Update(written) => {
+                    let assignments = Assignments::compile(compiler, &table, written, &both)?;
+                    let condition = arm.condition.as_ref().map(|it| compiler.condition(it, &both));
+                    additions = Additions::compile(compiler, &table, written, &both);
+                    additions.take_if(|_| condition.is_some());
+                    OnConflict::Update { assignments, condition: condition.transpose()? }
+                }
                 _ => OnConflict::Skip,
             },
         };
         let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
+        let shows_conflicts = returning.is_some() && !matches!(on_conflict, OnConflict::Fail);
+        additions.take_if(|_| shows_conflicts || table.has_cross_row_constraints());
         Ok(Some(Insert {
             constraints: RowConstraints::compile(compiler, table.clone())?,
             rows,
             may_wait,
             on_conflict,
+            additions,
             returning,
         }))
     }
@@ -110,6 +119,11 @@ impl Insert {
     ) -> Result<Option<KeyedResult>> {
         let (table, shape) = (&self.constraints.table, &self.constraints.table.shape);
         let proposed = self.proposed(arguments).await?;
+        if let Some(count) = self.send(transaction, &proposed, arguments).await? {
+            let rows =
+                self.returning.as_ref().map(|it| it.batch(Inputs::Rows(&proposed), arguments));
+            return Ok(Some(KeyedResult { count, rows: rows.transpose()?, changed_rows: None }));
+        }
         let mut changed_rows = table.has_cross_row_constraints().then(Vec::new);
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
         let Some(present) = unless_too_large(transaction.lock(shape, &keys).await)? else {
@@ -174,6 +188,25 @@ impl Insert {
         }
         let rows = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&shown), arguments));
         Ok(Some(KeyedResult { count, rows: rows.transpose()?, changed_rows }))
+    }
+
+    /// Tries the statement in one visit to each slice, and gives its count if that has worked.
+    async fn send(
+        &self,
+        transaction: &mut Transaction,
+        proposed: &[Row],
+        arguments: Arguments<'_>,
+    ) -> Result<Option<u64>> {
+        let Some(additions) = &self.additions else { return Ok(None) };
+        let Some(amounts) = additions.amounts(proposed, arguments) else { return Ok(None) };
+        let operation = |(row, amounts): (&Row, _)| match self.on_conflict {
+            OnConflict::Fail => Operation::Insert(row.clone()),
+            _ => Operation::InsertOrAdd(row.clone(), amounts),
+        };
+        let rows = proposed.iter().zip(amounts).map(operation).collect();
+        let applied = additions.send(transaction, &self.constraints.table, rows, arguments).await?;
+        let updates = matches!(self.on_conflict, OnConflict::Update { .. });
+        Ok(applied.map(|applied| applied.inserted + if updates { applied.existing } else { 0 }))
     }
 
     async fn proposed(&self, arguments: Arguments<'_>) -> Result<Vec<Row>> {

@@ -39,6 +39,15 @@ pub struct Lookup {
     residual_conditions: Vec<CompiledExpression>,
 }
 
+/// The keys that one run of a lookup asks for.
+pub struct Wanted {
+    /// The rows of the source, or one empty row if there is none.
+    pub sources: Vec<Row>,
+    /// For each key, the index of the source's row that it came from.
+    pub origins: Vec<usize>,
+    pub keys: Vec<Key>,
+}
+
 /// How the rows are fetched.
 #[derive(Clone, Copy)]
 pub enum Access {
@@ -221,6 +230,46 @@ impl Lookup {
         Ok((exact || converts).then_some((compiled, exact)))
     }
 
+    /// Whether the rows that it finds depend only on which keys have one.
+    pub fn depends_only_on_keys(&self) -> bool {
+        self.has_whole_key && self.residual_conditions.is_empty()
+    }
+
+    /// For a lookup that has the whole key: the rows of the source, and the keys that they give.
+    /// Returns `None` if there are too many.
+    pub fn wanted(&self, arguments: Arguments) -> Result<Option<Wanted>> {
+        let source = self.source.as_ref();
+        let sources = source.map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
+        let keys = self.keys(&sources, arguments)?;
+        Ok(keys.map(|(origins, keys)| Wanted { sources, origins, keys }))
+    }
+
+    /// Locks or reads the rows of these keys, as [`run`](Self::run) does.
+    pub async fn fetch(
+        &self,
+        transaction: &mut Transaction,
+        access: Access,
+        Wanted { sources, origins, keys }: Wanted,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Vec<Row>>> {
+        let shape = &self.table.shape;
+        let found = match access {
+            Access::Lock(_) => transaction.lock(shape, &keys).await,
+            Access::Read => transaction.get(shape, &keys).await,
+        };
+        let Some(found) = unless_too_large(found)? else { return Ok(None) };
+        let joined = |(origin, row): (usize, Option<Row>)| {
+            Some(sources[origin].iter().cloned().chain(row?).collect())
+        };
+        let mut rows = origins.into_iter().zip(found).filter_map(joined).collect();
+        self.apply_residual_conditions(&mut rows, arguments)?;
+        if rows.len() > 1 {
+            let mut seen = HashSet::default();
+            rows.retain(|row| seen.insert(shape.key_of(&row[self.offset()..])));
+        }
+        Ok(Some(rows))
+    }
+
     /// Returns each row that satisfies the condition, once, however many rows of the source match
     /// it. Returns `None` if there are too many.
     pub async fn run(
@@ -230,42 +279,24 @@ impl Lookup {
         arguments: Arguments<'_>,
     ) -> Result<Option<Vec<Row>>> {
         let shape = &self.table.shape;
-        let mut rows = if self.has_whole_key {
-            let sources = self
-                .source
-                .as_ref()
-                .map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
-            let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
-            let found = match access {
-                Access::Lock(_) => transaction.lock(shape, &keys).await,
-                Access::Read => transaction.get(shape, &keys).await,
-            };
-            let Some(found) = unless_too_large(found)? else { return Ok(None) };
-            let joined = |(origin, row): (usize, Option<Row>)| {
-                Some(sources[origin].iter().cloned().chain(row?).collect())
-            };
-            origins.into_iter().zip(found).filter_map(joined).collect()
-        } else {
-            let filter = self.filter(arguments)?;
-            if filter.combinations(shape, &shape.distribution, MAX_BUCKETS).is_none() {
-                return Ok(None);
-            }
-            if let Access::Lock(mode) = access {
-                transaction.lock_where(shape, &filter, mode).await.map_err(failed)?;
-            }
-            match transaction.scan(shape, &filter, MAX_ROWS_PER_SLICE).await.map_err(failed)? {
-                Some(rows) => rows,
-                None => return Ok(None),
-            }
-        };
-        self.residual_conditions
-            .iter()
-            .try_for_each(|condition| condition.retain(&mut rows, arguments))?;
-        if self.has_whole_key && rows.len() > 1 {
-            let mut seen = HashSet::default();
-            rows.retain(|row| seen.insert(shape.key_of(&row[self.offset()..])));
+        if self.has_whole_key {
+            let Some(wanted) = self.wanted(arguments)? else { return Ok(None) };
+            return self.fetch(transaction, access, wanted, arguments).await;
         }
-        Ok(Some(rows))
+        let filter = self.filter(arguments)?;
+        if filter.combinations(shape, &shape.distribution, MAX_BUCKETS).is_none() {
+            return Ok(None);
+        }
+        if let Access::Lock(mode) = access {
+            transaction.lock_where(shape, &filter, mode).await.map_err(failed)?;
+        }
+        let rows = transaction.scan(shape, &filter, MAX_ROWS_PER_SLICE).await.map_err(failed)?;
+        let Some(mut rows) = rows else { return Ok(None) };
+        self.apply_residual_conditions(&mut rows, arguments).map(|()| Some(rows))
+    }
+
+    fn apply_residual_conditions(&self, rows: &mut Vec<Row>, arguments: Arguments) -> Result<()> {
+        self.residual_conditions.iter().try_for_each(|condition| condition.retain(rows, arguments))
     }
 
     /// Every key that the terms allow, and for each the index of the source's row that it came

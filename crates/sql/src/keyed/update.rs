@@ -1,14 +1,16 @@
 //! An `UPDATE` or `DELETE` of rows that are found by key.
 //!
 //! One call locks the rows and returns their latest versions. The new values are computed at the
-//! gateway, and are buffered in the transaction.
+//! gateway, and are buffered in the transaction. An update that only adds known amounts, and
+//! shows nothing of its rows, first tries to send the amounts instead.
 
 use foldhash::HashSet;
 use understudy_dialect::Result;
 use understudy_rows::{Key, Row, TableShape};
-use understudy_transaction::{LockMode, Transaction};
+use understudy_transaction::{LockMode, Operation, Transaction};
 
-use super::lookup::{Access, Lookup};
+use super::additions::Additions;
+use super::lookup::{Access, Lookup, Wanted};
 use super::projection::Projection;
 use super::row_constraints::RowConstraints;
 use super::source::Source;
@@ -24,6 +26,7 @@ pub struct Update {
     pub lookup: Lookup,
     /// `None` for a `DELETE`.
     assignments: Option<(Assignments, RowConstraints)>,
+    additions: Option<Additions>,
     pub returning: Option<Projection>,
 }
 
@@ -56,7 +59,13 @@ impl Update {
             _ => None,
         };
         let returning = Projection::compile(compiler, &change.returning, &lookup.tables())?;
-        Ok(Some(Update { lookup, assignments, returning }))
+        let additions = match effect {
+            Effect::Update(written) if returning.is_none() && lookup.depends_only_on_keys() => {
+                Additions::compile(compiler, &lookup.table, written, &lookup.tables())
+            }
+            _ => None,
+        };
+        Ok(Some(Update { lookup, assignments, additions, returning }))
     }
 
     pub async fn run(
@@ -65,9 +74,20 @@ impl Update {
         arguments: Arguments<'_>,
     ) -> Result<Option<KeyedResult>> {
         let access = Access::Lock(LockMode::Exclusive);
-        let Some(mut rows) = self.lookup.run(transaction, access, arguments).await? else {
-            return Ok(None);
+        let found = if let Some(additions) = &self.additions {
+            let Some(wanted) = self.lookup.wanted(arguments)? else { return Ok(None) };
+            if let Some(amounts) = additions.amounts(&wanted.sources, arguments) {
+                let (table, rows) = (&self.lookup.table, first_matches(&wanted, &amounts));
+                if let Some(applied) = additions.send(transaction, table, rows, arguments).await? {
+                    let count = applied.existing;
+                    return Ok(Some(KeyedResult { count, rows: None, changed_rows: None }));
+                }
+            }
+            self.lookup.fetch(transaction, access, wanted, arguments).await?
+        } else {
+            self.lookup.run(transaction, access, arguments).await?
         };
+        let Some(mut rows) = found else { return Ok(None) };
         let (shape, offset) = (&self.lookup.table.shape, self.lookup.offset());
         let mut changed_rows = self.lookup.table.has_cross_row_constraints().then(Vec::new);
         match &self.assignments {
@@ -88,6 +108,13 @@ impl Update {
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
         Ok(Some(KeyedResult { count: rows.len() as u64, rows: shown.transpose()?, changed_rows }))
     }
+}
+
+/// An addition for each distinct key. A row that several rows of the source match is updated once.
+fn first_matches(wanted: &Wanted, amounts: &[Vec<i128>]) -> Vec<Operation> {
+    let mut seen = HashSet::default();
+    let distinct = wanted.keys.iter().zip(&wanted.origins).filter(|(key, _)| seen.insert(*key));
+    distinct.map(|(key, &origin)| Operation::Add(key.clone(), amounts[origin].clone())).collect()
 }
 
 impl Assignments {

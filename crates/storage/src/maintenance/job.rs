@@ -257,7 +257,7 @@ impl SliceRows {
         };
         let mut outputs: Vec<(PartId, Part)> =
             (tablet.next_part.0..).zip(&job.segments).map(new_part).collect();
-        let mut entries = Vec::new();
+        let (mut entries, mut in_escrow) = (Vec::new(), Vec::new());
         for moves in &job.moves {
             let input = tablet
                 .parts
@@ -272,6 +272,12 @@ impl SliceRows {
                     outputs[index].1.history.record(at, moved);
                 }
             }
+            for (key, row) in tablet.escrow.rows.iter().filter(|(_, it)| it.address.0 == moves.id) {
+                let moved = job.relocate(moves, &RoaringBitmap::from([row.address.1]));
+                let address =
+                    moved.iter().zip(&outputs).find_map(|(it, (id, _))| Some((*id, it.min()?)));
+                in_escrow.push((key.clone(), address.expect("a job keeps every current version")));
+            }
             for (transaction, journalled) in tablet.entries_of(moves.id) {
                 for (&statement, effect) in &journalled.by_statement {
                     let moved = job.relocate_effect(moves, effect);
@@ -284,6 +290,12 @@ impl SliceRows {
             }
         }
         let inputs = job.moves.iter().map(|moves| moves.id).collect();
-        Some(Change::Rewrite(Box::new(Rewritten { table: job.table, inputs, outputs, entries })))
+        Some(Change::Rewrite(Box::new(Rewritten {
+            table: job.table,
+            inputs,
+            outputs,
+            entries,
+            in_escrow,
+        })))
     }
 }

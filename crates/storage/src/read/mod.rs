@@ -1,6 +1,7 @@
 //! Reading. A [`TableView`] decides which versions a reader sees, and a [`Scan`] fetches those that
 //! pass a filter, block by block.
 
+mod additions;
 mod block;
 mod few;
 mod scan;

@@ -169,6 +169,18 @@ impl ScanPlan {
         Ok(batches)
     }
 
+    /// The first visible row of the part that passes, and its position.
+    pub fn first_of(&self, view: &PartView) -> Result<Option<(u32, RecordBatch)>> {
+        let Some(mut cursor) = self.open(view)? else { return Ok(None) };
+        let Some((block, chosen)) = cursor.advance(self)? else { return Ok(None) };
+        let row = match chosen {
+            Chosen::Range(rows) => rows.start,
+            Chosen::Listed(rows) => rows.value(0) as usize,
+        };
+        let batch = self.project(block, &Chosen::Range(row..row + 1))?;
+        Ok(Some((block.positions().start + row as u32, batch)))
+    }
+
     pub(super) fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
         let candidates = match view.part().segment() {
             _ if !self.may_match(view.part()) => return Ok(None),

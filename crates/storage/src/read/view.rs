@@ -8,6 +8,7 @@
 //!    snapshot, but whose decision has not yet been applied to this slice.
 //! 3. It redoes the earlier statements of the reader's own transaction.
 //!
+//! Additions have no versions until they are folded, and are dealt with in `additions`.
 //! The unresolved changes of all other transactions need no work, because they are hidden already.
 //!
 //! The second step exists because of two-phase commit. A transaction that is prepared here may
@@ -17,6 +18,7 @@
 //! The same sets serve optimistic validation: [`TableView::changed`] runs a read's filter over just
 //! the versions that were created or replaced between two timestamps.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -25,6 +27,7 @@ use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
 use super::{Scan, ScanPlan, Visible};
+use crate::escrow::Escrow;
 use crate::file::FileId;
 use crate::journal::{Effect, UndoJournal, common};
 use crate::part::Part;
@@ -34,12 +37,18 @@ use crate::segment::{CREATED, REPLACED};
 use crate::slice::{State, check_horizon};
 use crate::{Result, SliceRows, Store};
 
+/// The id under which a view shows its sums. No tablet has such a part.
+const SUMS: PartId = PartId(u64::MAX);
+
 /// One table in one slice, as one reader sees it. Later changes to the slice do not affect it. It
 /// is cheap to clone, and is used without the slice's lock.
 #[derive(Clone)]
 pub struct TableView {
-    reader: Arc<Reader>,
+    pub(super) reader: Arc<Reader>,
     parts: Parts,
+    pub(super) escrow: Escrow,
+    /// The rows that the reader sees with additions which their stored versions lack.
+    pub(super) sums: Option<Arc<Part>>,
     horizon: Timestamp,
     latest_resolved: Timestamp,
     watched: Vec<(TransactionId, Arc<UndoJournal>)>,
@@ -47,21 +56,23 @@ pub struct TableView {
 
 /// What decides visibility in every part.
 #[derive(Clone)]
-struct Reader {
+pub(super) struct Reader {
     store: Arc<Store>,
     shape: Arc<TableShape>,
-    snapshot: Timestamp,
-    own: Option<(Arc<UndoJournal>, Statement)>,
+    pub snapshot: Timestamp,
+    pub own: Option<(Arc<UndoJournal>, Statement)>,
     /// The transactions that committed at or before the snapshot but are unresolved here, in the
     /// order of their commits.
-    learned: Vec<(Timestamp, Arc<UndoJournal>)>,
+    pub learned: Vec<(Timestamp, Arc<UndoJournal>)>,
+    /// Replaces the stored versions of the rows that have sums.
+    pub superseded: BTreeMap<PartId, Effect>,
 }
 
 /// One segment, or one run of recent rows, as a view sees it.
 #[derive(Clone)]
 pub struct PartView {
     reader: Arc<Reader>,
-    id: PartId,
+    pub(super) id: PartId,
     part: Arc<Part>,
 }
 
@@ -115,10 +126,13 @@ impl TableView {
             snapshot,
             own: None,
             learned: Vec::new(),
+            superseded: BTreeMap::new(),
         });
         Ok(TableView {
             reader,
             parts,
+            escrow: tablet.map(|tablet| tablet.escrow.clone()).unwrap_or_default(),
+            sums: None,
             horizon: state.horizon,
             latest_resolved,
             watched: Vec::new(),
@@ -132,13 +146,13 @@ impl TableView {
     }
 
     /// The watched transactions whose outcomes the reader must learn before it scans with `filter`,
-    /// because they created or replaced a row that passes it.
+    /// because they created or replaced a row that passes it, or add to one that may.
     pub fn undecided(&self, filter: &Filter) -> Result<Vec<TransactionId>> {
         let mut undecided = Vec::new();
         if !self.watched.is_empty() {
             let query = self.query(&[], filter);
             for (transaction, journal) in &self.watched {
-                if self.touches(journal, &query)? {
+                if self.adds_within(journal, filter) || self.touches(journal, &query)? {
                     undecided.push(*transaction);
                 }
             }
@@ -166,6 +180,10 @@ impl TableView {
     /// and no later than the view's snapshot. Commits that the view has learned of count too.
     pub fn changed(&self, filter: &Filter, after: Timestamp) -> Result<bool> {
         check_horizon(after, self.horizon)?;
+        Ok(self.stored_changed(filter, after)? || self.changed_by_additions(filter, after)?)
+    }
+
+    pub(super) fn stored_changed(&self, filter: &Filter, after: Timestamp) -> Result<bool> {
         let (query, Reader { store, snapshot, learned, .. }) =
             (self.query(&[], filter), &*self.reader);
         for (_, journal) in learned.iter().filter(|(at, _)| *at > after) {
@@ -222,6 +240,7 @@ impl TableView {
     pub(super) fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
         possible
+            .chain(self.sums.iter().map(|sums| (&SUMS, sums)))
             .map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() })
             .collect()
     }
@@ -318,14 +337,17 @@ impl PartView {
 
     /// The unresolved changes to this part that the reader sees.
     fn unresolved(&self) -> impl Iterator<Item = Effect> {
-        let Reader { own, learned, .. } = &*self.reader;
+        let Reader { own, learned, superseded, .. } = &*self.reader;
         let learned = learned
             .iter()
             .filter_map(|(_, journal)| Some(journal.parts.get(&self.id)?.total.clone()));
-        learned.chain(
-            own.iter()
-                .filter_map(|(journal, before)| Some(journal.parts.get(&self.id)?.before(*before))),
-        )
+        learned
+            .chain(
+                own.iter().filter_map(|(journal, before)| {
+                    Some(journal.parts.get(&self.id)?.before(*before))
+                }),
+            )
+            .chain(superseded.get(&self.id).cloned())
     }
 }
 

@@ -8,7 +8,8 @@ use understudy_rows::{FetchedBytes, Key, Row, TableShape};
 
 use super::Attempt;
 use super::bounds::KeyBounds;
-use super::search::Search;
+use super::search::{FoundVersions, Search};
+use crate::escrow::{Address, add_amounts};
 use crate::file::FileId;
 use crate::key::{self, Keys};
 use crate::part::Body;
@@ -17,12 +18,15 @@ use crate::slice::check_horizon;
 use crate::store::{CacheOnly, CacheOrDisk};
 use crate::{Result, SliceRows, Store};
 
+/// A stored version, if there is one, for each key of a search.
+type Versions = Vec<Option<(Address, Row)>>;
+
 /// A search for the current rows of some keys, which may take several [`Attempt`]s.
 pub struct Lookup {
     shape: Arc<TableShape>,
-    search: Search,
+    pub(super) search: Search,
     /// For each key asked for, its index in the search.
-    asked: Vec<u32>,
+    pub(super) asked: Vec<u32>,
     /// Rows that were read without the lock. They are kept here because the cache might evict them
     /// before the next attempt.
     fetched: BTreeMap<(FileId, u32), Row>,
@@ -33,13 +37,16 @@ pub struct Lookup {
 /// The state of one key, as a writer finds it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Current {
-    /// The asking transaction's own latest version, or else the newest committed one.
+    /// The asking transaction's own latest version, or else the newest committed one with the
+    /// transaction's own additions.
     pub row: Option<Row>,
     /// The newest commit that inserted, changed or deleted the row, if it came after the given
     /// snapshot.
     pub changed_at: Option<Timestamp>,
     /// Another transaction that has changed the row and is not yet resolved here.
     pub pending: Option<TransactionId>,
+    /// The other transactions that have pending additions to the row.
+    pub adders: Vec<TransactionId>,
 }
 
 impl Lookup {
@@ -123,21 +130,28 @@ impl SliceRows {
         snapshot: Timestamp,
     ) -> Result<Attempt<Vec<Current>>> {
         check_horizon(snapshot, self.horizon())?;
-        let table = lookup.shape.id;
-        lookup.cold_rows.clear();
-        let Some(findings) = lookup.search.attempt(self, table, transaction, snapshot) else {
+        let Some((rows, findings)) = self.find_rows(lookup, transaction, snapshot)? else {
             return Ok(Attempt::Cold);
         };
-        let mut found = vec![Current::default(); lookup.search.keys.len()];
-        let mut bytes = FetchedBytes::default();
-        for (id, hit) in findings.current() {
-            let body = &self.state.tablets[&table].parts[&id].body;
-            let row = lookup.row_at(&self.store, body, hit.position);
-            lookup.count(&mut bytes, row.as_ref())?;
-            found[hit.key as usize].row = row;
+        let current = |stored: Option<(_, Row)>| Current {
+            row: stored.map(|(_, row)| row),
+            ..Current::default()
+        };
+        let mut found = Vec::from_iter(rows.into_iter().map(current));
+        for (key, row) in &findings.in_escrow {
+            let others = row.adders.iter().filter(|adder| **adder != transaction);
+            found[*key as usize].adders = others.copied().collect();
         }
-        if !lookup.cold_rows.is_empty() {
-            return Ok(Attempt::Cold);
+        if let Some(tablet) = self.tablet(lookup.shape.id)
+            && let Some(own) = tablet.journals.get(&transaction)
+            && !findings.in_escrow.is_empty()
+        {
+            for addition in own.effective_additions(&tablet.escrow, None) {
+                let key = lookup.search.keys.position(&addition.key);
+                if let Some(row) = key.and_then(|key| found[key].row.as_mut()) {
+                    add_amounts(&lookup.shape, row, &addition.amounts);
+                }
+            }
         }
         for (key, by) in findings.pending {
             found[key as usize].pending = Some(by);
@@ -155,5 +169,28 @@ impl SliceRows {
             lookup.count(&mut bytes, current.row.as_ref()).map(|()| current.clone())
         };
         lookup.asked.iter().map(copy).collect::<Result<_>>().map(Attempt::Ready)
+    }
+
+    /// The stored version that `transaction` would replace under each of the search's keys. `None`
+    /// if segments must be fetched first.
+    pub(super) fn find_rows(
+        &self,
+        lookup: &mut Lookup,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> Result<Option<(Versions, FoundVersions)>> {
+        let table = lookup.shape.id;
+        lookup.cold_rows.clear();
+        let Some(findings) = lookup.search.attempt(self, table, transaction, snapshot) else {
+            return Ok(None);
+        };
+        let (mut rows, mut bytes) = (vec![None; lookup.search.keys.len()], FetchedBytes::default());
+        for (id, hit) in findings.current() {
+            let body = &self.state.tablets[&table].parts[&id].body;
+            let row = lookup.row_at(&self.store, body, hit.position);
+            lookup.count(&mut bytes, row.as_ref())?;
+            rows[hit.key as usize] = row.map(|row| ((id, hit.position), row));
+        }
+        Ok(lookup.cold_rows.is_empty().then_some((rows, findings)))
     }
 }

@@ -8,11 +8,13 @@
 
 mod bounds;
 mod lookup;
+mod operations;
 mod plan;
 mod request;
 mod search;
 
 pub use lookup::{Current, Lookup};
+pub use operations::{AddedColumn, Admission, Applicant, Applied, Operation, Operations};
 pub use plan::Planned;
 pub use request::{BulkAction, Edit, Write};
 

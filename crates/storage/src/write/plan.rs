@@ -13,6 +13,7 @@ use understudy_rows::TableShape;
 use super::Attempt;
 use super::request::{After, Bulk, Content, KeyedEdit};
 use super::search::FoundVersions;
+use crate::escrow::{Addition, Address};
 use crate::journal::Effect;
 use crate::part_id::PartId;
 use crate::recent::SharedRow;
@@ -54,7 +55,7 @@ impl SliceRows {
         else {
             return Ok(Attempt::Cold);
         };
-        write.refuse_conflicts(&findings)?;
+        write.refuse_conflicts(transaction, &findings)?;
 
         let tablet = self.tablet(write.shape.id);
         let mut builder = WriteBuilder::new(tablet, self.store.settings.flush_rows);
@@ -81,13 +82,18 @@ impl SliceRows {
 }
 
 impl Write {
-    fn refuse_conflicts(&self, findings: &FoundVersions) -> Result<()> {
+    fn refuse_conflicts(&self, own: TransactionId, findings: &FoundVersions) -> Result<()> {
         let inserting =
             matches!(self.content, Content::Bulk(Bulk { action: BulkAction::Insert, .. }));
+        let added = findings.in_escrow.iter().find_map(|(key, row)| {
+            row.adders.iter().find(|adder| **adder != own).map(|adder| (*key, *adder))
+        });
         if let Some(&(key, by)) = findings.pending.first() {
             Err(StorageError::Pending { key: self.key_values(key), by })
         } else if let Some((_, hit)) = inserting.then(|| findings.current().next()).flatten() {
             Err(StorageError::DuplicateKey { key: self.key_values(hit.key) })
+        } else if let Some((key, by)) = added {
+            Err(StorageError::Pending { key: self.key_values(key), by })
         } else if let Some(&(key, at)) = findings.changed.iter().max_by_key(|(_, at)| at) {
             Err(StorageError::ChangedSince { key: self.key_values(key), at })
         } else {
@@ -110,17 +116,18 @@ impl Bulk {
 }
 
 /// Collects the contents of a [`Written`].
-struct WriteBuilder {
+pub(super) struct WriteBuilder {
     next_part: PartId,
     /// The run that takes the new rows, and the position that the first of them will have.
     run: (PartId, u32),
     rows: Vec<SharedRow>,
     segments: Vec<(PartId, Arc<Segment>)>,
     entries: BTreeMap<(PartId, Statement), Effect>,
+    pub additions: Vec<(Addition, Option<(Address, SharedRow)>)>,
 }
 
 impl WriteBuilder {
-    fn new(tablet: Option<&Tablet>, flush_rows: usize) -> WriteBuilder {
+    pub fn new(tablet: Option<&Tablet>, flush_rows: usize) -> WriteBuilder {
         let next_part = tablet.map_or(PartId(0), |tablet| tablet.next_part);
         let open = tablet.and_then(|tablet| tablet.open_run.map(|id| (id, &tablet.parts[&id])));
         let run = open
@@ -132,6 +139,7 @@ impl WriteBuilder {
             rows: Vec::new(),
             segments: Vec::new(),
             entries: BTreeMap::new(),
+            additions: Vec::new(),
         }
     }
 
@@ -163,7 +171,7 @@ impl WriteBuilder {
         }
     }
 
-    fn append(&mut self, statement: Statement, row: &SharedRow) -> (PartId, u32) {
+    pub fn append(&mut self, statement: Statement, row: &SharedRow) -> (PartId, u32) {
         let (run, position) = (self.run.0, self.run.1 + self.rows.len() as u32);
         self.rows.push(row.clone());
         self.effect(run, statement).created.insert(position);
@@ -184,7 +192,7 @@ impl WriteBuilder {
         self.entries.iter().filter_map(count).sum()
     }
 
-    fn into_change(self, shape: Arc<TableShape>, transaction: TransactionId) -> Change {
+    pub fn into_change(self, shape: Arc<TableShape>, transaction: TransactionId) -> Change {
         let recent = (!self.rows.is_empty()).then_some((self.run.0, self.rows));
         let entries = self
             .entries
@@ -197,6 +205,8 @@ impl WriteBuilder {
             recent,
             segments: self.segments,
             entries,
+            closes_run: !self.additions.is_empty() && self.run.0 == self.next_part,
+            additions: self.additions,
         }))
     }
 }

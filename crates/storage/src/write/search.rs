@@ -15,6 +15,7 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::bounds::KeyBounds;
+use crate::escrow::EscrowRow;
 use crate::file::FileId;
 use crate::journal::common;
 use crate::key::Keys;
@@ -63,6 +64,8 @@ pub(super) struct FoundVersions {
     pub replaceable: Vec<Replaceable>,
     /// Keys that other transactions have unresolved changes to.
     pub pending: Vec<(u32, TransactionId)>,
+    /// Keys whose rows have pending additions, of this transaction or of others.
+    pub in_escrow: Vec<(u32, Arc<EscrowRow>)>,
     /// Keys that were changed after the snapshot.
     pub changed: Vec<(u32, Timestamp)>,
 }
@@ -105,6 +108,7 @@ impl Search {
                 findings.examine(tablet, id, &hits, transaction, snapshot);
             }
         }
+        findings.in_escrow = tablet.escrow.among(&self.keys);
         Some(findings)
     }
 

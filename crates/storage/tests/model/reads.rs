@@ -17,6 +17,7 @@ impl History {
             .collect();
         let snapshot = self.snapshot();
         let expected = keys.iter().map(|key| Current {
+            adders: Vec::new(),
             row: self.oracle.current(key, transaction).map(|cells| row_of(&self.shape, cells)),
             changed_at: self.oracle.changed_at(key, snapshot),
             pending: self.oracle.other_writer(key, transaction),

@@ -4,6 +4,9 @@
 //! durable there, and the slice confirms that it still has its locks. The council then decides the
 //! commit, and the client is answered. The second phase, in `settling`, tells the slices.
 //!
+//! A slice whose last request was a statement's `operations` is prepared already, and is not asked
+//! again. A transaction of such statements alone goes straight to the council.
+//!
 //! How the timestamp is chosen depends on whether the transaction has *plain reads*, which are
 //! reads made without a lock. These must still hold at its commit timestamp.
 //!
@@ -39,6 +42,7 @@ use super::Transaction;
 use super::backdating::as_target_used;
 use super::registry::Phase;
 use super::settling::Completion;
+use super::transaction::SliceProgress;
 use crate::protocol::Prepared;
 use crate::{Result, TransactionError};
 
@@ -109,14 +113,24 @@ impl Transaction {
     }
 
     async fn reach_outcome(&mut self, id: TransactionId) -> Result<Option<Timestamp>> {
+        for (table, keys) in std::mem::take(&mut self.sent.unfinished_locks) {
+            if !self.coordinator.host().planted(Bug::CommitOutOfTurn) {
+                probe!("transaction: a commit first takes a lock that was cut short");
+                Box::pin(self.take_locks(&table, &keys)).await?;
+            }
+        }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
         // If nobody else can have read what it wrote, it is serialized at its snapshot, and its
         // reads need no validation.
         let must_validate = self.wrote_shared && !self.reads.is_empty();
-        let is_costly = changes_catalog || self.has_sent_rows();
+        let has_unprepared_rows = |it: &SliceProgress| it.written_upto.is_some() && !it.is_prepared;
+        let is_costly = changes_catalog || self.slices.values().any(has_unprepared_rows);
+        let takes_early_stamp = must_validate && !changes_catalog;
         let mut edits = self.buffered_edits()?;
-        for &slice in self.slices.keys() {
+        // Every slice has to know that readers may wait for an early stamp.
+        for (&slice, _) in self.slices.iter().filter(|(_, it)| !it.is_prepared || takes_early_stamp)
+        {
             edits.entry(slice).or_default();
         }
         if !changes_catalog && !self.has_sent_rows() {
@@ -139,9 +153,8 @@ impl Transaction {
             read_sets = self.reads.by_slice(&self.coordinator.council().map().layout);
             read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
         }
-        let takes_early_stamp = must_validate && !changes_catalog;
-        let prepared =
-            self.send_edits(edits, Some(Prepared { takes_early_stamp }), read_sets).await;
+        let prepare = Prepared { takes_early_stamp, statement: self.statement };
+        let prepared = self.send_edits(edits, Some(prepare), read_sets).await;
         prepared.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
         self.coordinator.registry().set_phase(id, Phase::Proposed);
         if backdates {

@@ -21,7 +21,7 @@
 //! 3. A transaction that has lost a lock, for example with both copies of a slice, cannot prepare.
 //!
 //! This prevents deadlock only between single calls. Transactions that make several calls can still
-//! deadlock, which `deadlock` detects. There are no shared key locks, and no lock escalation.
+//! deadlock, which `deadlock` detects. There is no lock escalation, and the only shared key locks are those with which `operations` wait for their turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -60,7 +60,12 @@ impl Transaction {
             self.flush().await?;
         }
         self.declare_reads(&[table.id]).await?;
+        let (revisited, unfinished) =
+            (self.sent.among(table.id, keys), &mut self.sent.unfinished_locks);
+        let earlier = unfinished.len();
+        unfinished.extend((!revisited.is_empty()).then(|| (table.clone(), revisited)));
         let mut rows = self.take_locks(table, keys).await?;
+        self.sent.unfinished_locks.truncate(earlier);
         self.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
@@ -73,7 +78,7 @@ impl Transaction {
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let mut locked = vec![None; keys.len()];
         let mut newest = None;
-        let answers = self.queue_for(table, &keys_by_slice).await;
+        let answers = self.queue_for(table, &keys_by_slice, false).await;
         if let Err(crate::TransactionError::FetchTooLarge) = answers {
             // The statement goes on, so it must not keep its place in the queues of these keys.
             self.release_open_call().await?;
@@ -87,29 +92,41 @@ impl Transaction {
         }
         assert!(self.open_call.is_none(), "a lock call is complete before its rows are used");
         if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
-            // These rows must not be seen beside older rows, or an older catalog.
-            if self.reads.is_empty() {
-                // With no reads to check, this seldom needs a message.
-                self.move_snapshot(newest).await?;
-                self.backdating.snapshot_is_shared = true;
-            } else {
-                self.move_snapshot(self.coordinator.timestamp().await?).await?;
-            }
+            self.move_snapshot_past(newest).await?;
         }
         Ok(locked)
     }
 
-    async fn queue_for(
+    /// Rows that were committed at `newest` must not be seen beside older rows, or an older catalog.
+    pub(super) async fn move_snapshot_past(&mut self, newest: Timestamp) -> Result<()> {
+        if !self.reads.is_empty() {
+            return self.move_snapshot(self.coordinator.timestamp().await?).await;
+        }
+        // With no reads to check, this seldom needs a message.
+        self.move_snapshot(newest).await?;
+        self.backdating.snapshot_is_shared = true;
+        Ok(())
+    }
+
+    /// A call that `is_shared` is left open, for the operations that follow to give back.
+    pub(super) async fn queue_for(
         &mut self,
         table: &Arc<TableShape>,
         keys_by_slice: &KeysBySlice<'_>,
+        is_shared: bool,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.ensure_id();
         let (mut times_out_of_order, mut met_range) = (0, false);
         loop {
             let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot);
-            let key_lock =
-                |caller, keys| KeyLock { caller, lock_order, snapshot, table: table.clone(), keys };
+            let key_lock = |caller, keys| KeyLock {
+                caller,
+                lock_order,
+                snapshot,
+                table: table.clone(),
+                keys,
+                is_shared,
+            };
             let mut requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
                 Request::LockKeys(key_lock(caller, keys))
             });
@@ -138,7 +155,7 @@ impl Transaction {
                     self.send_until_granted(requests).await?;
                 }
                 _ => {
-                    self.open_call = None;
+                    self.open_call.take_if(|_| !is_shared);
                     if met_range {
                         // The range's owner may have changed the table's definition. If so, failing
                         // now wastes less work than failing at commit.

@@ -10,6 +10,7 @@ mod catalog;
 mod commit;
 mod deadlock;
 mod locking;
+mod operations;
 mod reading;
 mod registry;
 mod settling;
@@ -28,6 +29,7 @@ use understudy_placement::{Incarnation, NodeId, Timestamp};
 
 pub use backdating::LockPolicy;
 pub use catalog::Catalog;
+pub use operations::ReadBack;
 pub use registry::OpenTransaction;
 pub use transaction::{Audience, Transaction};
 pub use writing::Savepoint;

@@ -124,6 +124,14 @@ impl Transaction {
         if let Some(rows) = self.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }
+        // Read without a lock, a row that others are adding to would seldom pass validation.
+        let locked = self.sent.among(table.id, keys);
+        if !locked.is_empty() {
+            let rows = Box::pin(self.lock(table, &locked)).await?;
+            if locked.len() == keys.len() {
+                return Ok(rows);
+            }
+        }
         self.ready_snapshot_for(&[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);

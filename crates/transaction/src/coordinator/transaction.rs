@@ -16,6 +16,7 @@ use understudy_rows::{Filter, TableId, TableShape};
 
 use super::backdating::Backdating;
 use super::buffer::Buffer;
+use super::operations::Sent;
 use super::reading::Reads;
 use super::{Catalog, Coordinator};
 use crate::protocol::{Advice, Answer, Caller, LockMode, LockOrder, Request, RequestNumber};
@@ -58,11 +59,13 @@ pub struct Transaction {
     pub(super) statement: Statement,
     /// Queries see the writes from before this.
     pub(super) statement_began: Statement,
+    pub(super) has_savepoint: bool,
     pub(super) buffer: Buffer,
+    pub(super) sent: Sent,
     pub(super) slices: BTreeMap<SliceId, SliceProgress>,
     /// The version of the map under which it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
-    last_request: RequestNumber,
+    pub(super) last_request: RequestNumber,
     /// A lock call that has not completed, and the slices that it went to.
     pub(super) open_call: Option<(RequestNumber, Vec<SliceId>)>,
     /// A flush or an undo was cut short, so the slices' statements from this one on are in doubt.
@@ -97,6 +100,8 @@ pub(super) struct SliceProgress {
     pub acknowledged: RequestNumber,
     /// No rows of a later statement were sent to it.
     pub written_upto: Option<Statement>,
+    /// The last thing that it was sent was a prepare, and it has acknowledged that.
+    pub is_prepared: bool,
 }
 
 impl Transaction {
@@ -118,7 +123,9 @@ impl Transaction {
             lock_timeout: None,
             statement: Statement::default(),
             statement_began: Statement::default(),
+            has_savepoint: false,
             buffer: Buffer::default(),
+            sent: Sent::default(),
             slices: BTreeMap::new(),
             last_request: RequestNumber::default(),
             open_call: None,
@@ -149,6 +156,7 @@ impl Transaction {
             self.flush().await?;
             self.catalog_changed = false;
         }
+        self.catch_up_with_operations().await?;
         // A statement that follows `LOCK TABLE` is best planned under the catalog that it will run
         // in.
         if self.snapshot_is_behind && self.reads.is_empty() {
@@ -264,7 +272,9 @@ impl Transaction {
     ) -> BTreeMap<SliceId, Request> {
         let (transaction, number) = (self.ensure_id(), self.next_request());
         let addressed = |(slice, part)| {
-            let after = self.slices.entry(slice).or_default().acknowledged;
+            let progress = self.slices.entry(slice).or_default();
+            let after = progress.acknowledged;
+            progress.is_prepared = false;
             (
                 slice,
                 request(
@@ -299,7 +309,7 @@ impl Transaction {
                 match answer? {
                     Answer::Waiting(more) => blockers.extend(more),
                     answer => {
-                        gives_way = matches!(answer, Answer::OutOfOrder(_) | Answer::Obstructed);
+                        gives_way = answer.gives_way();
                         answered.push((slice, answer));
                     }
                 }
@@ -335,8 +345,10 @@ impl Transaction {
 
     pub(super) fn acknowledge(&mut self, slice: SliceId, request: Option<Request>) {
         let mut logged = request.filter(|request| !request.only_waits());
+        let is_prepared = logged.as_ref().is_some_and(Request::prepares);
         if let Some(caller) = logged.as_mut().and_then(Request::caller) {
-            self.slices.entry(slice).or_default().acknowledged = caller.number;
+            let progress = self.slices.entry(slice).or_default();
+            (progress.acknowledged, progress.is_prepared) = (caller.number, is_prepared);
         }
     }
 }

@@ -15,7 +15,9 @@ use super::Transaction;
 use super::buffer::Buffer;
 use super::catalog::OwnChanges;
 use super::registry::BulkStatement;
-use crate::protocol::{Prepared, ReadSet, ReadView, Request, TableEdits, TableReads, WriteRequest};
+use crate::protocol::{
+    Prepared, ReadSet, ReadView, Request, RequestNumber, TableEdits, TableReads, WriteRequest,
+};
 use crate::{BulkGrant, Result, TransactionError};
 
 /// A place in a transaction to roll back to. It can be used many times.
@@ -62,7 +64,7 @@ impl Transaction {
         self.id.filter(|_| self.backdating.wrote_in_bulk).and_then(take).unwrap_or_default()
     }
 
-    fn note_write(&mut self, table: TableId) {
+    pub(super) fn note_write(&mut self, table: TableId) {
         self.wrote_shared |= !self.private.contains(&table);
         self.written.insert(table);
     }
@@ -114,7 +116,7 @@ impl Transaction {
         grant: &BulkGrant,
         view: ReadView,
     ) -> Result<(BulkGrant, ReadView)> {
-        self.undo(grant.statement).await?;
+        self.undo(grant.statement, None).await?;
         Ok((self.open_grant(grant.table.clone(), grant.once_only), view))
     }
 
@@ -131,8 +133,12 @@ impl Transaction {
         // request stale.
         slices.iter().for_each(|&slice| self.note_rows_sent(slice, from));
         let slices = slices.iter().map(|&slice| (slice, ()));
-        let requests =
-            self.make_requests(slices, |caller, ()| Request::Undo { caller, from, next });
+        let requests = self.make_requests(slices, |caller, ()| Request::Undo {
+            caller,
+            from,
+            next,
+            withdraws: None,
+        });
         self.send_until_granted(requests).await?;
         Ok(self.open_grant(grant.table.clone(), grant.once_only))
     }
@@ -140,6 +146,7 @@ impl Transaction {
     /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.
     pub fn savepoint(&mut self) -> Savepoint {
         self.close_grants();
+        self.has_savepoint = true;
         Savepoint { statement: self.advance_statement(), catalog: self.catalog.own.clone() }
     }
 
@@ -148,10 +155,14 @@ impl Transaction {
     pub async fn rollback_to(&mut self, savepoint: &Savepoint) -> Result<()> {
         self.catalog_changed |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
         self.catalog.own = savepoint.catalog.clone();
-        self.undo(savepoint.statement).await
+        self.undo(savepoint.statement, None).await
     }
 
-    async fn undo(&mut self, from: Statement) -> Result<()> {
+    pub(super) async fn undo(
+        &mut self,
+        from: Statement,
+        withdraws: Option<RequestNumber>,
+    ) -> Result<()> {
         self.close_grants();
         self.buffer.undo(from);
         let from = self.doubtful_from.map_or(from, |doubtful| doubtful.min(from));
@@ -162,8 +173,12 @@ impl Transaction {
         let written: Vec<_> = written.map(|(&slice, _)| (slice, ())).collect();
         if !written.is_empty() {
             self.map_is_behind = true;
-            let requests =
-                self.make_requests(written, |caller, ()| Request::Undo { caller, from, next });
+            let requests = self.make_requests(written, |caller, ()| Request::Undo {
+                caller,
+                from,
+                next,
+                withdraws,
+            });
             self.send_until_granted(requests).await?;
         }
         self.doubtful_from = None;
@@ -179,9 +194,10 @@ impl Transaction {
         self.slices.values().any(|progress| progress.written_upto.is_some())
     }
 
-    fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
+    pub(super) fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
         let progress = self.slices.entry(slice).or_default();
         progress.written_upto = progress.written_upto.max(Some(statement));
+        progress.is_prepared = false;
         self.map_is_behind = true;
     }
 

@@ -69,7 +69,7 @@ impl SliceRequest<'_> {
         let Some(record) = state.transactions.open.get(&request.transaction) else {
             return Ok(None);
         };
-        if record.prepared.is_some() || request.statement < record.first_live_statement {
+        if request.statement < record.first_live_statement {
             probe!("transaction: a batch outlives its statement");
             return Err(TransactionError::Cancelled);
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use understudy_fallback::Ticket;
+use understudy_host::{Bug, probe};
 use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::{Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
@@ -64,6 +65,7 @@ impl SliceRequest<'_> {
             lock_order,
             ref table,
             ref keys,
+            is_shared,
             ..
         } = *request;
         let mut state = self.primary()?;
@@ -80,14 +82,15 @@ impl SliceRequest<'_> {
         {
             Err(Answer::OutOfOrder(later))
         } else {
-            Ok(state.append_lazily(
-                Step::LockKeys { number, lock_order, table: table.id, keys: keys.clone() }
-                    .of(transaction),
-            ))
+            let mut keys = keys.clone();
+            // It needs no turn to add to a row again.
+            keys.retain(|key| !is_shared || !state.rows.is_adding_to(transaction, table.id, key));
+            let step = Step::LockKeys { number, lock_order, table: table.id, keys, is_shared };
+            Ok(state.append_lazily(step.of(transaction)))
         }))
     }
 
-    /// The transactions whose ranges or bulk rows cover the keys that the caller does not hold yet.
+    /// The transactions whose ranges or unlocked rows cover the keys that the caller does not hold yet.
     fn obstructions(
         &self,
         state: &SliceState,
@@ -98,7 +101,11 @@ impl SliceRequest<'_> {
             caller: Caller { transaction, start_order, .. }, ref table, ref keys, ..
         } = *request;
         let blocking_ranges = || state.locks.blocking_ranges(transaction, start_order, table.id);
+        let has_operated = |writer: &TransactionId| {
+            state.transactions.open.get(writer).is_some_and(|record| record.applied.is_some())
+        };
         if blocking_ranges().next().is_none()
+            && !state.rows.writers(table.id).iter().any(has_operated)
             && !state.transactions.has_bulk_rows_of_others(table.id, transaction)
         {
             return Ok(Attempt::Ready(Vec::new()));
@@ -129,11 +136,16 @@ impl SliceRequest<'_> {
             // This copy was deposed, and has since been given the other's log.
             return Err(self.try_other_copy());
         }
-        let ahead = |key| state.locks.ahead_of(transaction, request.table.id, key);
-        if let Some(next) = request.keys.iter().rev().find_map(|key| ahead(key).next()) {
-            let holders = request.keys.iter().filter_map(|key| ahead(key).last());
+        let KeyLock { ref table, ref keys, is_shared, .. } = *request;
+        let queued = keys.iter().filter(|key| state.locks.is_queued(transaction, table.id, key));
+        let ahead = |key| state.locks.ahead_of(transaction, table.id, key, is_shared);
+        if let Some(next) = queued.clone().rev().find_map(|key| ahead(key).last()) {
+            let holders = queued.filter_map(|key| ahead(key).next());
             let blockers = holders.chain([next]).map(Blocker::holder).collect();
             return Ok(StepResult::Blocked(Blocked::behind(&mut state, next, blockers)));
+        }
+        if is_shared {
+            return Ok(StepResult::Done(Answer::Done));
         }
         let since = request.snapshot.max(state.rows.horizon());
         let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else {
@@ -141,8 +153,20 @@ impl SliceRequest<'_> {
         };
         // A transaction that was ahead in the queue may have written the row in bulk, and released
         // only its key lock.
-        let writers = found.iter().filter_map(|current| current.pending);
-        if let Some(blocked) = Blocked::by(&mut state, writers.map(Blocker::holder).collect()) {
+        let mut writers = Vec::from_iter(found.iter().filter_map(|current| current.pending));
+        for (key, current) in keys.iter().zip(&found) {
+            for &adder in &current.adders {
+                if state.locks.is_queued(adder, table.id, key) {
+                    // It cannot commit until it has had its turn, which comes after this one.
+                    probe!("transaction: a lock passes an adder that is queued behind it");
+                } else if !self.host().planted(Bug::LockPastAdditions) {
+                    writers.push(adder);
+                }
+            }
+        }
+        if let Some(blocked) =
+            Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect())
+        {
             return Ok(StepResult::Blocked(blocked));
         }
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
@@ -319,7 +343,7 @@ impl SliceRequest<'_> {
         state.rows.look_up(lookup, transaction, snapshot).map_err(|error| self.explain(error))
     }
 
-    async fn fetch(&self, mut lookup: Lookup, keys: usize) -> Result<Lookup> {
+    pub async fn fetch(&self, mut lookup: Lookup, keys: usize) -> Result<Lookup> {
         self.read(keys <= FEW_KEYS, move || lookup.fetch().map(|()| lookup)).await
     }
 }

@@ -5,7 +5,8 @@
 //! no log entry of its own.
 //!
 //! Each queue is sorted by [`LockOrder`], because a call is refused if [`Locks::later_in_queue`]
-//! finds a later one.
+//! finds a later one. The exception is a transaction that has already added to the row. Those who
+//! have not are waiting for it, so it goes ahead of them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,9 +25,11 @@ pub struct Locks {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct QueuedLock {
-    lock_order: LockOrder,
-    transaction: TransactionId,
+pub struct QueuedLock {
+    pub lock_order: LockOrder,
+    pub transaction: TransactionId,
+    /// It is a turn to send operations, and is compatible with others of its kind.
+    pub is_shared: bool,
 }
 
 /// Where a transaction stands in a key's queue.
@@ -63,16 +66,27 @@ impl Locks {
         !matches!(self.queue_position(transaction, table, key), QueuePosition::Absent { .. })
     }
 
-    /// Those before the transaction in a key's queue, nearest first.
+    pub fn has_queues(&self, table: TableId) -> bool {
+        self.queues.contains_key(&table)
+    }
+
+    /// Whether no other transaction is in the key's queue.
+    pub fn is_alone(&self, transaction: TransactionId, table: TableId, key: &Key) -> bool {
+        self.queue(table, key).into_iter().flatten().all(|lock| lock.transaction == transaction)
+    }
+
+    /// Those that the transaction has to wait for in a key's queue, or would have to if it joined.
+    /// The nearest comes last.
     pub fn ahead_of(
         &self,
         transaction: TransactionId,
         table: TableId,
         key: &Key,
-    ) -> impl Iterator<Item = TransactionId> {
-        let from_the_back =
-            self.queue(table, key).into_iter().flatten().rev().map(|lock| lock.transaction);
-        from_the_back.skip_while(move |other| *other != transaction).skip(1)
+        is_shared: bool,
+    ) -> impl Iterator<Item = TransactionId> + use<'_> {
+        let queue = self.queue(table, key).into_iter().flatten();
+        let ahead = queue.take_while(move |lock| lock.transaction != transaction);
+        ahead.filter(move |lock| !(is_shared && lock.is_shared)).map(|lock| lock.transaction)
     }
 
     /// The latest lock order that a call for these keys would have to queue behind, if it is later
@@ -94,25 +108,29 @@ impl Locks {
         (last > (lock_order, transaction)).then_some(last.0)
     }
 
+    /// `is_adding` tells whether a transaction has a pending addition under a key.
     pub fn enqueue(
         &mut self,
-        transaction: TransactionId,
+        lock: QueuedLock,
         call: RequestNumber,
-        lock_order: LockOrder,
         table: TableId,
         mut keys: Vec<Key>,
+        is_adding: impl Fn(TransactionId, &Key) -> bool,
     ) {
-        let queues = self.queues.entry(table).or_default();
         keys.retain(|key| {
-            let queue = queues.entry(key.clone()).or_default();
-            let new = queue.iter().all(|lock| lock.transaction != transaction);
-            if new {
-                queue.push_back(QueuedLock { lock_order, transaction });
+            let queue = self.queues.entry(table).or_default().entry(key.clone()).or_default();
+            if queue.iter().any(|other| other.transaction == lock.transaction) {
+                return false;
             }
-            new
+            let mut place = queue.len();
+            if place > 0 && is_adding(lock.transaction, key) {
+                place = queue.iter().take_while(|other| is_adding(other.transaction, key)).count();
+            }
+            queue.insert(place, lock);
+            true
         });
         if !keys.is_empty() {
-            self.calls.entry(transaction).or_default().insert(call, (table, keys));
+            self.calls.entry(lock.transaction).or_default().insert(call, (table, keys));
         }
     }
 
@@ -290,7 +308,9 @@ mod tests {
         let keys = || vec![key.clone(), key.clone()];
         for n in 1..=3 {
             assert_eq!(locks.later_in_queue(id(n), LockOrder(10 * n), TABLE, &keys()), None);
-            locks.enqueue(id(n), CALL, LockOrder(10 * n), TABLE, keys());
+            let lock =
+                QueuedLock { transaction: id(n), lock_order: LockOrder(10 * n), is_shared: false };
+            locks.enqueue(lock, CALL, TABLE, keys(), |_, _| false);
         }
         assert_eq!(locks.later_in_queue(id(4), LockOrder(25), TABLE, &keys()), Some(LockOrder(30)));
         assert_eq!(
@@ -302,7 +322,7 @@ mod tests {
             locks.queue_position(id(3), TABLE, &key),
             QueuePosition::Waiting { holder: id(1) }
         );
-        assert!(locks.ahead_of(id(3), TABLE, &key).eq([id(2), id(1)]));
+        assert!(locks.ahead_of(id(3), TABLE, &key, false).eq([id(1), id(2)]));
 
         locks.release(id(1), Some(RequestNumber(2)));
         assert_eq!(locks.queue_position(id(1), TABLE, &key), QueuePosition::Holding);

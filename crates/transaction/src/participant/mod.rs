@@ -8,6 +8,7 @@ mod budget;
 mod bulk;
 mod locking;
 mod locks;
+mod operations;
 mod orphans;
 mod quota;
 mod reading;
@@ -232,7 +233,7 @@ impl Participant {
         let mut answering: FuturesUnordered<_> =
             envelope.requests.into_iter().enumerate().map(answer).collect();
         while let Some((nth, answer)) = answering.next().await {
-            let gives_way = matches!(answer, Ok(Answer::OutOfOrder(_) | Answer::Obstructed));
+            let gives_way = answer.as_ref().is_ok_and(Answer::gives_way);
             answers[nth] = answer;
             // The call is about to give back its other keys, and others may be waiting for that.
             if gives_way {
@@ -244,7 +245,10 @@ impl Participant {
 
     async fn answer(&self, slice: SliceId, epoch: Epoch, request: Request) -> Result<Answer> {
         let slice_request = self.slice_request(slice, epoch).await?;
-        if matches!(request, Request::LockKeys(_) | Request::Get { .. } | Request::Scan { .. }) {
+        if matches!(
+            request,
+            Request::LockKeys(_) | Request::Operate(_) | Request::Get { .. } | Request::Scan { .. }
+        ) {
             self.host().note_short_request();
         }
         match request {
@@ -255,12 +259,17 @@ impl Participant {
             Request::Write(request) => {
                 slice_request.retry_if_disk_fails_over(slice_request.write(request).await).await
             }
+            Request::Operate(request) => {
+                slice_request.retry_if_disk_fails_over(slice_request.operate(request).await).await
+            }
             Request::Bulk(request) => {
                 slice_request
                     .retry_if_disk_fails_over(Box::pin(slice_request.write_bulk(request)).await)
                     .await
             }
-            Request::Undo { caller, from, next } => slice_request.undo(caller, from, next).await,
+            Request::Undo { caller, from, next, withdraws } => {
+                slice_request.undo(caller, from, next, withdraws).await
+            }
             Request::Settle(settlement) => slice_request.settle(settlement).await,
             Request::Get { view, table, keys } => {
                 Box::pin(slice_request.get(view, table, keys)).await

@@ -208,6 +208,8 @@ impl SliceRequest<'_> {
         probe!("transaction: a prepared orphan is aborted");
         // Had it committed and been forgotten, a copy that is still acting would have logged that.
         self.replicated(self.copy.confirm_primary()).await?;
+        // It may still be running statements, and must notice that its locks are gone.
+        self.participant.0.router.council.advance_map_version().await?;
         self.settle_if_acting(transaction, Outcome::Aborted);
         if !self.primary()?.transactions.is_over(transaction) {
             return Err(self.try_other_copy());

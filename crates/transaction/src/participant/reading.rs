@@ -107,7 +107,15 @@ impl SliceRequest<'_> {
         filters: &[Filter],
     ) -> Result<TableView> {
         let transaction = view.own.map(|(transaction, _)| transaction);
-        self.resolved_view(Reader { view: &view, transaction }, table, filters).await
+        let reader = Reader { view: &view, transaction };
+        let mut view = self.resolved_view(reader, table, filters).await?;
+        let additions = view.unfolded_additions();
+        if additions == 0 || self.host().planted(Bug::SkipPendingAmounts) {
+            return Ok(view);
+        }
+        probe!("transaction: a read adds amounts that are not folded");
+        let filters = filters.to_vec();
+        self.read(additions <= FEW_KEYS, move || view.add_amounts(&filters).map(|()| view)).await
     }
 
     /// A view that shows every commit by the snapshot, among the rows that pass any of the filters.

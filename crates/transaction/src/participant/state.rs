@@ -16,10 +16,10 @@ use understudy_fallback::{FilePath, Machine, MachineError, Role};
 use understudy_host::codec;
 use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Key, TableId};
-use understudy_storage::{Change, SliceRows, Store};
+use understudy_storage::{Applied, Change, SliceRows, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::locks::Locks;
+use super::locks::{Locks, QueuedLock};
 use super::transaction_table::TransactionTable;
 use crate::TransactionError;
 use crate::protocol::{BatchId, LockOrder, Prepared, Range, ReadSet, RequestNumber, Settlement};
@@ -52,6 +52,7 @@ pub(super) enum Step {
         lock_order: LockOrder,
         table: TableId,
         keys: Vec<Key>,
+        is_shared: bool,
     },
     Range {
         number: RequestNumber,
@@ -69,6 +70,16 @@ pub(super) enum Step {
         prepare: Option<Prepared>,
         read_set: Option<ReadSet>,
     },
+    Operate {
+        number: RequestNumber,
+        prepare: Prepared,
+        change: Change,
+        applied: Applied,
+        table: TableId,
+        /// The keys that had no row to add to, and are locked instead.
+        absent: Vec<Key>,
+        queued_as: Option<RequestNumber>,
+    },
     Bulk {
         batch: BatchId,
         table: TableId,
@@ -79,6 +90,7 @@ pub(super) enum Step {
         number: RequestNumber,
         from: Statement,
         next: Statement,
+        withdraws: Option<RequestNumber>,
     },
     MustAbort(TransactionError),
 }
@@ -117,7 +129,7 @@ impl SliceState {
         self.transactions.remembered()
     }
 
-    /// Fires when the transaction gives up anything, or this copy changes its role.
+    /// Fires when the transaction takes or gives up anything, or this copy changes its role.
     pub(super) fn watch(&mut self, transaction: TransactionId) -> watch::Receiver<()> {
         self.awaited.entry(transaction).or_default().subscribe()
     }
@@ -126,17 +138,24 @@ impl SliceState {
         self.awaited.contains_key(&transaction)
     }
 
+    fn enqueue(&mut self, lock: QueuedLock, call: RequestNumber, table: TableId, keys: Vec<Key>) {
+        let is_adding = |adder, key: &Key| self.rows.is_adding_to(adder, table, key);
+        self.locks.enqueue(lock, call, table, keys, is_adding);
+    }
+
     fn take_step(&mut self, transaction: TransactionId, step: Step) {
-        if matches!(
-            step,
-            Step::Range { .. } | Step::Release { .. } | Step::Write { .. } | Step::Undo { .. }
-        ) {
+        if !matches!(step, Step::Bulk { .. } | Step::MustAbort(_)) {
             self.awaited.remove(&transaction);
         }
         match step {
-            Step::LockKeys { number, lock_order, table, keys } => {
+            Step::LockKeys { number, lock_order, table, keys, is_shared } => {
                 self.transactions.record(transaction).last_request = number;
-                self.locks.enqueue(transaction, number, lock_order, table, keys);
+                self.enqueue(
+                    QueuedLock { transaction, lock_order, is_shared },
+                    number,
+                    table,
+                    keys,
+                );
             }
             Step::Range { number, table, range } => {
                 self.transactions.record(transaction).last_request = number;
@@ -153,19 +172,39 @@ impl SliceState {
                 self.transactions
                     .bulk_writers
                     .extend(without_key_locks.into_iter().map(|table| (table, transaction)));
-                let record = self.transactions.record(transaction);
-                (record.last_request, record.prepared) = (number, prepare);
+                self.transactions.record(transaction).note_write(number, prepare);
                 changes.iter().for_each(|change| self.rows.apply(change));
             }
+            Step::Operate { number, prepare, change, applied, table, absent, queued_as } => {
+                let record = self.transactions.record(transaction);
+                record.note_write(number, Some(prepare));
+                record.applied = Some(applied);
+                queued_as.inspect(|&call| self.locks.release(transaction, Some(call)));
+                let lock_order = LockOrder::default();
+                self.enqueue(
+                    QueuedLock { transaction, lock_order, is_shared: false },
+                    number,
+                    table,
+                    absent,
+                );
+                self.rows.apply(&change);
+            }
             Step::Bulk { batch, table, change, affected } => {
-                self.transactions.record(transaction).batches.insert(batch, affected);
+                let record = self.transactions.record(transaction);
+                record.batches.insert(batch, affected);
+                record.prepared = None;
                 self.transactions.bulk_writers.insert((table, transaction));
                 self.rows.apply(&change);
             }
-            Step::Undo { number, from, next } => {
+            Step::Undo { number, from, next, withdraws } => {
                 let record = self.transactions.record(transaction);
                 (record.last_request, record.first_live_statement) = (number, next);
-                self.rows.apply(&Change::Undo { transaction, from });
+                if withdraws.is_some() {
+                    self.locks.release(transaction, withdraws);
+                    self.rows.apply(&Change::Withdraw { transaction, from });
+                } else {
+                    self.rows.apply(&Change::Undo { transaction, from });
+                }
             }
             Step::MustAbort(reason) => {
                 _ = self.transactions.must_abort.entry(transaction).or_insert(reason)

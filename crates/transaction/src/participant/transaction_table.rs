@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use understudy_council::GatewayProcess;
 use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, TransactionId, Watermark};
 use understudy_rows::TableId;
+use understudy_storage::Applied;
 
 use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
 use crate::{Result, TransactionError};
@@ -31,11 +32,22 @@ pub struct TransactionTable {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TransactionRecord {
     pub last_request: RequestNumber,
+    /// It may commit without another request here. It may also go on, and be prepared again.
     pub prepared: Option<Prepared>,
+    /// What its latest operations found, if it has sent any.
+    pub applied: Option<Applied>,
     /// Bulk rows of earlier statements come too late: those have been undone, or are over.
     pub first_live_statement: Statement,
     /// How many rows each batch changed.
     pub batches: BTreeMap<BatchId, u64>,
+}
+
+impl TransactionRecord {
+    /// Notes a request that has written rows.
+    pub fn note_write(&mut self, number: RequestNumber, prepare: Option<Prepared>) {
+        (self.last_request, self.prepared) = (number, prepare);
+        prepare.inspect(|prepare| self.first_live_statement = prepare.statement);
+    }
 }
 
 /// The transactions of a gateway's earlier incarnations are all over.

@@ -49,9 +49,7 @@ impl<'p> SliceRequest<'p> {
         request: &WriteRequest,
         until: Instant,
     ) -> Result<Option<Answer>> {
-        if !self.host().planted(Bug::IgnoreReadSets) {
-            self.abort_invalidated_readers(&request.caller).await?;
-        }
+        self.abort_invalidated_readers(&request.caller).await?;
         let Some(read_set) = &request.read_set else { return Ok(None) };
         loop {
             let mut writers = self.earlier_writers(&request.caller, read_set).await?;
@@ -73,7 +71,10 @@ impl<'p> SliceRequest<'p> {
     }
 
     /// Has the council decide every transaction whose read set holds a row that `writer` changes.
-    async fn abort_invalidated_readers(&self, writer: &Caller) -> Result<()> {
+    pub async fn abort_invalidated_readers(&self, writer: &Caller) -> Result<()> {
+        if self.host().planted(Bug::IgnoreReadSets) {
+            return Ok(());
+        }
         let mut candidates = Vec::new();
         {
             let state = self.state_with(writer)?;

@@ -18,7 +18,7 @@ use super::slice_request::{Blocked, FEW_KEYS, SliceRequest, StepResult};
 use super::state::Step;
 use super::validation::coarsen;
 use crate::Result;
-use crate::protocol::{Answer, Blocker, Caller, WriteRequest};
+use crate::protocol::{Answer, Blocker, Caller, RequestNumber, WriteRequest};
 
 const BACKLOG_PAUSE: Duration = Duration::from_millis(5);
 
@@ -127,14 +127,21 @@ impl SliceRequest<'_> {
         Ok(StepResult::Done((ticket, !state.transactions.read_sets.is_empty())))
     }
 
-    pub async fn undo(&self, caller: Caller, from: Statement, next: Statement) -> Result<Answer> {
+    pub async fn undo(
+        &self,
+        caller: Caller,
+        from: Statement,
+        next: Statement,
+        withdraws: Option<RequestNumber>,
+    ) -> Result<Answer> {
         let from = if self.skips_this_undo() { next } else { from };
         let ticket = {
             let mut state = self.primary()?;
             if state.transactions.is_new(self.slice, &caller)? {
                 probe!("transaction: rows are undone");
                 state.append(
-                    Step::Undo { number: caller.number, from, next }.of(caller.transaction),
+                    Step::Undo { number: caller.number, from, next, withdraws }
+                        .of(caller.transaction),
                 );
             }
             state.ticket()

@@ -258,6 +258,6 @@ async fn an_addition_waits_for_others_only_if_they_decide_its_answer() {
         )
         .await
     };
-    assert_eq!(update("+ 1").await, "1 rows");
+    assert_eq!(update("+ 1").await, "1 rows at once");
     assert_eq!(update("- 900").await, "1 rows");
 }

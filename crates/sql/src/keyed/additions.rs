@@ -1,0 +1,214 @@
+//! Recognizing assignments that only add known amounts, such as `SET n = n - $1`.
+//!
+//! Such a statement is sent to its slices as amounts, and shares its rows with others like it. The
+//! slices must then be able to tell that it cannot fail, so every `CHECK` on a column that is added
+//! to has to be a comparison with a constant. Whatever is not recognized here, or has a value that
+//! would be rounded, takes locks instead and gives the same answer.
+
+use std::sync::Arc;
+
+use understudy_dialect::ast::{BinaryOperator, Expr};
+use understudy_dialect::{Result, SqlType, assign_value};
+use understudy_rows::{Row, Value};
+use understudy_transaction::{AddedColumn, Applied, Operation, Operations, ReadBack, Transaction};
+
+use crate::catalog::Table;
+use crate::expression::{Arguments, CompiledExpression, Compiler, Tables};
+use crate::syntax::{Assignment, build};
+use crate::targets;
+
+/// The columns that a statement adds to, in the table's order. An insert has none.
+#[derive(Debug, Default)]
+pub struct Additions {
+    columns: Vec<Added>,
+    read_back: ReadBack,
+}
+
+#[derive(Debug)]
+struct Added {
+    position: usize,
+    /// The column's digits after the point.
+    scale: i8,
+    amount: CompiledExpression,
+    subtracts: bool,
+    bounds: Vec<Bound>,
+}
+
+/// One side of the range that a `CHECK` allows.
+#[derive(Debug)]
+struct Bound {
+    limit: CompiledExpression,
+    is_lower: bool,
+    is_strict: bool,
+}
+
+impl Additions {
+    /// The target is the last of `tables`, and the amounts may use only the others.
+    pub fn compile(
+        compiler: &mut Compiler,
+        table: &Table,
+        written: &[Assignment],
+        tables: &Tables,
+    ) -> Option<Additions> {
+        let assigned = targets::assigned(table, written).ok()?.into_iter();
+        let added = assigned.map(|(at, value)| Added::compile(compiler, table, at, &value, tables));
+        let mut columns: Vec<Added> = added.collect::<Option<_>>()?;
+        columns.sort_by_key(|added| added.position);
+        for check in &table.definition.checks {
+            let (condition, known_as) = table.condition_of(check).ok()?;
+            let tables = [(&*table.name, &*known_as)];
+            for part in build::conjuncts(Some(&condition)) {
+                note_bounds(compiler, &tables, part, &mut columns)?;
+            }
+        }
+        Some(Additions { columns, read_back: ReadBack::default() })
+    }
+
+    /// The amounts for each row of the other tables. `None` if one is null, would be rounded or
+    /// cannot be computed, all of which matters only if it meets a row.
+    pub fn amounts(&self, rows: &[Row], arguments: Arguments) -> Option<Vec<Vec<i128>>> {
+        let mut amounts = vec![Vec::new(); rows.len()];
+        for Added { scale, amount, subtracts, .. } in &self.columns {
+            for (amounts, value) in amounts.iter_mut().zip(amount.values(rows, arguments).ok()?) {
+                // The sum is rounded, and that adds the same to every row unless it is a tie.
+                let tenths = in_units(value, amount.sql_type, scale + 1, arguments)?;
+                let units = (tenths % 10 == 0).then_some(tenths / 10)?;
+                amounts.push(if *subtracts { -units } else { units });
+            }
+        }
+        Some(amounts)
+    }
+
+    /// `None` if nothing has been done, and the statement must lock its rows.
+    pub async fn send(
+        &self,
+        transaction: &mut Transaction,
+        table: &Table,
+        rows: Vec<Operation>,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Applied>> {
+        let columns = self.columns.iter().map(|added| added.with_bounds(arguments));
+        let Some(columns) = columns.collect() else { return Ok(None) };
+        let operations = Arc::new(Operations { table: table.shape.clone(), columns, rows });
+        transaction.try_operations(&operations, &self.read_back).await.map_err(crate::error::failed)
+    }
+}
+
+impl Added {
+    fn compile(
+        compiler: &mut Compiler,
+        table: &Table,
+        position: usize,
+        value: &Expr,
+        tables: &Tables,
+    ) -> Option<Added> {
+        let scale = match table.columns[position].sql_type {
+            SqlType::Decimal { scale, .. } => scale,
+            other => other.is_integer().then_some(0)?,
+        };
+        let Expr::BinaryOp { left, op, right } = build::unnested(value) else { return None };
+        let offset: usize = tables.iter().rev().skip(1).map(|(_, columns)| columns.len()).sum();
+        let mut is_the_column = |operand| {
+            build::column_reference(operand).is_some()
+                && compiler.compile(operand, tables, None).ok().and_then(|it| it.as_column())
+                    == Some(offset + position)
+        };
+        let (amount, subtracts) = match op {
+            BinaryOperator::Plus if is_the_column(left) => (right, false),
+            BinaryOperator::Plus if is_the_column(right) => (left, false),
+            BinaryOperator::Minus if is_the_column(left) => (right, true),
+            _ => return None,
+        };
+        let amount = compiler.compile(amount, tables, None).ok()?;
+        let is_known = is_exact(&amount) && amount.columns().iter().all(|&read| read < offset);
+        (is_known && !identifies_rows(table, position)).then_some(Added {
+            position,
+            scale,
+            amount,
+            subtracts,
+            bounds: Vec::new(),
+        })
+    }
+
+    fn with_bounds(&self, arguments: Arguments) -> Option<AddedColumn> {
+        let (mut least, mut greatest) = (i128::MIN, i128::MAX);
+        for &Bound { ref limit, is_lower, is_strict } in &self.bounds {
+            let rounded =
+                in_units(limit.value(arguments).ok()?, limit.sql_type, self.scale, arguments)?;
+            // A limit that may have been rounded is kept away from, which is safe either way.
+            let is_whole = limit.sql_type.is_integer() && self.scale >= 0;
+            let margin = i128::from(is_strict || !is_whole);
+            match is_lower {
+                true => least = least.max(rounded + margin),
+                false => greatest = greatest.min(rounded - margin),
+            }
+        }
+        Some(AddedColumn { position: self.position, bounds: least..=greatest })
+    }
+}
+
+/// Gives the columns the bounds that one conjunct of a `CHECK` sets. `None` if it depends on one of
+/// them in any other way.
+fn note_bounds(
+    compiler: &mut Compiler,
+    tables: &Tables,
+    part: &Expr,
+    columns: &mut [Added],
+) -> Option<()> {
+    let whole = compiler.condition(part, tables).ok().filter(|whole| !whole.is_volatile())?;
+    if columns.iter().all(|added| !whole.columns().contains(&added.position)) {
+        return Some(());
+    }
+    // Each is a lesser operand, a greater one, and whether they must differ.
+    let comparisons = match build::unnested(part) {
+        Expr::Between { expr, negated: false, low, high } => {
+            vec![(low, expr, false), (expr, high, false)]
+        }
+        Expr::BinaryOp { left, op, right } => vec![match op {
+            BinaryOperator::Lt => (left, right, true),
+            BinaryOperator::LtEq => (left, right, false),
+            BinaryOperator::Gt => (right, left, true),
+            BinaryOperator::GtEq => (right, left, false),
+            _ => return None,
+        }],
+        _ => return None,
+    };
+    for (lesser, greater, is_strict) in comparisons {
+        let [lesser, greater] = [lesser, greater].map(|it| compiler.compile(it, tables, None).ok());
+        let (lesser, greater) = (lesser?, greater?);
+        let is_lower = lesser.columns().is_empty();
+        let (column, limit) = if is_lower { (greater, lesser) } else { (lesser, greater) };
+        let added = columns.iter_mut().find(|added| column.as_column() == Some(added.position))?;
+        let limit = Some(limit).filter(|limit| is_exact(limit) && limit.columns().is_empty())?;
+        added.bounds.push(Bound { limit, is_lower, is_strict });
+    }
+    Some(())
+}
+
+/// Whether it gives a number that is not a float, and the same one however often it is evaluated.
+fn is_exact(expression: &CompiledExpression) -> bool {
+    let sql_type = expression.sql_type;
+    sql_type.is_number() && !sql_type.is_float() && !expression.is_volatile()
+}
+
+/// Whether the column is in the primary key, a unique index or a foreign key. A column that other
+/// tables refer to is in one of the first two.
+fn identifies_rows(table: &Table, position: usize) -> bool {
+    let definition = &table.definition;
+    let unique = definition.indexes.iter().filter(|it| it.is_unique()).map(|it| &it.columns);
+    let mut linked = unique.chain(definition.foreign_keys.iter().map(|key| &key.columns));
+    table.shape.key.contains(&position)
+        || linked.any(|columns| columns.contains(&definition.columns[position].id))
+}
+
+/// A number, rounded to `scale` digits after the point and counted in units of the last.
+fn in_units(value: Value, from: SqlType, scale: i8, arguments: Arguments) -> Option<i128> {
+    if let (Value::Integer(integer), Ok(digits)) = (&value, u32::try_from(scale)) {
+        return i128::from(*integer).checked_mul(10_i128.checked_pow(digits)?);
+    }
+    let to = (0..=38).contains(&scale).then_some(SqlType::Decimal { precision: 38, scale })?;
+    match assign_value(value, from, to, arguments.context) {
+        Ok(Value::Numeric(units)) => Some(units),
+        _ => None,
+    }
+}

@@ -1,0 +1,143 @@
+//! Reading rows to which additions have been made that the stored versions do not show.
+//!
+//! There are three kinds: those of the transactions that the view has learned of, the reader's own,
+//! and the [late](crate::escrow) ones. For each row that has any, the view hides the stored version
+//! and shows the sum instead, in a run of its own. Scans need know nothing of that.
+//!
+//! A reader may thus see values that no stored version ever holds. So whenever a filter is compared
+//! with a row in escrow, its conditions on the columns that are added to are taken to be met.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use understudy_placement::{Statement, Timestamp};
+use understudy_rows::{Filter, Row, rows_of};
+
+use super::TableView;
+use crate::Result;
+use crate::column::check_types;
+use crate::escrow::{Addition, Address, EscrowRow, add_amounts};
+use crate::journal::UndoJournal;
+use crate::part::{Body, Part};
+use crate::recent::{Run, project};
+
+/// An addition that the reader sees.
+struct Unfolded<'v> {
+    addition: &'v Addition,
+    row: &'v EscrowRow,
+    /// The stored version that the reader sees is sure to be the one in `row`.
+    is_on_newest: bool,
+}
+
+impl TableView {
+    /// How many additions [`add_amounts`](Self::add_amounts) has to add, at most.
+    pub fn unfolded_additions(&self) -> usize {
+        self.unfolded().count()
+    }
+
+    /// Makes the view show the additions that its reader sees, in the rows that may pass one of the
+    /// filters. Call it once, after the last outcome has been learned and before any scan.
+    pub fn add_amounts(&mut self, filters: &[Filter]) -> Result<()> {
+        assert!(self.sums.is_none(), "amounts are added once");
+        let shape = self.shape().clone();
+        let mut sums = BTreeMap::new();
+        for Unfolded { addition, row, is_on_newest } in self.unfolded() {
+            if !filters.iter().any(|filter| row.may_pass(filter)) {
+                continue;
+            }
+            if !sums.contains_key(&addition.key) {
+                let stored = if is_on_newest {
+                    let value = |index: usize| row.values[index].clone();
+                    Some((row.address, project(&row.shape.columns, &shape.columns, value)))
+                } else {
+                    self.stored_version(row)?
+                };
+                sums.extend(stored.map(|stored| (addition.key.clone(), stored)));
+            }
+            if let Some((_, values)) = sums.get_mut(&addition.key) {
+                add_amounts(&shape, values, &addition.amounts);
+            }
+        }
+        if sums.is_empty() {
+            return Ok(());
+        }
+        let (reader, mut rows) = (Arc::make_mut(&mut self.reader), Vec::with_capacity(sums.len()));
+        for ((part, position), values) in sums.into_values() {
+            check_types(&values, shape.columns.iter().map(|column| column.column_type))?;
+            reader.superseded.entry(part).or_default().replaced.insert(position);
+            rows.push(values.into());
+        }
+        let mut run = Run::default();
+        run.append(&shape.columns, &rows);
+        self.sums = Some(Arc::new(Part::new(Body::Recent(run))));
+        Ok(())
+    }
+
+    /// The part of [`changed`](Self::changed) that the stored versions cannot tell.
+    pub(super) fn changed_by_additions(&self, filter: &Filter, after: Timestamp) -> Result<bool> {
+        let snapshot = self.reader.snapshot;
+        let learned = self.reader.learned.iter().filter(|(at, _)| *at > after);
+        let mut learned = learned.flat_map(|(_, journal)| self.additions_in(journal, None));
+        let late = || self.escrow.folded_after(after).filter(|late| late.row.may_pass(filter));
+        if learned.any(|(_, row)| row.may_pass(filter))
+            || late().any(|late| after < late.committed_at && late.committed_at <= snapshot)
+        {
+            return Ok(true);
+        }
+        // The reader may have seen such a row pass with amounts that its stored versions lack.
+        let in_escrow = self.escrow.rows.values().map(Arc::as_ref);
+        for row in in_escrow.chain(late().map(|late| &late.row)) {
+            let is_tested = filter.conditions.iter().any(|it| row.pending_in(it.column).is_some());
+            if is_tested && row.may_pass(filter) && self.stored_changed(&key_filter(row), after)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the journal has an addition to a row that may pass the filter.
+    pub(super) fn adds_within(&self, journal: &UndoJournal, filter: &Filter) -> bool {
+        journal.additions.iter().any(|addition| self.escrow.rows[&addition.key].may_pass(filter))
+    }
+
+    fn unfolded(&self) -> impl Iterator<Item = Unfolded<'_>> {
+        let snapshot = self.reader.snapshot;
+        let learned = self.reader.learned.iter();
+        let learned = learned.flat_map(|(_, journal)| self.additions_in(journal, None));
+        // The row came into escrow before the commit that the reader has learned of.
+        let learned = learned.map(move |(addition, row)| Unfolded {
+            addition,
+            row,
+            is_on_newest: row.folded_at <= snapshot,
+        });
+        let own = self.reader.own.iter();
+        let own = own.flat_map(|(journal, before)| self.additions_in(journal, Some(*before)));
+        let late = self.escrow.folded_after(snapshot).filter(move |it| it.committed_at <= snapshot);
+        let others = own.chain(late.map(|late| (&late.addition, &late.row)));
+        learned.chain(others.map(|(addition, row)| Unfolded { addition, row, is_on_newest: false }))
+    }
+
+    fn additions_in<'v>(
+        &'v self,
+        journal: &'v UndoJournal,
+        before: Option<Statement>,
+    ) -> impl Iterator<Item = (&'v Addition, &'v EscrowRow)> {
+        let additions = journal.effective_additions(&self.escrow, before);
+        additions.map(|addition| (addition, &*self.escrow.rows[&addition.key]))
+    }
+
+    /// The stored version of the row that the reader sees.
+    fn stored_version(&self, row: &EscrowRow) -> Result<Option<(Address, Row)>> {
+        let query = self.query(&Vec::from_iter(0..self.shape().columns.len()), &key_filter(row));
+        for part in self.parts_for(&query) {
+            if let Some((position, batch)) = query.first_of(&part)? {
+                return Ok(rows_of(&batch)?.pop().map(|values| ((part.id, position), values)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn key_filter(row: &EscrowRow) -> Filter {
+    Filter::for_key(&row.shape, &row.shape.key_of(&row.values))
+}

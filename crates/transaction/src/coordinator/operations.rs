@@ -1,0 +1,213 @@
+//! Statements that are sent to their slices as operations, and need one visit to each.
+//!
+//! An insert, or an update that only adds known amounts, need not see a row to know what to write.
+//! So there is no call for locks. Each slice checks the keys, logs one entry, and answers once that
+//! is durable. The entry is also a prepare, so a transaction that does nothing else on a slice
+//! commits without going there again.
+//!
+//! Additions share their row, which is what lets a hot row keep up. This is the escrow method: a
+//! slice admits an addition only if the row stays within its bounds whichever of the pending ones
+//! commit, and so the statement's success depends on none of them.
+//!
+//! A slice never makes operations wait. If any slice does not admit its share, the statement is
+//! *withdrawn* from all, so that it holds nothing while it waits. If it met a lock, it joins the
+//! keys' queues in a mode that it shares with other such statements, and is sent again. It thus
+//! takes its turn without becoming one more exclusive lock for newcomers to meet. Failing that, the
+//! caller locks the rows and writes them, which is also how it finds the reason for an error.
+//!
+//! The invariants are these:
+//!
+//! 1. The buffer is empty when operations are sent, so the slices get statements in their order.
+//! 2. A transaction that reads by key a row that it has added to locks it first. It then sees every
+//!    addition that will commit before its own.
+//! 3. Such a lock does not wait for those other adders that are queued behind it, or any two of
+//!    them would deadlock. So a transaction that has asked for one does not commit without it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use understudy_host::{Bug, probe};
+use understudy_placement::{SliceId, Timestamp};
+use understudy_rows::{Key, TableId, TableShape};
+use understudy_storage::{Applied, Operation, Operations};
+
+use super::Transaction;
+use super::reading::KeysBySlice;
+use crate::protocol::{Answer, OperationsRequest, Prepared, Request};
+use crate::router::unexpected;
+use crate::{Result, TransactionError};
+
+/// Each statement that is sent as operations waits for a sync, so a transaction of many does better
+/// to lock its rows and prepare them all at once. Additions go on for longer than inserts, because
+/// their locks would hold up other transactions.
+const MAX_STATEMENTS_BEFORE_INSERT: usize = 8;
+const MAX_STATEMENTS_BEFORE_ADDITION: usize = 64;
+
+/// A prepared transaction cannot be aborted by a slice to free its undo budget, so it is kept small.
+const MAX_ROWS: usize = 20_000;
+
+/// How many runs of a statement take locks from the start, after one whose rows were read back.
+const RUNS_AFTER_READ_BACK: u32 = 32;
+
+/// Remembers, from one transaction to the next, that a statement's rows are read back afterwards.
+/// They then have to be locked after all, which is cheaper to do at once. Clones share the memory.
+#[derive(Clone, Debug, Default)]
+pub struct ReadBack(Arc<AtomicU32>);
+
+impl ReadBack {
+    fn is_expected(&self) -> bool {
+        let count_down = |runs: u32| runs.checked_sub(1);
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, count_down).is_ok()
+    }
+}
+
+/// The operations that a transaction's slices have admitted.
+#[derive(Default)]
+pub(super) struct Sent {
+    statements: usize,
+    rows: usize,
+    /// No row that they found is newer than this, or than the snapshot.
+    changed_by: Option<Timestamp>,
+    /// Few transactions come back to these rows, so they are indexed only when one may.
+    unindexed: Vec<(Arc<Operations>, ReadBack)>,
+    by_key: BTreeMap<TableId, BTreeMap<Key, ReadBack>>,
+    /// The keys among them that it has asked to lock, in calls that were cut short.
+    pub unfinished_locks: Vec<(Arc<TableShape>, Vec<Key>)>,
+}
+
+impl Sent {
+    /// Those of `keys` that the transaction has sent operations for, and is now coming back to.
+    pub fn among(&mut self, table: TableId, keys: &[Key]) -> Vec<Key> {
+        for (sent, read_back) in self.unindexed.extract_if(.., |(it, _)| it.table.id == table) {
+            let keys = sent.rows.iter().map(|row| (row.key(&sent.table), read_back.clone()));
+            self.by_key.entry(table).or_default().extend(keys);
+        }
+        let Some(sent) = self.by_key.get(&table) else { return Vec::new() };
+        let revisit = |key: &Key| {
+            sent.get(key)?.0.store(RUNS_AFTER_READ_BACK, Ordering::Relaxed);
+            Some(key.clone())
+        };
+        keys.iter().filter_map(revisit).collect()
+    }
+}
+
+impl Transaction {
+    /// Tries to run a statement in one visit to each of its slices. `None` means that it has had no
+    /// effect, and that the caller must [`lock`](Self::lock) the rows and write them instead. That
+    /// is so whenever the statement might fail.
+    pub async fn try_operations(
+        &mut self,
+        operations: &Arc<Operations>,
+        read_back: &ReadBack,
+    ) -> Result<Option<Applied>> {
+        self.require_snapshot()?;
+        if !self.may_send(operations) || read_back.is_expected() {
+            return Ok(None);
+        }
+        let table = &operations.table;
+        self.declare_reads(&[table.id]).await?;
+        if self.buffer.first_statement().is_some() {
+            let (edits, prepare) = (self.buffered_edits()?, self.provisional_prepare());
+            Box::pin(self.send_edits(edits, Some(prepare), BTreeMap::new())).await?;
+        }
+        let mut answer = self.send_operations(operations).await?;
+        if matches!(answer, Answer::Obstructed) && !operations.columns.is_empty() {
+            answer = Box::pin(self.send_in_turn(operations)).await?;
+        }
+        let Answer::Applied(applied) = answer else { return Ok(None) };
+        self.sent.statements += 1;
+        self.sent.rows += operations.rows.len();
+        self.sent.unindexed.push((operations.clone(), read_back.clone()));
+        if !self.coordinator.host().planted(Bug::KeepSnapshotOnAdding) {
+            self.sent.changed_by = self.sent.changed_by.max(applied.changed_by);
+        }
+        // If the client has seen nothing else, this can wait for a statement that may never come.
+        if !self.reads.is_empty() || self.catalog.has_been_listed() {
+            self.catch_up_with_operations().await?;
+        }
+        Ok(Some(applied))
+    }
+
+    /// Moves the snapshot past the rows that operations have found.
+    pub(super) async fn catch_up_with_operations(&mut self) -> Result<()> {
+        if let Some(newest) = self.sent.changed_by.filter(|newest| *newest > self.snapshot) {
+            Box::pin(self.move_snapshot_past(newest)).await?;
+        }
+        Ok(())
+    }
+
+    /// A prepare that will do for the commit, unless that has reads to validate.
+    fn provisional_prepare(&self) -> Prepared {
+        Prepared { takes_early_stamp: false, statement: self.statement }
+    }
+
+    fn may_send(&self, Operations { table, columns, rows }: &Operations) -> bool {
+        let is_worthwhile = if columns.is_empty() {
+            // An insert loses nothing by joining a prepare that is needed anyway. And if it were
+            // rolled back to a savepoint, only a lock would keep its key as the client found it.
+            self.sent.statements < MAX_STATEMENTS_BEFORE_INSERT
+                && self.slices.values().all(|progress| progress.is_prepared)
+                && self.buffer.first_statement().is_none()
+                && !self.has_savepoint
+        } else {
+            self.sent.statements < MAX_STATEMENTS_BEFORE_ADDITION
+        };
+        is_worthwhile
+            && (1..=MAX_ROWS - self.sent.rows).contains(&rows.len())
+            && self.catalog.own.is_empty()
+            && !self.private.contains(&table.id)
+            && !self.backdating.wrote_in_bulk
+            && self.doubtful_from.is_none()
+    }
+
+    /// Gives [`Answer::Applied`] for all the slices together, or else withdraws the statement and
+    /// gives the answer of a slice that did not admit it.
+    async fn send_operations(&mut self, operations: &Operations) -> Result<Answer> {
+        let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
+        let mut shares = BTreeMap::<SliceId, Vec<Operation>>::new();
+        for operation in &operations.rows {
+            let slice = layout.slice_for_key(table, &operation.key(table));
+            shares.entry(slice).or_default().push(operation.clone());
+        }
+        self.note_write(table.id);
+        let (statement, prepare) = (self.advance_statement(), self.provisional_prepare());
+        shares.keys().for_each(|&slice| self.note_rows_sent(slice, statement));
+        self.doubtful_from = Some(statement);
+        let snapshot = self.snapshot;
+        let queued_as = self.open_call.as_ref().map(|(call, _)| *call);
+        let requests = self.make_requests(shares, |caller, rows| {
+            let (table, columns) = (table.clone(), operations.columns.clone());
+            let operations = Operations { table, columns, rows };
+            Request::Operate(OperationsRequest { caller, snapshot, operations, prepare, queued_as })
+        });
+        let (call, mut total) = (self.last_request, Applied::default());
+        let answers = match self.send_until_granted(requests).await {
+            Err(TransactionError::FetchTooLarge) => vec![(SliceId(0), Answer::Refused)],
+            answers => answers?,
+        };
+        for (_, answer) in answers {
+            match answer {
+                Answer::Applied(applied) => total += applied,
+                Answer::Obstructed | Answer::Refused => {
+                    probe!("transaction: a statement's operations are withdrawn");
+                    Box::pin(self.undo(statement, Some(call))).await?;
+                    return Ok(answer);
+                }
+                other => return Err(unexpected(other)),
+            }
+        }
+        (self.doubtful_from, self.open_call) = (None, None);
+        self.advance_statement();
+        Ok(Answer::Applied(total))
+    }
+
+    /// Waits in the keys' queues, and then sends the operations again.
+    async fn send_in_turn(&mut self, operations: &Operations) -> Result<Answer> {
+        probe!("transaction: additions wait for their turn");
+        let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
+        let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));
+        self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true).await?;
+        self.send_operations(operations).await
+    }
+}
