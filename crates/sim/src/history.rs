@@ -8,7 +8,7 @@ use understudy_rows::TableId;
 use understudy_transaction::TransactionError;
 
 use crate::observer;
-use crate::tables::{Item, Selection};
+use crate::tables::{BANDS, Item, Selection};
 
 /// Orders the beginnings and ends of transactions, also within one millisecond.
 pub type Moment = u64;
@@ -20,6 +20,8 @@ pub enum Step {
         selection: Selection,
         items: Vec<Item>,
     },
+    /// It succeeded without showing its rows, and said how many of its keys had one.
+    Operated(Operated, usize),
     /// The whole catalog, as `pg_class` would show it. It must agree with the transaction's other
     /// reads, but need not still hold where the transaction commits.
     Listed(Vec<Item>),
@@ -40,6 +42,49 @@ pub enum Step {
     Savepoint,
     /// Back to the latest savepoint.
     RollBack,
+}
+
+/// An `INSERT`, with or without `ON CONFLICT`, or an `UPDATE` that only adds.
+#[derive(Clone, Debug)]
+pub struct Operated {
+    pub table: TableId,
+    /// What to insert under a free key. Under one that is taken, the amount is what to add.
+    pub items: Vec<Item>,
+    /// Otherwise a free key is passed over.
+    pub inserts: bool,
+    pub when_taken: WhenTaken,
+    /// What to add to the band, which must stay one of the usual ones.
+    pub band_step: Option<i64>,
+    /// The least amount that an addition may leave.
+    pub minimum: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WhenTaken {
+    Fail,
+    Skip,
+    Add,
+}
+
+impl Operated {
+    /// The items that it writes, given those that its keys hold. `None` if it fails.
+    pub fn apply(&self, found: &[Option<Item>]) -> Option<Vec<Item>> {
+        let mut written = Vec::new();
+        for (item, found) in self.items.iter().zip(found) {
+            match (found.clone(), self.when_taken) {
+                (None, _) => written.extend(self.inserts.then(|| item.clone())),
+                (Some(_), WhenTaken::Fail) => return None,
+                (Some(_), WhenTaken::Skip) => {}
+                (Some(mut sum), WhenTaken::Add) => {
+                    sum.amount += item.amount;
+                    sum.band += self.band_step.unwrap_or(0);
+                    let is_allowed = sum.amount >= self.minimum && (0..BANDS).contains(&sum.band);
+                    written.push(is_allowed.then_some(sum)?);
+                }
+            }
+        }
+        Some(written)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -49,10 +49,13 @@ pub enum Workload {
     /// Fills tables from the accounts without locking them, and commits at the snapshot: read-only
     /// anomalies.
     Fills,
+    /// Inserts and adds to a few rows that others lock and read: escrow, and amounts that commit
+    /// out of order.
+    Counters,
 }
 
 impl Workload {
-    pub const ALL: [Workload; 9] = [
+    pub const ALL: [Workload; 10] = [
         Self::Lists,
         Self::Bank,
         Self::Shifts,
@@ -62,6 +65,7 @@ impl Workload {
         Self::Medley,
         Self::Migrations,
         Self::Fills,
+        Self::Counters,
     ];
 }
 

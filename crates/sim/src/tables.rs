@@ -19,13 +19,16 @@ pub const SHIFTS: TableId = TableId(1_003);
 pub const SALES: TableId = TableId(1_004);
 pub const CANARIES: TableId = TableId(1_005);
 pub const TOTALS: [TableId; 2] = [TableId(1_006), TableId(1_007)];
-pub const FIXED: [TableId; 7] = [LISTS, ACCOUNTS, SHIFTS, SALES, CANARIES, TOTALS[0], TOTALS[1]];
+pub const COUNTERS: TableId = TableId(1_008);
+pub const FIXED: [TableId; 8] =
+    [COUNTERS, LISTS, ACCOUNTS, SHIFTS, SALES, CANARIES, TOTALS[0], TOTALS[1]];
 
 /// A table that exists from the start, and that only the client who drew this number uses.
 pub fn unshared_table(unique: i64) -> TableId {
     TableId(2_000 + unique as u64)
 }
 
+pub const BANDS: i64 = 3;
 pub const LIST_COUNT: i64 = 8;
 pub const ACCOUNT_COUNT: i64 = 12;
 pub const OPENING_BALANCE: i64 = 100;

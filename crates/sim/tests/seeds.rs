@@ -115,6 +115,36 @@ fn catches_reading_past_an_undecided_stamp() {
 }
 
 #[test]
+fn catches_adding_to_a_locked_row() {
+    catches(Bug::AddPastLocks);
+}
+
+#[test]
+fn catches_locking_a_row_with_pending_additions() {
+    catches(Bug::LockPastAdditions);
+}
+
+#[test]
+fn catches_inserting_or_adding_inside_a_locked_range() {
+    catches(Bug::OperatePastRanges);
+}
+
+#[test]
+fn catches_a_reader_that_skips_pending_amounts() {
+    catches(Bug::SkipPendingAmounts);
+}
+
+#[test]
+fn catches_a_snapshot_that_stays_behind_an_addition() {
+    catches(Bug::KeepSnapshotOnAdding);
+}
+
+#[test]
+fn catches_committing_an_addition_out_of_turn() {
+    catches(Bug::CommitOutOfTurn);
+}
+
+#[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
 }

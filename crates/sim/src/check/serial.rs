@@ -96,6 +96,17 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
             Step::Read { table, selection, items } => {
                 misread = misread.or_else(|| difference(&state, nth, *table, selection, items));
             }
+            Step::Operated(statement, existing) => {
+                let stored = |item: &Item| state.get(&(statement.table, item.key)).cloned();
+                let found = Vec::from_iter(statement.items.iter().map(stored));
+                let written = statement.apply(&found);
+                if written.is_none() || found.iter().flatten().count() != *existing {
+                    misread.get_or_insert_with(|| format!("step {nth} should have met {found:?}"));
+                }
+                for item in written.into_iter().flatten() {
+                    state.insert((statement.table, item.key), item);
+                }
+            }
             Step::Listed(items) if !committed => {
                 misread =
                     misread.or_else(|| difference(&state, nth, CATALOG, &Selection::All, items));

@@ -40,6 +40,7 @@ fn tables_changed_by(record: &Record) -> Vec<TableId> {
     for step in &record.steps {
         match step {
             Step::Put { table, .. } | Step::Delete { table, .. } => tables.push(*table),
+            Step::Operated(statement, _) => tables.push(statement.table),
             Step::Savepoint => savepoint = tables.len(),
             Step::RollBack => tables.truncate(savepoint),
             Step::Read { .. } | Step::Listed(_) | Step::Vacant { .. } => {}

@@ -4,9 +4,9 @@
 use tokio::time::timeout;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
+use super::counters::operate;
 use super::session::Session;
-use super::workloads::BANDS;
-use crate::tables::{Item, SHIFTS, Selection};
+use crate::tables::{BANDS, Item, SHIFTS, Selection};
 
 pub async fn medley(session: &mut Session) -> Result<()> {
     let mut has_savepoint = false;
@@ -66,7 +66,7 @@ fn change_singly(session: &mut Session, keys: Vec<i64>) {
 
 async fn statement(session: &mut Session) -> Result<()> {
     let (keys, selection) = (some_keys(session), some_selection(session));
-    match session.dice.roll(0..=10) {
+    match session.dice.roll(0..=13) {
         0 => drop(session.get(SHIFTS, &keys).await?),
         1 | 2 => drop(session.select(SHIFTS, selection).await?),
         3 => session.lock_where(SHIFTS, &selection, LockMode::Shared).await?,
@@ -74,6 +74,7 @@ async fn statement(session: &mut Session) -> Result<()> {
             session.lock_to_change(SHIFTS, &keys).await?;
             change_singly(session, keys);
         }
+        11.. => operate(session, SHIFTS, &keys).await?,
         7 => {
             let first = session.dice.below(4) * 16;
             let items = keys.iter().map(|key| new_item(session, first + key)).collect();

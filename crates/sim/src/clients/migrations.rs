@@ -8,9 +8,10 @@ use futures::future::{join, join_all};
 use understudy_rows::TableId;
 use understudy_transaction::{LockMode, Result};
 
+use super::counters::operate;
 use super::session::Session;
 use super::workloads::{TABLE_NAMES, write_canaries};
-use crate::history::Kind;
+use crate::history::{Kind, Operated, WhenTaken};
 use crate::tables::{CANARIES, Item, SHIFTS, Selection};
 
 const HOT_KEYS: i64 = 3;
@@ -89,16 +90,13 @@ pub async fn cross_commits(session: &mut Session) -> Result<()> {
     Ok(())
 }
 
-/// One `UPDATE` of a hot row. It sets the amount to 0 or 1, and may need it to be 1 beforehand.
+/// One `UPDATE` of a hot row. It adds or takes 1, and may not leave less than nothing.
 async fn withdraw(session: &mut Session) -> Result<()> {
     session.dice.sleep_ms(0..=10).await;
     let Some(table) = session.look_up(0).await? else { return Ok(()) };
-    let minimum = session.dice.pick(&[i64::MIN, 1]);
-    let found = session.lock_to_change(table, &[0]).await?.remove(0);
-    if found.is_none_or(|item| item.amount >= minimum) {
-        session.put(table, Item::new(0, 0, session.dice.pick(&[0, 1, 1])));
-    }
-    Ok(())
+    let (items, when_taken) = (vec![Item::new(0, 0, session.dice.pick(&[-1, 1]))], WhenTaken::Add);
+    let update = Operated { table, items, inserts: false, when_taken, band_step: None, minimum: 0 };
+    session.operate(update).await
 }
 
 async fn change_definitions(session: &mut Session) -> Result<()> {
@@ -134,7 +132,7 @@ async fn replace_table(session: &mut Session, name: i64) -> Result<()> {
 
 async fn use_rows(session: &mut Session, table: TableId) -> Result<()> {
     let key = session.dice.below(HOT_KEYS);
-    match session.dice.roll(0..=7) {
+    match session.dice.roll(0..=9) {
         0 | 1 => drop(session.get(table, &[key]).await?),
         2 => drop(session.select(table, Selection::All).await?),
         3 => {
@@ -142,6 +140,7 @@ async fn use_rows(session: &mut Session, table: TableId) -> Result<()> {
             session.select(table, Selection::Band(0)).await?;
         }
         4 => drop(session.lock(table, &[key]).await?),
+        5 | 6 => operate(session, table, &[key]).await?,
         _ => {
             session.lock(table, &[key]).await?;
             session.put(table, Item::new(key, 0, session.system.unique()));

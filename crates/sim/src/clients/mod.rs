@@ -3,6 +3,7 @@
 //! Work costs real time and waiting does not. So clients run flat out around each fault, where the
 //! bugs are, and only tick over in between.
 
+mod counters;
 mod fills;
 mod medley;
 mod migrations;

@@ -4,18 +4,20 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::time::timeout;
+use understudy_host::Host;
 use understudy_placement::WorkerId;
 use understudy_rows::{Key, Row, TableId, Value};
 use understudy_transaction::{
-    BulkAction, CatalogEntry, Coordinator, LockMode, LockPolicy, Result, Savepoint, Transaction,
+    AddedColumn, BulkAction, CatalogEntry, Coordinator, LockMode, LockPolicy, Operation,
+    Operations, ReadBack, Result, Savepoint, Transaction,
 };
 
 use crate::dice::Dice;
-use crate::history::{Ending, Kind, Step};
+use crate::history::{Ending, Kind, Operated, Step, WhenTaken};
 use crate::observer;
 use crate::query::{self, Batch, Copies, Scan};
 use crate::system::System;
-use crate::tables::{CANARIES, CATALOG, Item, Selection, shape};
+use crate::tables::{BANDS, CANARIES, CATALOG, Item, Selection, shape};
 
 pub struct Session {
     pub system: Arc<System>,
@@ -45,6 +47,10 @@ impl Session {
     /// Begins a transaction in another session of the same gateway.
     pub fn begin_another(&self, kind: Kind) -> Session {
         Session::begin(&self.system, &self.gateway, kind)
+    }
+
+    pub fn host(&self) -> &Host {
+        self.gateway.host()
     }
 
     /// As for a user who may only `SELECT` from the tables that it reads.
@@ -123,6 +129,51 @@ impl Session {
             self.get(CANARIES, &[self.system.unique()]).await?;
         }
         self.lock(table, keys).await
+    }
+
+    /// Adds an amount to each key's row, if it has one.
+    pub async fn add(&mut self, table: TableId, amounts: &[(i64, i64)]) -> Result<()> {
+        let items = amounts.iter().map(|&(key, amount)| Item::new(key, 0, amount)).collect();
+        let (inserts, when_taken, minimum) = (false, WhenTaken::Add, i64::MIN);
+        self.operate(Operated { table, items, inserts, when_taken, band_step: None, minimum }).await
+    }
+
+    /// Runs the statement as SQL does: as operations if it can, and otherwise under locks. One that
+    /// fails writes nothing, and the transaction goes on.
+    pub async fn operate(&mut self, statement: Operated) -> Result<()> {
+        let Operated { table, inserts, when_taken, band_step, minimum, .. } = statement;
+        let column = |position, least: i64, greatest: i64| AddedColumn {
+            position,
+            bounds: least.into()..=greatest.into(),
+        };
+        let columns = band_step.map(|_| column(1, 0, BANDS - 1));
+        let columns = columns.into_iter().chain([column(2, minimum, i64::MAX)]);
+        let columns = columns.filter(|_| when_taken == WhenTaken::Add).collect();
+        let operation = |item: &Item| {
+            let amounts = band_step.into_iter().chain([item.amount]).map(i128::from).collect();
+            match when_taken {
+                WhenTaken::Fail => Operation::Insert(item.to_row()),
+                WhenTaken::Skip => Operation::InsertOrAdd(item.to_row(), Vec::new()),
+                WhenTaken::Add if inserts => Operation::InsertOrAdd(item.to_row(), amounts),
+                WhenTaken::Add => Operation::Add(vec![Value::Integer(item.key)], amounts),
+            }
+        };
+        let rows = statement.items.iter().map(operation).collect();
+        let operations = Arc::new(Operations { table: shape(table), columns, rows });
+        self.transaction.next_statement().await?;
+        match self.transaction.try_operations(&operations, &ReadBack::default()).await? {
+            Some(applied) => self.note(Step::Operated(statement, applied.existing as usize)),
+            None => {
+                let keys = Vec::from_iter(statement.items.iter().map(|item| item.key));
+                let found = self.lock(table, &keys).await?;
+                statement
+                    .apply(&found)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|item| self.put(table, item));
+            }
+        }
+        Ok(())
     }
 
     pub async fn lock_where(

@@ -5,17 +5,18 @@ use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
+use super::counters::{act_on_band, count, cut_short, reset};
 use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, read_during_fill, refill};
 use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
-use crate::history::Kind;
+use crate::history::{Kind, Operated, WhenTaken};
 use crate::plan::Workload;
 use crate::tables::{
-    ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection,
+    ACCOUNT_COUNT, ACCOUNTS, BANDS, CANARIES, COUNTERS, Item, LIST_COUNT, LISTS, SALES, SHIFTS,
+    Selection,
 };
 
-pub const BANDS: i64 = 3;
 const SHIFT_COUNT: i64 = 16;
 pub const TABLE_NAMES: i64 = 2;
 
@@ -43,6 +44,11 @@ pub enum Program {
     ReadDuringFill,
     Compare,
     ActOnTotals,
+    Count,
+    CutShort,
+    Reset,
+    ActOnBand,
+    ReadCounters,
 }
 
 impl Workload {
@@ -57,6 +63,9 @@ impl Workload {
             Self::Catalog => &[Create, UseTable, UseTable],
             Self::Medley => &[Medley, Medley, Medley, Rota],
             Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable, CrossCommits],
+            Self::Counters => {
+                &[Count, Count, Count, Count, CutShort, Reset, ActOnBand, ReadCounters]
+            }
             Self::Fills => &[
                 FillTotals,
                 FillTotals,
@@ -84,6 +93,7 @@ impl Program {
             | Self::Linger
             | Self::FillUnshared
             | Self::ReadDuringFill
+            | Self::ReadCounters
             | Self::Compare => Kind::Uncontended,
             Self::Create => Kind::Creating,
             _ => Kind::Contended,
@@ -109,6 +119,11 @@ impl Program {
             Self::ReadDuringFill => read_during_fill(session).await,
             Self::Compare => compare(session).await,
             Self::ActOnTotals => act_on_totals(session).await,
+            Self::Count => count(session).await,
+            Self::CutShort => cut_short(session).await,
+            Self::Reset => reset(session).await,
+            Self::ActOnBand => act_on_band(session).await,
+            Self::ReadCounters => session.select(COUNTERS, Selection::All).await.map(drop),
             Self::Medley => medley(session).await,
             Self::Migrate => migrate(session).await,
             Self::CrossCommits => cross_commits(session).await,
@@ -148,6 +163,9 @@ async fn transfer(session: &mut Session) -> Result<()> {
 
 async fn move_money(session: &mut Session) -> Result<()> {
     let (keys, amount) = (session.dice.shuffled(0..ACCOUNT_COUNT), session.dice.below(20) + 1);
+    if session.dice.percent(60) {
+        return session.add(ACCOUNTS, &[(keys[0], -amount), (keys[1], amount)]).await;
+    }
     let accounts = session.lock_to_change(ACCOUNTS, &keys[..2]).await?;
     for (account, change) in accounts.into_iter().flatten().zip([-amount, amount]) {
         session.put(ACCOUNTS, Item { amount: account.amount + change, ..account });
@@ -292,6 +310,13 @@ async fn use_table(session: &mut Session) -> Result<()> {
 
 /// Writes rows that nobody else will touch.
 pub async fn write_canaries(session: &mut Session, keys: Vec<i64>) -> Result<()> {
+    if session.dice.percent(50) {
+        let items = keys.into_iter().map(|key| Item::new(key, 0, 0)).collect();
+        let (table, when_taken) = (CANARIES, WhenTaken::Fail);
+        let insert =
+            Operated { table, items, inserts: true, when_taken, band_step: None, minimum: 0 };
+        return session.operate(insert).await;
+    }
     session.lock(CANARIES, &keys).await?;
     keys.into_iter().for_each(|key| session.put(CANARIES, Item::new(key, 0, 0)));
     Ok(())
