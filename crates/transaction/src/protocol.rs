@@ -312,6 +312,8 @@ pub struct Blocker {
 pub enum GatewayRequest {
     /// Answered, for each, with whether the gateway will still see it through.
     Knows(Vec<TransactionId>),
+    /// Somebody is waiting for these, so they are to be settled as soon as they have ended.
+    Hurry(Vec<TransactionId>),
     /// Answered with a bound on the snapshots at which others have read these resources through
     /// this run of the gateway, or with nothing if that is unknown.
     LastRead { incarnation: Incarnation, resources: BTreeSet<Resource>, except: TransactionId },

@@ -274,7 +274,7 @@ impl Transaction {
         Some(Completion {
             id: self.id.take()?,
             participants: self.slices.keys().copied().collect(),
-            is_urgent: true,
+            is_urgent: self.has_locked || self.has_early_stamp || self.backdating.wrote_in_bulk,
             is_listed: self.has_early_stamp,
         })
     }

@@ -116,6 +116,7 @@ impl Transaction {
         is_shared: bool,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.ensure_id();
+        self.has_locked |= !is_shared;
         let (mut times_out_of_order, mut met_range) = (0, false);
         loop {
             let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot);
@@ -219,6 +220,7 @@ impl Transaction {
             return Ok(());
         }
         let id = self.ensure_id();
+        self.has_locked = true;
         self.coordinator.registry().update(id, |active| active.heavy |= !is_narrow(filter, table));
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let (call, lock_order) = (self.next_request(), self.coordinator.next_lock_order());

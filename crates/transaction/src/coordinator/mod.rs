@@ -124,6 +124,10 @@ impl Coordinator {
 
     async fn answer(&self, question: GatewayRequest) -> Bytes {
         match question {
+            GatewayRequest::Hurry(transactions) => {
+                self.hurry(&transactions);
+                codec::encode(&())
+            }
             GatewayRequest::Knows(transactions) => {
                 let registry = self.registry();
                 codec::encode(&Vec::from_iter(transactions.iter().map(|&it| registry.knows(it))))

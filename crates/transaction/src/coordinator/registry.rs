@@ -41,6 +41,8 @@ pub struct ActiveTransaction {
     phase: Phase,
     pub start_order: LockOrder,
     pub heavy: bool,
+    /// A slice has said that somebody is waiting for it.
+    pub is_awaited: bool,
     /// By bulk writer, or `None` for the coordinator's own requests.
     pub waits: BTreeMap<Option<u64>, Wait>,
     pub bulk: Option<BulkStatement>,
@@ -104,6 +106,7 @@ impl Registry {
             phase: Phase::Open,
             start_order,
             heavy: false,
+            is_awaited: false,
             waits: BTreeMap::new(),
             bulk: None,
             bulk_inserts: BTreeMap::new(),

@@ -3,7 +3,8 @@
 //! The client does not wait for this, and nor does any reader, since a read carries the council's
 //! list of unsettled commits. So transactions are settled in batches. One message to each worker,
 //! and one log entry on each slice, settle all that have ended since the last batch. Only a
-//! transaction that others may be waiting for is settled at once.
+//! transaction that others may be waiting for is settled at once: one that has taken locks, or one
+//! whose operations a slice has found to be in somebody's way.
 //!
 //! The invariants are these:
 //!
@@ -64,10 +65,26 @@ impl Coordinator {
         completion.is_listed |= outcome != Outcome::Aborted;
         let Queue { waiting, wake } = &self.0.unsettled;
         let mut waiting = waiting.lock();
+        completion.is_urgent |=
+            self.registry().update(completion.id, |it| it.is_awaited) == Some(true);
         if completion.is_urgent || waiting.is_empty() {
             wake.notify_one();
         }
         waiting.push((completion, outcome));
+    }
+
+    /// Has these transactions settled without waiting for a batch, now or when they end.
+    pub(super) fn hurry(&self, transactions: &[TransactionId]) {
+        let Queue { waiting, wake } = &self.0.unsettled;
+        let (mut waiting, mut registry) = (waiting.lock(), self.registry());
+        for &transaction in transactions {
+            registry.update(transaction, |active| active.is_awaited = true);
+        }
+        for (completion, _) in waiting.iter_mut().filter(|(it, _)| transactions.contains(&it.id)) {
+            probe!("transaction: a settlement is hurried");
+            completion.is_urgent = true;
+            wake.notify_one();
+        }
     }
 
     /// Handles a commit that the council has not answered in time. The council keeps a commit until

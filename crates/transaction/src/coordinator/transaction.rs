@@ -62,6 +62,8 @@ pub struct Transaction {
     pub(super) has_savepoint: bool,
     pub(super) buffer: Buffer,
     pub(super) sent: Sent,
+    /// It has asked for an exclusive key lock or for a range.
+    pub(super) has_locked: bool,
     pub(super) slices: BTreeMap<SliceId, SliceProgress>,
     /// The version of the map under which it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
@@ -126,6 +128,7 @@ impl Transaction {
             has_savepoint: false,
             buffer: Buffer::default(),
             sent: Sent::default(),
+            has_locked: false,
             slices: BTreeMap::new(),
             last_request: RequestNumber::default(),
             open_call: None,

@@ -119,7 +119,7 @@ impl SliceRequest<'_> {
                     (write, footprint) = fetched.map_err(|error| self.explain(error))?;
                 }
                 StepResult::Blocked(blocked) => {
-                    if let Some(waiting) = blocked.wait(until).await {
+                    if let Some(waiting) = self.wait(blocked, until).await {
                         return Ok(Err(waiting));
                     }
                 }

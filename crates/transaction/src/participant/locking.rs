@@ -45,7 +45,7 @@ impl SliceRequest<'_> {
                 StepResult::Done(answer) => return self.received(ticket).await.map(|()| answer),
                 StepResult::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
                 StepResult::Blocked(blocked) => {
-                    if let Some(waiting) = blocked.wait(until).await {
+                    if let Some(waiting) = self.wait(blocked, until).await {
                         return Ok(waiting);
                     }
                 }
@@ -101,11 +101,12 @@ impl SliceRequest<'_> {
             caller: Caller { transaction, start_order, .. }, ref table, ref keys, ..
         } = *request;
         let blocking_ranges = || state.locks.blocking_ranges(transaction, start_order, table.id);
-        let has_operated = |writer: &TransactionId| {
-            state.transactions.open.get(writer).is_some_and(|record| record.applied.is_some())
-        };
         if blocking_ranges().next().is_none()
-            && !state.rows.writers(table.id).iter().any(has_operated)
+            && !state
+                .rows
+                .writers(table.id)
+                .into_iter()
+                .any(|it| state.transactions.has_operated(it))
             && !state.transactions.has_bulk_rows_of_others(table.id, transaction)
         {
             return Ok(Attempt::Ready(Vec::new()));
@@ -192,7 +193,7 @@ impl SliceRequest<'_> {
                 StepResult::Done(()) => return Ok(Answer::Done),
                 StepResult::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
                 StepResult::Blocked(blocked) => {
-                    if let Some(waiting) = blocked.wait(until).await {
+                    if let Some(waiting) = self.wait(blocked, until).await {
                         return Ok(waiting);
                     }
                 }
@@ -243,7 +244,7 @@ impl SliceRequest<'_> {
                 Blocked::by(&mut state, inside)
             };
             if let Some(blocked) = blocked
-                && let Some(waiting) = blocked.wait(until).await
+                && let Some(waiting) = self.wait(blocked, until).await
             {
                 return Ok(waiting);
             }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use understudy_fallback::{DiskFull, Locked, NotPrimary, Primary, SliceCopy, Ticket};
-use understudy_host::{HUNG_AFTER, Host};
+use understudy_host::{HUNG_AFTER, Host, Service};
 use understudy_placement::{Epoch, SliceId, TransactionId};
 use understudy_storage::StorageError;
 
 use super::{Participant, SliceState};
-use crate::protocol::{Answer, Blocker};
+use crate::protocol::{Answer, Blocker, GatewayRequest};
 use crate::{Result, TransactionError};
 
 /// How long a request waits for the other copy before telling its caller to ask again.
@@ -42,6 +42,8 @@ pub enum StepResult<T> {
 pub struct Blocked {
     blockers: Vec<Blocker>,
     change: watch::Receiver<()>,
+    /// The blockers that would be settled only with a batch, and that nobody has waited for yet.
+    to_hurry: Vec<TransactionId>,
 }
 
 impl Blocked {
@@ -59,19 +61,10 @@ impl Blocked {
     ) -> Blocked {
         blockers.sort();
         blockers.dedup();
-        Blocked { blockers, change: state.watch(next) }
-    }
-
-    /// Waits until the step is worth trying again. Once `until` has passed, it gives the answer
-    /// that names the blockers.
-    pub async fn wait(mut self, until: Instant) -> Option<Answer> {
-        if Instant::now() >= until {
-            return Some(Answer::Waiting(self.blockers));
-        }
-        // Running out of time here leads to one more try, so the blockers that are reported are
-        // fresh.
-        _ = timeout_at(until, self.change.changed()).await;
-        None
+        let mut to_hurry = Vec::from_iter(blockers.iter().map(|blocker| blocker.transaction));
+        to_hurry.retain(|&it| state.transactions.has_operated(it) && !state.is_awaited(it));
+        to_hurry.iter().for_each(|&it| drop(state.watch(it)));
+        Blocked { blockers, change: state.watch(next), to_hurry }
     }
 }
 
@@ -84,6 +77,25 @@ impl Blocker {
 impl<'p> SliceRequest<'p> {
     pub fn host(&self) -> &Host {
         self.participant.host()
+    }
+
+    /// Waits until the step is worth trying again. Once `until` has passed, it gives the answer
+    /// that names the blockers.
+    pub async fn wait(&self, mut blocked: Blocked, until: Instant) -> Option<Answer> {
+        for of_gateway in blocked.to_hurry.chunk_by(|one, next| one.gateway == next.gateway) {
+            let (gateway, hurry) =
+                (of_gateway[0].gateway, GatewayRequest::Hurry(of_gateway.into()));
+            let reply = self.host().call::<_, ()>(gateway.into(), Service::Coordinator, &hurry);
+            // If it is lost, they are settled with their batch.
+            self.host().spawn(async move { drop(timeout(REPLICATION_TIMEOUT, reply).await) });
+        }
+        if Instant::now() >= until {
+            return Some(Answer::Waiting(blocked.blockers));
+        }
+        // Running out of time here leads to one more try, so the blockers that are reported are
+        // fresh.
+        _ = timeout_at(until, blocked.change.changed()).await;
+        None
     }
 
     pub fn try_other_copy(&self) -> TransactionError {

@@ -113,6 +113,11 @@ impl TransactionTable {
         self.open.get(&transaction)?.prepared
     }
 
+    /// Whether it has sent operations here, and so may have rows without key locks.
+    pub fn has_operated(&self, transaction: TransactionId) -> bool {
+        self.open.get(&transaction).is_some_and(|record| record.applied.is_some())
+    }
+
     pub fn has_bulk_rows_of_others(&self, table: TableId, transaction: TransactionId) -> bool {
         self.bulk_writers.iter().any(|&(written, writer)| written == table && writer != transaction)
     }

@@ -63,7 +63,7 @@ impl<'p> SliceRequest<'p> {
                 Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect())
             };
             if let Some(blocked) = blocked
-                && let Some(waiting) = blocked.wait(until).await
+                && let Some(waiting) = self.wait(blocked, until).await
             {
                 return Ok(Some(waiting));
             }

@@ -51,7 +51,7 @@ impl SliceRequest<'_> {
                     writes = self.read(edit_count <= FEW_KEYS, fetch).await?;
                 }
                 StepResult::Blocked(blocked) => {
-                    if let Some(waiting) = blocked.wait(until).await {
+                    if let Some(waiting) = self.wait(blocked, until).await {
                         return Ok(waiting);
                     }
                 }
