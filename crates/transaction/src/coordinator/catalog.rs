@@ -141,10 +141,6 @@ impl Catalog {
         self.reads.lock().used.check(council, upto)
     }
 
-    pub(super) fn has_been_listed(&self) -> bool {
-        !self.reads.lock().listed.0.is_empty()
-    }
-
     /// Fails if a part of the catalog that the client was shown has changed by `upto`.
     pub(super) fn check_listed(
         &self,

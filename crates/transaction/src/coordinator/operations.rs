@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use understudy_host::{Bug, probe};
-use understudy_placement::{SliceId, Timestamp};
+use understudy_placement::SliceId;
 use understudy_rows::{Key, TableId, TableShape};
 use understudy_storage::{Applied, Operation, Operations};
 
@@ -67,8 +67,6 @@ impl ReadBack {
 pub(super) struct Sent {
     statements: usize,
     rows: usize,
-    /// No row that they found is newer than this, or than the snapshot.
-    changed_by: Option<Timestamp>,
     /// Few transactions come back to these rows, so they are indexed only when one may.
     unindexed: Vec<(Arc<Operations>, ReadBack)>,
     by_key: BTreeMap<TableId, BTreeMap<Key, ReadBack>>,
@@ -119,22 +117,12 @@ impl Transaction {
         self.sent.statements += 1;
         self.sent.rows += operations.rows.len();
         self.sent.unindexed.push((operations.clone(), read_back.clone()));
-        if !self.coordinator.host().planted(Bug::KeepSnapshotOnAdding) {
-            self.sent.changed_by = self.sent.changed_by.max(applied.changed_by);
-        }
-        // If the client has seen nothing else, this can wait for a statement that may never come.
-        if !self.reads.is_empty() || self.catalog.has_been_listed() {
-            self.catch_up_with_operations().await?;
-        }
-        Ok(Some(applied))
-    }
-
-    /// Moves the snapshot past the rows that operations have found.
-    pub(super) async fn catch_up_with_operations(&mut self) -> Result<()> {
-        if let Some(newest) = self.sent.changed_by.filter(|newest| *newest > self.snapshot) {
+        if let Some(newest) = applied.changed_by
+            && !self.coordinator.host().planted(Bug::KeepSnapshotOnAdding)
+        {
             Box::pin(self.move_snapshot_past(newest)).await?;
         }
-        Ok(())
+        Ok(Some(applied))
     }
 
     /// A prepare that will do for the commit, unless that has reads to validate.
@@ -144,16 +132,17 @@ impl Transaction {
 
     fn may_send(&self, Operations { table, columns, rows }: &Operations) -> bool {
         let is_worthwhile = if columns.is_empty() {
-            // An insert loses nothing by joining a prepare that is needed anyway. And if it were
-            // rolled back to a savepoint, only a lock would keep its key as the client found it.
+            // An insert loses nothing by joining a prepare that is needed anyway.
             self.sent.statements < MAX_STATEMENTS_BEFORE_INSERT
                 && self.slices.values().all(|progress| progress.is_prepared)
                 && self.buffer.first_statement().is_none()
-                && !self.has_savepoint
         } else {
             self.sent.statements < MAX_STATEMENTS_BEFORE_ADDITION
         };
+        // Once a new row is rolled back to a savepoint, only a lock keeps its key vacant.
+        let needs_locks = self.has_savepoint && rows.iter().any(|row| row.new_row().is_some());
         is_worthwhile
+            && !needs_locks
             && (1..=MAX_ROWS - self.sent.rows).contains(&rows.len())
             && self.catalog.own.is_empty()
             && !self.private.contains(&table.id)

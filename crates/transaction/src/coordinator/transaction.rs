@@ -159,7 +159,6 @@ impl Transaction {
             self.flush().await?;
             self.catalog_changed = false;
         }
-        self.catch_up_with_operations().await?;
         // A statement that follows `LOCK TABLE` is best planned under the catalog that it will run
         // in.
         if self.snapshot_is_behind && self.reads.is_empty() {
