@@ -10,9 +10,9 @@
 //!
 //! The serial order is the order of commit timestamps. Three invariants keep it so:
 //!
-//! 1. A transaction gets its timestamp only after its writes are prepared on every current copy. The
-//!    council lists it from then until every slice has logged its outcome, and a read carries that
-//!    list. A reader may therefore skip every uncommitted row whose writer is not listed.
+//! 1. A transaction gets its timestamp only after its writes are prepared on every current copy.
+//!    The council lists it from then until every slice has logged its outcome, and a read carries
+//!    that list. A reader may therefore skip every uncommitted row whose writer is not listed.
 //! 2. What a transaction read is unchanged at that timestamp. Either it held a lock, which it
 //!    proves that it still has when it prepares, or it validated the read against the undo journal.
 //! 3. The outcome is decided in one place, the council, and the first decision stands. Anybody may

@@ -46,6 +46,7 @@ struct Device {
     names: BTreeMap<String, Inode>,
     durable_names: BTreeMap<String, Inode>,
     faults: DiskFaults,
+    syncs: u64,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -133,6 +134,11 @@ impl SimulatedDisk {
         self.device.lock().faults = faults;
     }
 
+    /// How many syncs have been asked of it.
+    pub fn syncs(&self) -> u64 {
+        self.device.lock().syncs
+    }
+
     pub fn image(&self) -> DiskImage {
         let device = self.device.lock();
         DiskImage(
@@ -188,6 +194,7 @@ impl Mount {
     }
 
     async fn wait_for_device(&self) -> io::Result<()> {
+        self.device()?.syncs += 1;
         let sync_ms = self.disk.device.lock().faults.sync_ms.clone();
         tokio::time::sleep(self.disk.dice.delay(sync_ms)).await;
         if !self.process.is_alive() {

@@ -1,7 +1,7 @@
 //! `INSERT .. VALUES`, with or without `ON CONFLICT`.
 //!
-//! The rows are first sent to their slices as they are. If that does not settle the statement, their
-//! keys are locked, which also tells whether they are taken.
+//! The rows are first sent to their slices as they are. If that does not settle the statement,
+//! their keys are locked, which also tells whether they are taken.
 
 use std::sync::Arc;
 

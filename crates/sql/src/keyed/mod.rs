@@ -3,8 +3,8 @@
 //! It takes `INSERT .. VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose condition
 //! fixes the primary key or the distribution columns. The statement's expressions are compiled
 //! once. Running it reads or locks the rows, evaluates the expressions at the gateway, and buffers
-//! the changes in the transaction. Nothing is optimized, and no plan is sent to a worker. An insert,
-//! or an update that only adds, first tries to do without the rows: see `additions`.
+//! the changes in the transaction. Nothing is optimized, and no plan is sent to a worker. An
+//! insert, or an update that only adds, first tries to do without the rows: see `additions`.
 //!
 //! Two rules keep its answers the same as those of the general planner:
 //!

@@ -21,7 +21,8 @@
 //! 3. A transaction that has lost a lock, for example with both copies of a slice, cannot prepare.
 //!
 //! This prevents deadlock only between single calls. Transactions that make several calls can still
-//! deadlock, which `deadlock` detects. There is no lock escalation, and the only shared key locks are those with which `operations` wait for their turn.
+//! deadlock, which `deadlock` detects. There is no lock escalation, and the only shared key locks
+//! are those with which `operations` wait for their turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -97,7 +98,8 @@ impl Transaction {
         Ok(locked)
     }
 
-    /// Rows that were committed at `newest` must not be seen beside older rows, or an older catalog.
+    /// Rows that were committed at `newest` must not be seen beside older rows, or an older
+    /// catalog.
     pub(super) async fn move_snapshot_past(&mut self, newest: Timestamp) -> Result<()> {
         if !self.reads.is_empty() {
             return self.move_snapshot(self.coordinator.timestamp().await?).await;

@@ -44,7 +44,8 @@ use crate::{Result, TransactionError};
 const MAX_STATEMENTS_BEFORE_INSERT: usize = 8;
 const MAX_STATEMENTS_BEFORE_ADDITION: usize = 64;
 
-/// A prepared transaction cannot be aborted by a slice to free its undo budget, so it is kept small.
+/// A prepared transaction cannot be aborted by a slice to free its undo budget, so it is kept
+/// small.
 const MAX_ROWS: usize = 20_000;
 
 /// How many runs of a statement take locks from the start, after one whose rows were read back.

@@ -221,8 +221,8 @@ impl Transaction {
         self.declare_reads(tables).await
     }
 
-    /// A view of one slice, or of all. It must be taken after the reads are declared, which may bring
-    /// news of a backdated commit.
+    /// A view of one slice, or of all. It must be taken after the reads are declared, which may
+    /// bring news of a backdated commit.
     fn view_before(&self, statement: Statement, slice: Option<SliceId>) -> ReadView {
         let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
         let outcomes = self.coordinator.council().outcomes(slice, self.snapshot);

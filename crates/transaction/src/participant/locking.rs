@@ -90,7 +90,8 @@ impl SliceRequest<'_> {
         }))
     }
 
-    /// The transactions whose ranges or unlocked rows cover the keys that the caller does not hold yet.
+    /// The transactions whose ranges or unlocked rows cover the keys that the caller does not hold
+    /// yet.
     fn obstructions(
         &self,
         state: &SliceState,

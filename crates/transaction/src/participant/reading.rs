@@ -146,8 +146,8 @@ impl SliceRequest<'_> {
         Ok(self.view_with_listed(reader, table)?.0)
     }
 
-    /// The table as it is now, with the commits that the reader has listed. It watches the undecided
-    /// transactions that may commit by the snapshot, and says whether there are any.
+    /// The table as it is now, with the commits that the reader has listed. It watches the
+    /// undecided transactions that may commit by the snapshot, and says whether there are any.
     fn view_with_listed(
         &self,
         reader: Reader<'_>,

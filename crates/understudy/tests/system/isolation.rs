@@ -237,10 +237,11 @@ async fn no_answer_depends_on_a_value_that_is_then_aborted() {
         assert_eq!(behind_writers(&system, &[writer], 0, statement).await, expected, "{statement}");
     }
 
-    // The committed value and the newest would both allow it, but the one between them does not.
-    let writers = ["UPDATE t SET balance = 5 WHERE k = 1", "UPDATE t SET balance = 0 WHERE k = 1"];
+    // Either deposit, or both, may commit. Here the one that would allow it does not.
+    let deposits = [5, 7].map(|it| format!("UPDATE t SET balance = balance + {it} WHERE k = 1"));
+    let withdrawal = "UPDATE t SET balance = balance - 6 WHERE k = 1";
     assert_eq!(
-        behind_writers(&system, &writers, 1, "UPDATE t SET balance = -balance WHERE k = 1").await,
+        behind_writers(&system, &[&deposits[0], &deposits[1]], 1, withdrawal).await,
         "23514"
     );
 }

@@ -1,0 +1,274 @@
+//! Times commits in the simulated host, where processors are free, so that what is left is the
+//! protocol's own: its round trips, its syncs and its queues.
+//!
+//! `cargo run --release -p understudy-sim --example commits -- --help`
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use clap::Parser;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until};
+use understudy_council::{Client, Config};
+use understudy_host::simulated::{self, DiskFaults, World};
+use understudy_placement::{CouncilId, GatewayId, Layout, WorkerId};
+use understudy_rows::{Column, ColumnId, ColumnType, Filter, Key, TableId, TableShape, Value};
+use understudy_transaction::{AddedColumn, Operation, Operations, ReadBack};
+use understudy_transaction::{Coordinator, Result, Transaction};
+use understudy_worker::{Settings, Worker};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const PRODUCTS: usize = 20_000;
+const LINES: i64 = 10;
+const TILLS: u64 = 4;
+
+/// Sells baskets, each of which inserts ten lines and takes ten products from stock. A store sends
+/// them through four tills, one at a time on each, and they are timed from when they were due.
+#[derive(Clone, Copy, Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 16)]
+    workers: u32,
+    #[arg(long, default_value_t = 1)]
+    gateways: u32,
+    /// Their sizes follow Zipf's law, as those of the products do
+    #[arg(long, default_value_t = 20_000)]
+    stores: usize,
+    /// Baskets a second
+    #[arg(long, default_value_t = 2_500)]
+    rate: u64,
+    #[arg(long, default_value_t = 3)]
+    seconds: u64,
+    /// Between any two nodes, and between a client and its gateway. A sync takes 1 ms
+    #[arg(long, default_value_t = 1)]
+    round_trip_ms: u64,
+    /// In place of baskets, this many clients add to one row as fast as they can
+    #[arg(long)]
+    hot_row: Option<usize>,
+    /// Lock the rows and write them, as a statement that does more than insert or add must
+    #[arg(long)]
+    locks: bool,
+}
+
+struct Basket {
+    due: Duration,
+    receipt: i64,
+    stock: Vec<Key>,
+}
+
+/// Two key columns and a number, distributed by as many of the key columns as given.
+fn table(id: u64, distributed_by: usize) -> Arc<TableShape> {
+    let column =
+        |id| Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Null };
+    Arc::new(TableShape {
+        id: TableId(id),
+        columns: (0..3).map(column).collect(),
+        key: vec![0, 1],
+        distribution: (0..distributed_by).collect(),
+        order: vec![0, 1],
+        spread: None,
+    })
+}
+
+fn stock() -> Arc<TableShape> {
+    table(2, 2)
+}
+
+fn key(first: i64, second: i64) -> Key {
+    vec![Value::Integer(first), Value::Integer(second)]
+}
+
+fn zipf(world: &World, count: usize) -> impl Fn() -> i64 {
+    let weights = (1..=count as u64).map(|rank| (1 << 40) / rank);
+    let sums =
+        Vec::from_iter(weights.scan(0, |sum, weight| Some(*sum + weight).inspect(|it| *sum = *it)));
+    move || {
+        let drawn = world.roll(1..=sums[count - 1]);
+        sums.partition_point(|&sum| sum < drawn) as i64
+    }
+}
+
+/// Adds 1 to the row of each key, which starts at 0 if it has none.
+async fn count(
+    transaction: &mut Transaction,
+    table: Arc<TableShape>,
+    keys: &[Key],
+    (are_new, locks): (bool, bool),
+) -> Result<()> {
+    let row = |key: &Key, count| [&key[..], &[Value::Integer(count)]].concat();
+    transaction.next_statement().await?;
+    let operation = |key: &Key| match are_new {
+        true => Operation::Insert(row(key, 1)),
+        false => Operation::Add(key.clone(), vec![1]),
+    };
+    let columns = (!are_new).then_some(AddedColumn { position: 2, bounds: 0..=i128::MAX });
+    let (columns, rows) = (columns.into_iter().collect(), keys.iter().map(operation).collect());
+    let operations = Arc::new(Operations { table: table.clone(), columns, rows });
+    if !locks && transaction.try_operations(&operations, &ReadBack::default()).await?.is_some() {
+        return Ok(());
+    }
+    for (key, found) in keys.iter().zip(transaction.lock(&table, keys).await?) {
+        transaction.put(&table, row(key, found.map_or(0, |row| number(&row[2])) + 1));
+    }
+    Ok(())
+}
+
+fn number(value: &Value) -> i64 {
+    let Value::Integer(number) = value else { panic!("{value:?} is not a count") };
+    *number
+}
+
+struct System {
+    arguments: Arguments,
+    world: World,
+    gateways: Vec<Coordinator>,
+    messages: Arc<AtomicU64>,
+}
+
+impl System {
+    async fn start(world: World, arguments: Arguments) -> System {
+        let layout = Layout::even(arguments.workers as usize, 4).expect("a layout");
+        let config = Config { members: 3, layout: Arc::new(layout) };
+        for member in 0..config.members {
+            understudy_council::serve(&world.boot(CouncilId(member)), config.clone());
+        }
+        let start_worker =
+            |id| Worker::start(world.boot(WorkerId(id)), Settings::new(config.clone()));
+        let workers = join_all((0..arguments.workers).map(start_worker)).await;
+        let start_gateway = async |id| {
+            let host = world.boot(GatewayId(id));
+            let council = Client::new(&host, config.clone());
+            let incarnation = council.register().await.expect("a council");
+            Coordinator::start(host, council, incarnation)
+        };
+        let gateways = join_all((0..arguments.gateways).map(start_gateway)).await;
+        while !workers.iter().flatten().all(|worker| worker.status().fallback.serving) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        world.set_latency_ms(arguments.round_trip_ms / 2..=arguments.round_trip_ms.div_ceil(2));
+        for node in world.running() {
+            world.disk(node).set_faults(DiskFaults { sync_ms: 1..=1, ..DiskFaults::default() });
+        }
+        let messages = Arc::<AtomicU64>::default();
+        let counter = messages.clone();
+        world.eavesdrop(move |_, _| _ = counter.fetch_add(1, Ordering::Relaxed));
+        System { arguments, world, gateways, messages }
+    }
+
+    /// The messages and the syncs so far.
+    fn work(&self) -> [f64; 2] {
+        let syncs = self.world.running().into_iter().map(|node| self.world.disk(node).syncs());
+        [self.messages.load(Ordering::Relaxed), syncs.sum()].map(|count| count as f64)
+    }
+
+    /// With a receipt, it is `BEGIN`, `INSERT`, `UPDATE` and `COMMIT`. Otherwise it is the
+    /// `UPDATE`.
+    async fn sell(&self, client: usize, receipt: Option<i64>, keys: &[Key]) -> Result<()> {
+        let Arguments { round_trip_ms, locks, .. } = self.arguments;
+        let round_trip = || sleep(Duration::from_millis(round_trip_ms));
+        let mut transaction = self.gateways[client % self.gateways.len()].begin();
+        if let Some(receipt) = receipt {
+            sleep(Duration::from_millis(2 * round_trip_ms)).await;
+            let lines = Vec::from_iter((0..LINES).map(|line| key(receipt, line)));
+            count(&mut transaction, table(1, 1), &lines, (true, locks)).await?;
+            round_trip().await;
+        }
+        count(&mut transaction, stock(), keys, (false, locks)).await?;
+        round_trip().await;
+        transaction.commit().await.map(drop)
+    }
+
+    /// Loads the stock, runs the clients, and reports on the waits that they give.
+    async fn measure(
+        &self,
+        keys: BTreeSet<&Key>,
+        clients: impl AsyncFn(Instant) -> Vec<(Duration, usize)>,
+    ) {
+        let mut loading = self.gateways[0].begin();
+        let keys = Vec::from_iter(keys.into_iter().cloned());
+        count(&mut loading, stock(), &keys, (true, true)).await.expect("no error");
+        loading.commit().await.expect("no error");
+        sleep(Duration::from_secs(2)).await;
+
+        let before_idling = self.work();
+        sleep(Duration::from_secs(1)).await;
+        let (before, began) = (self.work(), Instant::now());
+        let mut sales = clients(began).await;
+        let (after, seconds) = (self.work(), began.elapsed().as_secs_f64());
+
+        let mut audit = self.gateways[0].begin();
+        audit.next_statement().await.expect("no error");
+        let rows = audit.scan(&stock(), &Filter::default(), usize::MAX).await.expect("no error");
+        let total: i64 = rows.iter().flatten().map(|row| number(&row[2]) - 1).sum();
+        assert_eq!(total as usize, sales.iter().map(|(_, rows)| rows).sum::<usize>());
+
+        sales.sort();
+        let commits = sales.len() as f64;
+        let [p50, p99] = [50, 99].map(|percent| sales[(sales.len() - 1) * percent / 100].0);
+        let [messages, syncs] = [0, 1].map(|nth| {
+            (after[nth] - before[nth] - (before[nth] - before_idling[nth]) * seconds) / commits
+        });
+        println!(
+            "{:.0} commits a second, p50 {p50:?}, p99 {p99:?}; \
+             {messages:.1} messages and {syncs:.1} syncs each, above those of an idle system",
+            commits / seconds
+        );
+    }
+
+    async fn baskets(&self) {
+        let Arguments { stores, rate, seconds, .. } = self.arguments;
+        let (store, product) = (zipf(&self.world, stores), zipf(&self.world, PRODUCTS));
+        let mut tills = BTreeMap::<usize, Vec<Basket>>::new();
+        for receipt in 0..rate * seconds {
+            let (store, products) = (store(), BTreeSet::from_iter((0..LINES).map(|_| product())));
+            let till = store as u64 * TILLS + self.world.roll(0..=TILLS - 1);
+            tills.entry(till as usize).or_default().push(Basket {
+                due: Duration::from_millis(1_000 * receipt / rate),
+                receipt: receipt as i64,
+                stock: products.into_iter().map(|product| key(store, product)).collect(),
+            });
+        }
+        let keys = tills.values().flatten().flat_map(|basket| &basket.stock).collect();
+        let till = async |began: Instant, (&till, baskets): (&usize, &Vec<Basket>)| {
+            let mut sales = Vec::new();
+            for Basket { due, receipt, stock } in baskets {
+                sleep_until(began + *due).await;
+                self.sell(till, Some(*receipt), stock).await.expect("no error");
+                sales.push((began.elapsed() - *due, stock.len()));
+            }
+            sales
+        };
+        let clients = async |began| join_all(tills.iter().map(|it| till(began, it))).await.concat();
+        self.measure(keys, clients).await;
+    }
+
+    async fn hot_row(&self, clients: usize) {
+        let hot = [key(0, 0)];
+        let client = async |began: Instant, client| {
+            let mut sales = Vec::new();
+            while began.elapsed().as_secs() < self.arguments.seconds {
+                let sent = Instant::now();
+                self.sell(client, None, &hot).await.expect("no error");
+                sales.push((sent.elapsed(), 1));
+            }
+            sales
+        };
+        let clients =
+            async |began| join_all((0..clients).map(|it| client(began, it))).await.concat();
+        self.measure(hot.iter().collect(), clients).await;
+    }
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    simulated::run(1, async |world| {
+        let system = System::start(world, arguments).await;
+        match arguments.hot_row {
+            Some(clients) => system.hot_row(clients).await,
+            None => system.baskets().await,
+        }
+    });
+}
