@@ -7,6 +7,7 @@ use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use understudy_rows::TableId;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
@@ -35,6 +36,8 @@ pub(crate) struct Attempt {
     pub(super) caller: Caller,
     pub(super) retry_state: RetryState,
     pub(super) view: ReadView,
+    /// The tables that it may read whole from the table cache.
+    pub(super) small_tables: Vec<TableId>,
     queueing: Queueing,
     pub(super) context: PlanContext,
     progress: Mutex<Progress>,
@@ -54,6 +57,7 @@ impl Attempt {
         queueing: Queueing,
         reuse: Reuse,
         retry_state: RetryState,
+        small_tables: Vec<TableId>,
         executes: bool,
     ) -> Arc<Attempt> {
         let node = gateway.node.clone();
@@ -81,6 +85,7 @@ impl Attempt {
             caller,
             retry_state,
             view,
+            small_tables,
             queueing,
             context,
             progress: Mutex::default(),
@@ -94,7 +99,11 @@ impl Attempt {
     /// The pool that the planner's estimate of the work calls for. It is used for stages, whose
     /// tasks `datafusion-distributed` spawns, so that they cannot be metered and demoted.
     pub(super) fn expected_pool(&self) -> PriorityPool {
-        match self.context.expected_work() / self.context.layout.worker_count() as f64 {
+        self.pool_for(self.context.expected_work())
+    }
+
+    fn pool_for(&self, work: f64) -> PriorityPool {
+        match work / self.context.layout.worker_count() as f64 {
             HEAVY_WORK.. => PriorityPool::Heavy,
             STEADY_WORK.. => PriorityPool::Steady,
             _ => PriorityPool::Quick,
@@ -131,7 +140,10 @@ impl Attempt {
                 Demand::Short
             }
         };
-        match self.expected_pool() {
+        let fragments = nodes_of(plan).filter_map(Gather::of).map(|gather| &gather.fragment);
+        match self.pool_for(
+            self.context.expected_work() * self.gateway.feedback.uncached_share(fragments),
+        ) {
             PriorityPool::Quick if self.gateway.admission.limits(Demand::Short) => nodes_of(plan)
                 .filter_map(Gather::of)
                 .map(of_reading)

@@ -20,7 +20,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use super::pushback::Pushback;
-use super::{Attempt, redo};
+use super::{Attempt, redo, small_tables};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
@@ -42,8 +42,30 @@ pub(super) fn gather(
     gather: &Gather,
     context: &Arc<TaskContext>,
 ) -> Result<Batches> {
-    let fragment = &attempt.as_expected(&gather.fragment);
-    let assignments = attempt.route(fragment, false);
+    let gather =
+        Gather { fragment: attempt.as_expected(&gather.fragment), order: gather.order.clone() };
+    let assignments = attempt.route(&gather.fragment, false);
+    if !small_tables::suit(attempt, &gather.fragment, assignments.len()) {
+        return from_workers(attempt, &gather, assignments, context);
+    }
+    let (attempt, context) = (attempt.clone(), context.clone());
+    let starting = async move {
+        match small_tables::run(&attempt, &gather.fragment, assignments.len(), &context).await? {
+            Some(batches) => Ok(batches),
+            None => from_workers(&attempt, &gather, assignments, &context),
+        }
+    };
+    Ok(starting.try_flatten_stream().boxed())
+}
+
+/// Gets the fragment's rows from these workers, by pushback or by sending them its plan.
+pub(super) fn from_workers(
+    attempt: &Arc<Attempt>,
+    gather: &Gather,
+    assignments: Vec<Assignment>,
+    context: &Arc<TaskContext>,
+) -> Result<Batches> {
+    let fragment = &gather.fragment;
     let is_ordered = gather.order.is_some();
     let Some(pushback) = Pushback::of(attempt, fragment, assignments.len()) else {
         let streams = start_tasks(attempt, fragment, is_ordered, assignments)?;

@@ -7,15 +7,18 @@
 //! An estimate can also be too low, as for a popular value. Scans that have proved too large for
 //! pushback are remembered, so that the round trip is wasted only once.
 
-use quick_cache::sync::Cache;
+use std::hash::{Hash, Hasher};
 
-use crate::operators::{Fragment, Operation, PerPart, nodes_of};
+use quick_cache::sync::Cache;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::operators::{Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, nodes_of};
 use crate::transport::Counts;
 
 const PLANS_REMEMBERED: usize = 4096;
 
 pub(crate) struct CardinalityFeedback {
-    rows_read: Cache<u128, u64>,
+    rows_read: Cache<u64, u64>,
     too_many: Cache<u64, ()>,
 }
 
@@ -36,6 +39,15 @@ impl CardinalityFeedback {
         last_time.map_or(fragment.rows, |rows| fragment.rows.min(rows as f64))
     }
 
+    /// About what share of a plan's work is left once cached results are used, if these are all of
+    /// its fragments. Other work may need much memory, so it is never judged by an earlier run.
+    pub fn uncached_share<'f>(&self, mut fragments: impl Iterator<Item = &'f Fragment>) -> f64 {
+        match (fragments.next().filter(|fragment| is_cached(fragment)), fragments.next()) {
+            (Some(only), None) => self.rows_of(only) / only.rows.max(1.0),
+            _ => 1.0,
+        }
+    }
+
     /// Whether some worker has declined to send the rows of the scans with this fingerprint.
     pub fn were_too_many(&self, fingerprint: u64) -> bool {
         self.too_many.get(&fingerprint).is_some()
@@ -52,6 +64,22 @@ impl CardinalityFeedback {
     }
 }
 
-fn fingerprint_of(fragment: &Fragment) -> Option<u128> {
-    nodes_of(&fragment.plan).find_map(PerPart::of).map(|per_part| per_part.fingerprint)
+/// Whether all of the fragment's rows pass through a cached aggregate.
+fn is_cached(fragment: &Fragment) -> bool {
+    let is_leaf = |node: &&Plan| node.children().is_empty() && GatewayBroadcast::of(node).is_none();
+    nodes_of(&fragment.plan).any(|node| PerPart::of(node).is_some())
+        && nodes_of(&fragment.plan).filter(is_leaf).count() == 1
+}
+
+/// Stands for a cached aggregate's scans and the outline of its plan. Two plans may share one,
+/// which affects only how they are scheduled.
+fn fingerprint_of(fragment: &Fragment) -> Option<u64> {
+    nodes_of(&fragment.plan).find_map(PerPart::of)?;
+    let mut hasher = Xxh3::new();
+    for node in nodes_of(&fragment.plan) {
+        node.name().hash(&mut hasher);
+        node.schema().fields().iter().for_each(|field| field.name().hash(&mut hasher));
+        Scan::of(node).map(|scan| (scan.table.id, &scan.filter)).hash(&mut hasher);
+    }
+    Some(hasher.finish())
 }

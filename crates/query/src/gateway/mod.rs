@@ -34,6 +34,7 @@ mod pushback;
 mod query;
 mod redo;
 mod sizes;
+mod small_tables;
 mod stages;
 
 use admission::Admission;

@@ -21,10 +21,11 @@ use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::{StreamExt, TryStreamExt};
 use understudy_dialect::LIKE_FUNCTIONS;
@@ -65,11 +66,14 @@ impl Pushback {
     pub fn of(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> Option<Pushback> {
         let tuning = &attempt.context.tuning;
         let max_rows = tuning.pushback_rows * FULL_SHARES / tasks.max(FULL_SHARES);
+        // The gateway cannot know in advance whether it will stand for the task that leads.
+        let has_one_producer = |node| GatewayBroadcast::of(node).is_some_and(|it| it.once);
         let is_promising = max_rows > 0
             && tasks <= tuning.max_direct_tasks
             && fragment.rows <= (tasks * max_rows) as f64 * OVERESTIMATE
             && attempt.expected_pool() <= PriorityPool::Steady
-            && nodes_of(&fragment.plan).all(|node| suits_gateway(node) && is_light(node));
+            && nodes_of(&fragment.plan)
+                .all(|node| suits_gateway(node) && is_light(node) && !has_one_producer(node));
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter_map(Scan::of));
         if !is_promising || scans.is_empty() {
             return None;
@@ -124,9 +128,15 @@ impl Pushback {
     }
 }
 
-/// Whether a few rows surely make little work for the node's expressions. A function of texts or
-/// arrays can take any time over one row, so it stays on the workers, which share the rows.
-fn is_light(node: &Plan) -> bool {
+/// Whether a few rows surely make little work for the node. Some joins test every pair of
+/// them, and a function of texts or arrays can take any time over one. Such work is left to the
+/// workers, which share it.
+pub(super) fn is_light(node: &Plan) -> bool {
+    let tests_pairs = node.is::<NestedLoopJoinExec>()
+        || node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_some());
+    if tests_pairs || node.is::<CrossJoinExec>() || node.is::<UnnestExec>() {
+        return false;
+    }
     let input = node.children().first().map(|input| input.schema());
     let is_fixed =
         |data_type: &DataType| data_type.is_primitive() || *data_type == DataType::Boolean;
@@ -153,20 +163,22 @@ fn is_light(node: &Plan) -> bool {
     matches!(node.apply_expressions(stop_at_heavy), Ok(TreeNodeRecursion::Continue))
 }
 
-/// Whether the gateway can run the node in a task's place. Joins that test pairs of rows are left
-/// out, because even a few rows can make much work for them, which is better shared.
-fn suits_gateway(node: &Plan) -> bool {
+/// Whether the gateway can run the node in a task's place.
+pub(super) fn suits_gateway(node: &Plan) -> bool {
     Scan::of(node).is_some()
         || node.is::<AggregateExec>()
         || node.is::<ProjectionExec>()
         || node.is::<FilterExec>()
         || node.is::<CooperativeExec>()
-        || node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_none())
+        || node.is::<HashJoinExec>()
+        || node.is::<NestedLoopJoinExec>()
+        || node.is::<CrossJoinExec>()
+        || node.is::<UnnestExec>()
         || node.is::<SortExec>()
         || node.is::<LocalLimitExec>()
         || node.is::<WindowAggExec>()
         || node.is::<BoundedWindowAggExec>()
         || PerPart::of(node).is_some()
         || Concat::of(node).is_some()
-        || GatewayBroadcast::of(node).is_some_and(|broadcast| !broadcast.once)
+        || GatewayBroadcast::of(node).is_some()
 }

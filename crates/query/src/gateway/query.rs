@@ -16,7 +16,7 @@ use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
 
 use super::delivery::{Delivery, Progress};
-use super::{Attempt, Gateway, Queueing, Reuse, explain};
+use super::{Attempt, Gateway, Queueing, Reuse, explain, small_tables};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
 use crate::memory::{MemoryMode, was_crowded_out};
@@ -183,12 +183,14 @@ impl Query {
         retry_state.spools_exchanges = (retry_state.holds_rows()
             || self.gateway.tuning.always_spools)
             && exchanges_repeat(self.plan.outline(), sink.as_ref())?;
+        let workers = node.council.map().layout.worker_count();
         let attempt = Attempt::new(
             self.gateway.clone(),
             self.view.clone(),
             self.queueing.clone(),
             self.reuse,
             retry_state,
+            small_tables::among(&tables, workers, &self.gateway.tuning),
             executes,
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());

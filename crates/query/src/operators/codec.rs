@@ -74,6 +74,13 @@ impl Shipped {
             .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
     }
 
+    /// The operation of `node` with what is worked out only as it is sent.
+    pub fn finished(self, node: &Plan) -> Result<Shipped> {
+        let Shipped::PerPart(_) = self else { return Ok(self) };
+        let fingerprint = Some(Codec::fingerprint(PerPart::partial_beneath(node))?);
+        Ok(Shipped::PerPart(PerPart { fingerprint }))
+    }
+
     pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {
         match self {
             Shipped::Concat => Concat.in_place_of(placeholder, inputs),
@@ -139,7 +146,7 @@ impl PhysicalExtensionCodec for Codec {
         let Some(shipped) = Shipped::of(&plan) else {
             return not_impl_err!("sending {} to a worker", plan.name());
         };
-        let shipped = (*self == Codec::Whole).then_some(shipped);
+        let shipped = (*self == Codec::Whole).then(|| shipped.finished(&plan)).transpose()?;
         let schema = Bytes::from(protobuf::Schema::try_from(plan.schema())?.encode_to_vec());
         out.extend_from_slice(&codec::encode(&(shipped, schema)));
         Ok(())

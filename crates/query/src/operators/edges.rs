@@ -164,7 +164,8 @@ impl Operation for GatewayBroadcast {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        if self.once && !provided::<RunningTask>(&context)?.task.leads {
+        // A gateway runs these rows only when it stands for all of a fragment's tasks.
+        if self.once && provided::<RunningTask>(&context).is_ok_and(|it| !it.task.leads) {
             return Ok(futures::stream::empty().boxed());
         }
         let batches = match &self.payload {

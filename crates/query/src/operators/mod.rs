@@ -6,7 +6,6 @@
 
 mod bad_row;
 mod barrier;
-mod cached_scan;
 mod checked;
 mod codec;
 mod concat;
@@ -57,7 +56,6 @@ pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
 pub(crate) use intermediate::IntermediateGather;
 pub(crate) use restarts::Restarts;
 
-pub(crate) use cached_scan::CachedScan;
 pub(crate) use edges::{Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning};
 pub(crate) use export::ToFiles;
 pub use export::{exported_files, exporting};
@@ -65,6 +63,7 @@ pub(crate) use from_relay::FromRelay;
 use given::Given;
 pub(crate) use key_set::KeySet;
 pub(crate) use materialize::{Location, Materialize, MaterializedScan, Partition};
+pub(crate) use parallel::probes;
 pub(crate) use per_part::{PartCache, PerPart};
 pub(crate) use runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
 pub(crate) use scan::Scan;
@@ -177,8 +176,8 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 }
 
 /// The rewrites that a worker makes to its own copy of a plan, just before running it.
-fn for_this_worker(plan: Plan) -> Result<Plan> {
-    for_running(&parallel::with_threads(plan)?)
+pub(crate) fn for_this_worker(plan: &Plan, running: &RunningTask) -> Result<Plan> {
+    for_running(&parallel::with_threads(per_part::only_if_repeated(plan, running)?)?)
 }
 
 /// The rewrites that both gateways and workers make to a plan just before running it.

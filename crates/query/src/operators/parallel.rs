@@ -61,12 +61,14 @@ fn arrange(plan: &Plan) -> Result<Plan> {
     with_like_inputs(plan, plan.children().into_iter().map(arrange).collect::<Result<_>>()?)
 }
 
-fn scan_beneath(plan: &Plan) -> Option<&Scan> {
+/// Whether the join's rows for each row of its right side depend on no other such row.
+pub(crate) fn probes(join: &HashJoinExec) -> bool {
     use datafusion::common::JoinType::*;
-    let probes = |join: &HashJoinExec| {
-        !join.null_aware
-            && matches!(join.join_type(), Inner | Right | RightSemi | RightAnti | RightMark)
-    };
+    !join.null_aware
+        && matches!(join.join_type(), Inner | Right | RightSemi | RightAnti | RightMark)
+}
+
+fn scan_beneath(plan: &Plan) -> Option<&Scan> {
     let streams = plan.is::<ProjectionExec>()
         || plan.is::<FilterExec>()
         || plan.is::<CooperativeExec>()
@@ -141,7 +143,7 @@ impl Operation for Parallel {
 }
 
 /// The task's share of the worker's cores, of which a priority pool has two threads for each.
-fn threads_for(running: &RunningTask) -> usize {
+pub(super) fn threads_for(running: &RunningTask) -> usize {
     let node = &running.caller.node;
     let layout = &node.council.map().layout;
     (node.settings.threads * running.task.slices.len() * layout.worker_count())

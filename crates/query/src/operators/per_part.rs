@@ -4,7 +4,11 @@
 //! table is segments that do not change, and storage gives each an identity that stands for as long
 //! as its visible rows do. So an entry is named by that identity and by the plan, and is never
 //! invalidated: it just stops being asked for.
+//!
+//! The plan may join the segment's rows to small tables that the gateway has broadcast. Their rows,
+//! or a hash of them, are part of the encoded plan, so the entry's name stands for those too.
 
+use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
 
@@ -12,7 +16,6 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::execution_plan::reset_plan_states;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -20,10 +23,13 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
 use understudy_storage::PartIdentity;
 
+use super::parallel::threads_for;
 use super::scan::{ChosenParts, Parts};
 use super::{Given, Operation, Plan, RunningTask, Scan, nodes_of, relabel, with_like_inputs};
 use crate::batches::{Batches, compact};
 use crate::node::provided;
+use crate::pools::PriorityPool;
+use crate::transport::QueryId;
 
 /// A segment with fewer rows to examine is not cached, because scanning them costs less than
 /// starting a plan for that segment.
@@ -31,14 +37,18 @@ const MIN_ROWS: usize = 2048;
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
+/// With more segments than this to aggregate, a large scan uses several threads.
+const MAX_SERIAL_SEGMENTS: usize = 4;
+
 /// Caches a partial aggregate for each segment. Its input is an operator that merges partial
 /// states, and below that are the partial aggregate and one scan. No operator between the aggregate
-/// and the scan may be volatile, or look at more than one row. The merging operator is run only if
-/// some segment's states are cached, or are about to be.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// and the scan may be volatile, or look at more than one of the scan's rows. The merging operator
+/// is run only if some segment's states are cached, or are about to be.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PerPart {
-    /// A hash of the encoded partial aggregate.
-    pub fingerprint: u128,
+    /// A hash of the encoded partial aggregate. It is worked out only as the plan is sent, so that
+    /// nothing can change the plan afterwards.
+    pub(super) fingerprint: Option<u128>,
 }
 
 impl PerPart {
@@ -48,13 +58,31 @@ impl PerPart {
     }
 }
 
+/// `plan` with plain partial aggregates in place of those that no earlier query has run here. So
+/// queries that never repeat pay nothing, and evict nothing.
+pub(super) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Plan> {
+    if let Some(per_part) = PerPart::of(plan) {
+        let (seen, query) = (&running.cache.seen, running.caller.query);
+        let first_query = per_part.fingerprint.map(|fingerprint| {
+            let Ok(first) = seen.get_or_insert_with(&fingerprint, || Ok::<_, Infallible>(query));
+            first
+        });
+        let is_repeated = first_query.is_some_and(|first| first != query);
+        return Ok(if is_repeated { plan } else { PerPart::partial_beneath(plan) }.clone());
+    }
+    let inputs = plan.children().into_iter().map(|input| only_if_repeated(input, running));
+    let inputs = inputs.collect::<Result<Vec<_>>>()?;
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
+}
+
 type EntryKey = (u128, SliceId, PartIdentity);
 type Entry = Arc<[RecordBatch]>;
 
 pub(crate) struct PartCache {
-    /// A plan is cached from its second run, so that queries which never repeat pay nothing and
-    /// evict nothing.
-    seen: Cache<u128, ()>,
+    /// The first query to run each plan. That may have several tasks on this worker.
+    seen: Cache<u128, QueryId>,
     entries: Cache<EntryKey, Entry, ByBytes>,
 }
 
@@ -87,17 +115,10 @@ impl Operation for PerPart {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (running, merging, fingerprint) =
-            (provided::<RunningTask>(&context)?, inputs[0].clone(), self.fingerprint);
+        let (running, merging) = (provided::<RunningTask>(&context)?, inputs[0].clone());
+        let fingerprint = self.fingerprint.expect("only a repeated plan keeps this node");
         let input = merging.children()[0].clone();
         let cache = running.cache.clone();
-        if cache.seen.get(&fingerprint).is_none() {
-            cache.seen.insert(fingerprint, ());
-            return Ok(input
-                .execute(0, context)?
-                .map(move |batch| relabel(batch?, &schema))
-                .boxed());
-        }
         let batches = async move {
             let scan = nodes_of(&input)
                 .find_map(Scan::of)
@@ -119,21 +140,29 @@ impl Operation for PerPart {
                 rest.push((slice, uncached));
             }
             let (partial, merging_context) = (input.clone(), context.clone());
+            let is_long = scan.is_large && missing.len() > MAX_SERIAL_SEGMENTS;
+            let threads = if is_long { threads_for(&running).max(1) } else { 1 };
+            let (pools, pool) =
+                (running.caller.node.pools.clone(), running.task.pool.max(PriorityPool::Steady));
+            // Its state is not reset between runs, so that they share the hash tables of its joins.
             let aggregate = move |parts: Parts| -> Result<Batches> {
                 let config =
                     context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-                Ok(reset_plan_states(input.clone())?
-                    .execute(0, running.caller.node.context(config))?
-                    .boxed())
+                Ok(input.execute(0, running.caller.node.context(config))?.boxed())
             };
             let rest = aggregate(rest)?;
             if found.is_empty() && missing.is_empty() {
                 return Ok(rest);
             }
-            let computed = futures::stream::iter(missing).then(move |(key, part)| {
+            let computed = futures::stream::iter(missing).map(move |(key, part)| {
                 let (computing, cache) = (aggregate(vec![(key.1, vec![part])]), cache.clone());
+                let pools = pools.clone();
                 async move {
-                    let batches: Vec<_> = computing?.try_collect().await?;
+                    let collecting = computing?.try_collect::<Vec<_>>();
+                    let batches = match threads {
+                        1 => collecting.await?,
+                        _ => pools.run(pool, collecting.err_into()).await?,
+                    };
                     let entry = batches.iter().map(compact).collect::<Result<Entry>>()?;
                     if bytes_of(&entry) <= MAX_ENTRY_BYTES {
                         cache.entries.insert(key, entry);
@@ -141,8 +170,10 @@ impl Operation for PerPart {
                     Result::<_>::Ok(futures::stream::iter(batches).map(Ok))
                 }
             });
-            let all =
-                futures::stream::iter(found).map(Ok).chain(rest).chain(computed.try_flatten());
+            let all = futures::stream::iter(found)
+                .map(Ok)
+                .chain(rest)
+                .chain(computed.buffer_unordered(threads).try_flatten());
             let states = Given::once(all.boxed()).in_place_of(&partial, Vec::new());
             Result::<Batches>::Ok(
                 with_like_inputs(&merging, vec![states])?.execute(0, merging_context)?.boxed(),

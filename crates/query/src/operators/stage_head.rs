@@ -124,8 +124,8 @@ impl Operation for StageHead {
         let context = node.context(context.session_config().clone().with_batch_size(batch_rows));
         // The shuffle keeps its plan until its last reader has finished. A copy that only this
         // stream holds frees its hash tables at once.
-        let batches =
-            for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
+        let batches = for_this_worker(&reset_plan_states(inputs[0].clone())?, &running)?
+            .execute(0, context)?;
         #[cfg(test)]
         let batches = rationed(batches.boxed(), node.settings.rows_allowed.clone());
         let layout = node.council.map().layout.clone();

@@ -29,7 +29,8 @@ const TYPICAL_TEMPLATE_BYTES: u64 = 2 << 10;
 
 /// Encodes the plan's template, and the operations for its placeholders from the top down.
 pub(crate) fn pack(plan: &Plan) -> Result<Bytes> {
-    let operations: Vec<_> = nodes_of(plan).filter_map(Shipped::of).collect();
+    let shipped = |node| Some(Shipped::of(node)?.finished(node));
+    let operations = nodes_of(plan).filter_map(shipped).collect::<Result<Vec<_>>>()?;
     Ok(codec::encode(&(Codec::Template.write(plan)?, operations)))
 }
 
@@ -52,7 +53,7 @@ impl PlanTemplates {
             codec::decode(packed).map_err(garbled)?;
         let template =
             self.0.get_or_insert_with(&encoded, || Codec::Template.read(&encoded, functions))?;
-        super::for_this_worker(fill(&template, &mut operations.into_iter())?)
+        fill(&template, &mut operations.into_iter())
     }
 }
 

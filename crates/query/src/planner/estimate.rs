@@ -100,10 +100,6 @@ impl Estimator {
         Estimator { tables, workers, observed: Mutex::default(), materialized: Mutex::default() }
     }
 
-    pub(super) fn table_rows(&self, table: TableId) -> f64 {
-        self.tables.get(&table).map_or(UNSAMPLED_ROWS, |size| size.rows)
-    }
-
     pub(super) fn observe(&self, plan: &Plan, rows: f64) {
         self.observed.lock().push((plan.clone(), rows.max(1.0)));
     }

@@ -18,7 +18,8 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
 use crate::operators::{
-    Barrier, CollectKeys, Expression, Operation, PerPart, Plan, RuntimeFilter, Scan, nodes_of,
+    Barrier, CollectKeys, Expression, GatewayBroadcast, Operation, PerPart, Plan, RuntimeFilter,
+    Scan, nodes_of, probes,
 };
 
 /// Any of DataFusion's three joins.
@@ -169,6 +170,27 @@ pub(super) fn scanned_row_by_row(plan: &Plan) -> Option<&Scan> {
         return scanned_row_by_row(plan.children()[0]);
     }
     Scan::of(plan)
+}
+
+/// Whether `plan` takes each row of one scan by itself: it filters it, computes from it, and joins
+/// it to rows that the gateway has broadcast.
+pub(super) fn labels_one_scan(plan: &Plan) -> bool {
+    fn is_broadcast(plan: &Plan) -> bool {
+        match CollectKeys::of(plan) {
+            Some(_) => is_broadcast(plan.children()[0]),
+            None => GatewayBroadcast::of(plan).is_some_and(|broadcast| !broadcast.once),
+        }
+    }
+    let is_labelling = |join: &HashJoinExec| probes(join) && is_broadcast(join.left());
+    let streams = plan.is::<ProjectionExec>()
+        || plan.is::<FilterExec>()
+        || plan.is::<CooperativeExec>()
+        || RuntimeFilter::of(plan).is_some()
+        || plan.downcast_ref::<HashJoinExec>().is_some_and(is_labelling);
+    match plan.children().pop() {
+        Some(input) => streams && plan.fetch().is_none() && labels_one_scan(input),
+        None => Scan::of(plan).is_some(),
+    }
 }
 
 /// Whether a node computes the same from the same input each time.

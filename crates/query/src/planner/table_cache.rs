@@ -89,9 +89,14 @@ impl TableCache {
         let last_changed = self.council.last_changed(table, snapshot).await;
         let holds = last_changed.is_ok_and(|last_changed| last_changed <= since);
         if !holds {
-            self.changes.insert(table, Instant::now());
+            self.bypass(table);
         }
         holds
+    }
+
+    /// Advises against caching the table for a while.
+    pub fn bypass(&self, table: TableId) {
+        self.changes.insert(table, Instant::now());
     }
 
     pub fn insert(&self, fingerprint: u128, rows: Arc<BroadcastRows>, dependency: CacheDependency) {

@@ -32,7 +32,7 @@ pub struct Tuning {
     pub pushback_rows: usize,
     /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
-    /// A query of small tables that would ask more workers than this is answered from the gateway's
+    /// A query of nothing but small tables that would ask more workers than this is answered from the gateway's
     /// table cache.
     pub max_workers_for_small_tables: usize,
     /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a

@@ -1,7 +1,7 @@
 //! A small table that the gateway has cached saves a round trip, and is never shown to a snapshot
 //! that it does not fit.
 
-use crate::{Engine, Tuning};
+use crate::{Engine, Reuse, Tuning};
 use futures::TryStreamExt;
 use understudy_placement::WorkerId;
 
@@ -108,11 +108,66 @@ async fn a_large_system_answers_for_a_small_table_without_its_workers_and_sees_e
     let system = shop().await;
     let engine = system.engine.tuned(through_aggregators());
     let some = "SELECT count(*), max(store) FROM store WHERE store > 3 AND region <> ''";
-    warm(&system, &engine, "SELECT region FROM store").await;
+    system.check(&engine, "SELECT store, region FROM store").await;
     let before = system.expected(some).await;
     let paused: Vec<_> = (0..4).map(|worker| system.pause(WorkerId(worker))).collect();
     assert_eq!(system.ask(&engine, some).await.unwrap(), before);
     drop(paused);
     add_store(&system, 21).await;
     assert_eq!(system.ask(&engine, some).await.unwrap(), ["18|21"]);
+}
+
+#[tokio::test]
+async fn cached_columns_serve_any_value_and_follow_the_table() {
+    let mut system = System::patient(4, 4).await;
+    shop::stock(&mut system, 60_000).await;
+    let of_store = |store| {
+        format!(
+            "SELECT s.region, l.lines FROM store s LEFT JOIN (SELECT store, count(*) AS lines FROM \
+             line GROUP BY store) l USING (store) WHERE s.store IN ({store}, 20) AND s.region > 'r'"
+        )
+    };
+    for store in [1, 2, 3, 21] {
+        system.check(&system.engine, &of_store(store)).await;
+    }
+    let plan = system.explain(&system.engine, &of_store(4), true).await;
+    let asked = plan.lines().filter(|line| line.contains("Gather from"));
+    assert_eq!(asked.filter(|line| !line.contains("from 0 workers")).count(), 1, "{plan}");
+
+    let (plan, old_view, _holder) = system.prepare(&of_store(21)).await;
+    add_store(&system, 21).await;
+    assert_eq!(system.ask(&system.engine, &of_store(21)).await.unwrap().len(), 2);
+    let old: Vec<_> = system.engine.run(plan, old_view).try_collect().await.unwrap();
+    assert_eq!(text_of(&old).len(), 1);
+}
+
+/// The sum takes a column from each table, so it cannot be moved beneath the joins.
+#[tokio::test]
+async fn a_cached_aggregate_of_a_join_follows_every_table() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 60_000).await;
+    let sql = "SELECT region, count(*), sum(number * price) FROM line JOIN store USING (store) JOIN \
+               product USING (sku) GROUP BY 1 ORDER BY 1";
+    let uncached = system.engine.clone().with_reuse(Reuse::Forbidden);
+    let changes = [
+        ("store", "SELECT 21::int, region || ' annex' FROM store WHERE store = 0"),
+        ("product", "SELECT 14::bigint, name, category, price FROM product WHERE sku = 15"),
+        (
+            "line",
+            "SELECT store, -1::bigint, number, sku, day, amount, note FROM line WHERE receipt = 1",
+        ),
+    ];
+    system.check(&uncached, sql).await;
+    let mut before = system.ask(&uncached, sql).await.unwrap();
+    for (table, rows) in changes {
+        for _ in 0..3 {
+            assert_eq!(system.ask(&system.engine, sql).await.unwrap(), before);
+        }
+        let plan = system.explain(&system.engine, sql, true).await;
+        assert!(plan.contains("from 2 workers (worker-0, worker-1): 0 rows read"), "{plan}");
+        system.insert(&system.engine, table, rows).await.unwrap();
+        let after = system.ask(&uncached, sql).await.unwrap();
+        assert_ne!(std::mem::replace(&mut before, after), before);
+    }
+    assert_eq!(system.ask(&system.engine, sql).await.unwrap(), before);
 }

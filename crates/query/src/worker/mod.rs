@@ -23,7 +23,7 @@ use crate::batches::Batches;
 use crate::dispatch::Caller;
 use crate::failure::Failure;
 use crate::node::{Node, Settings};
-use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask};
+use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask, for_this_worker};
 use crate::pools::PriorityPool;
 use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
@@ -159,16 +159,10 @@ impl Server {
         let (server, open_handle) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;
-            let context = node.context(node.config().with_extension(server.running(
-                task,
-                broadcasts,
-                open_handle,
-            )));
-            server
-                .templates
-                .get_or_init(PlanTemplates::default)
-                .unpack(&plan, node.functions())?
-                .execute(0, context)
+            let running = server.running(task, broadcasts, open_handle);
+            let templates = server.templates.get_or_init(PlanTemplates::default);
+            let plan = for_this_worker(&templates.unpack(&plan, node.functions())?, &running)?;
+            plan.execute(0, node.context(node.config().with_extension(running)))
         };
         self.start(held, fragment, pool, page_bytes, batches.try_flatten_stream().boxed())
     }

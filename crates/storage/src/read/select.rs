@@ -94,7 +94,7 @@ fn search_integers(
 }
 
 /// `None` if the test holds something other than integers that fit the type.
-fn passing_integers<T: Copy + Ord + TryFrom<i128>>(
+fn passing_integers<T: Copy + Ord + TryFrom<i128> + Into<i128>>(
     values: &[T],
     test: &Test,
     min: T,
@@ -123,11 +123,25 @@ fn passing_integers<T: Copy + Ord + TryFrom<i128>>(
                     .iter()
                     .map(|&one| bits(values, |value| value == one))
                     .reduce(|all, one| &all | &one)?
+            } else if let Some(passing) = passing_by_table(values, &listed) {
+                passing
             } else {
                 bits(values, |value| listed.binary_search(&value).is_ok())
             }
         }
     })
+}
+
+/// Looks each value up in a table with a byte for every integer from the first listed to the last,
+/// unless clearing that would take longer than binary searches would.
+fn passing_by_table<T: Copy + Into<i128>>(values: &[T], listed: &[T]) -> Option<BooleanBuffer> {
+    const SLOTS_PER_VALUE: usize = 16;
+    let first: i128 = (*listed.first()?).into();
+    let slot = |value: T| usize::try_from(value.into().checked_sub(first)?).ok();
+    let last = slot(*listed.last()?).filter(|&last| last < SLOTS_PER_VALUE * values.len())?;
+    let mut table = vec![false; last + 1];
+    listed.iter().filter_map(|&value| slot(value)).for_each(|slot| table[slot] = true);
+    Some(bits(values, |value| slot(value).and_then(|slot| table.get(slot)) == Some(&true)))
 }
 
 /// Tests 64 values at a time into bytes, which the compiler can vectorize, and then packs the bytes

@@ -13,9 +13,9 @@ use understudy_placement::Hashing;
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
-use crate::operators::{Codec, Expression, Operation, PerPart, Plan, RowPartitioning, nodes_of};
+use crate::operators::{Expression, Operation, PerPart, Plan, RowPartitioning, nodes_of};
 use crate::planner::early_aggregate::{is_simple_partial, reduce};
-use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
+use crate::planner::lineage::{is_deterministic, labels_one_scan};
 use crate::planner::{Tuning, merge_again};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
@@ -81,12 +81,11 @@ impl Distributor<'_> {
             || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
         let mut placed = input.under(node)?;
         let is_cacheable = self.context.may_reuse
-            && scanned_row_by_row(placed.plan.children()[0]).is_some()
+            && labels_one_scan(placed.plan.children()[0])
             && nodes_of(&placed.plan).all(is_deterministic);
         if is_simple_partial(partial) && is_cacheable && groups() <= MAX_CACHED_GROUPS {
-            let fingerprint = Codec::fingerprint(&placed.plan)?;
             placed.plan =
-                PerPart { fingerprint }.plan(node.schema(), vec![reduce(partial, placed.plan)?]);
+                PerPart::default().plan(node.schema(), vec![reduce(partial, placed.plan)?]);
         }
         Ok(placed)
     }

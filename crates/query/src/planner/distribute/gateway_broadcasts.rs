@@ -5,8 +5,7 @@
 //! *cached* broadcast instead, which workers keep, so that only its hash travels.
 //!
 //! An input that only filters and projects a table also goes into the [table
-//! cache](crate::planner::TableCache). Among many workers, a query that reads nothing but small
-//! tables is answered from that cache, and contacts none of them.
+//! cache](crate::planner::TableCache).
 
 use std::sync::Arc;
 
@@ -18,15 +17,11 @@ use datafusion::common::Result;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::TryStreamExt;
-use understudy_rows::Filter;
 
 use super::Distributor;
 use super::placement::{Place, Placed};
 use crate::batches::compact;
-use crate::operators::{
-    CachedScan, Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of,
-};
-use crate::planner::estimate::Estimate;
+use crate::operators::{Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of};
 use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
 use crate::planner::{BroadcastRows, CacheDependency};
 use crate::transport::{CachedBroadcast, encode_batches};
@@ -45,10 +40,6 @@ const WORKERS_AT_MIN_INLINE: usize = 128;
 /// A broadcast is abandoned if its rows turn out this many times as large as the planner allows.
 const MAX_OVERRUN: f64 = 4.0;
 
-/// The gateway alone gets through this many rows in less time than it takes to ask dozens of
-/// workers.
-const SMALL_TABLE_ROWS: f64 = 50e3;
-
 /// The operator that gives a broadcast's rows to a task, and those rows.
 pub(super) type Fetched = (Placed, RecordBatch);
 
@@ -62,50 +53,6 @@ impl Distributor<'_> {
             .broadcast_from_gateway(placed, true)
             .await?
             .map(|(broadcast_input, _)| broadcast_input))
-    }
-
-    /// Whether to answer from the table cache alone. That is not worth it if every scan is
-    /// restricted to some slices, since the query then contacts few workers anyway.
-    pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
-        let has_many = self.estimator.workers > self.context.tuning.max_workers_for_small_tables;
-        let Some(table_cache) = self.context.table_cache.as_deref().filter(|_| has_many) else {
-            return false;
-        };
-        let (layout, scans) = (&self.context.layout, || nodes_of(plan).filter_map(Scan::of));
-        let is_small = |scan: &Scan| {
-            let rows = self.estimator.table_rows(scan.table.id);
-            let whole = Estimate { rows, domains: Vec::new() }.bytes(&scan.table.schema());
-            rows <= SMALL_TABLE_ROWS
-                && whole < self.context.tuning.gateway_broadcast_bytes
-                && table_cache.is_unchanged(scan.table.id)
-        };
-        let is_everywhere = |scan: &Scan| {
-            layout.slices_for_filter(&scan.table, &scan.filter).len() == layout.slices().len()
-        };
-        scans().all(is_small) && scans().any(is_everywhere)
-    }
-
-    /// Replaces a scan by one of the table cache. The whole table is cached, so that it serves any
-    /// later query.
-    pub(super) async fn scan_table_cache(
-        &self,
-        node: &Plan,
-        scan: &Scan,
-    ) -> Result<Option<Placed>> {
-        if !self.scans_table_cache {
-            return Ok(None);
-        }
-        let projection = (0..scan.table.columns.len()).collect();
-        let whole = Scan { projection, filter: Filter::default(), ..scan.clone() };
-        let placed = self.scan(&whole.clone().plan(scan.table.schema(), Vec::new()), &whole);
-        let cached_scan = |(broadcast_input, _): Fetched| {
-            CachedScan(scan.clone()).plan(node.schema(), vec![broadcast_input.plan])
-        };
-        Ok(self
-            .broadcast_from_gateway(&placed, false)
-            .await?
-            .map(cached_scan)
-            .map(Placed::at_gateway))
     }
 
     /// Whether workers would keep these rows, so that broadcasting them again sends nothing.

@@ -53,15 +53,7 @@ pub(crate) async fn distribute(
     executor: &dyn Executor,
 ) -> Result<Plan> {
     let writes = sink.is_some();
-    let mut distributor = Distributor {
-        estimator,
-        context,
-        executor,
-        ordered: !writes,
-        writes,
-        scans_table_cache: false,
-    };
-    distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
+    let distributor = Distributor { estimator, context, executor, ordered: !writes, writes };
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
         if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
@@ -83,15 +75,7 @@ pub(super) async fn distribute_in_place(
     context: &PlanContext,
     executor: &dyn Executor,
 ) -> Result<(Plan, bool)> {
-    let mut distributor = Distributor {
-        estimator,
-        context,
-        executor,
-        ordered: true,
-        writes: false,
-        scans_table_cache: false,
-    };
-    distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
+    let distributor = Distributor { estimator, context, executor, ordered: true, writes: false };
     let mut placed = distributor.place(plan).await?;
     let is_on_workers = placed.is_on_workers();
     if is_on_workers {
@@ -110,8 +94,6 @@ struct Distributor<'d> {
     ordered: bool,
     /// A sink divides its own joins into pieces, for which it must find them as they are.
     writes: bool,
-    /// Whether the gateway scans its own cached copies of the tables.
-    scans_table_cache: bool,
 }
 
 impl Distributor<'_> {
@@ -122,10 +104,7 @@ impl Distributor<'_> {
                 return self.place(node.children()[0]).await;
             }
             if let Some(scan) = Scan::of(node) {
-                return Ok(self
-                    .scan_table_cache(node, scan)
-                    .await?
-                    .unwrap_or_else(|| self.scan(node, scan)));
+                return Ok(self.scan(node, scan));
             }
             if MaterializedScan::of(node).is_some_and(|scan| scan.slices().next().is_some()) {
                 let rows = self.estimator.of(node).rows;
