@@ -26,13 +26,15 @@ use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Restarts, Sink};
-use crate::planner::{BoundPlan, OnePartition, TableCache, Tuning};
+use crate::planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
 use crate::pools::PriorityPool;
 use crate::transport::{FromGateway, QueryId, ToGateway, WhichEnded};
 
 /// The table cache may take this fraction of a gateway's memory for queries, in addition to that
 /// memory.
 const TABLE_CACHE_SHARE: usize = 32;
+/// And so may the cache of distributed plans.
+const PLAN_CACHE_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
@@ -56,6 +58,9 @@ pub enum Reuse {
 pub(crate) struct Gateway {
     pub node: Arc<Node>,
     pub tuning: Tuning,
+    /// Zero for the default tuning, and otherwise a hash of it.
+    pub tuning_id: u64,
+    pub plans: Arc<DistributedPlans>,
     pub sizes: Arc<Sizes>,
     pub admission: Arc<Admission>,
     pub table_cache: Arc<TableCache>,
@@ -129,11 +134,14 @@ impl Engine {
         });
         let table_cache =
             Arc::new(TableCache::new(council.clone(), settings.memory_bytes / TABLE_CACHE_SHARE));
+        let plans = Arc::new(DistributedPlans::new(settings.memory_bytes / PLAN_CACHE_SHARE));
         let node = Node::new(host, council, settings, vec![Arc::new(OnePartition)]);
         let (tuning, sizes, admission, feedback) = Default::default();
         let gateway = Gateway {
             node,
             tuning,
+            tuning_id: 0,
+            plans,
             sizes,
             admission,
             table_cache,
@@ -147,8 +155,9 @@ impl Engine {
 
     /// The same engine, with other thresholds for the planner's choices.
     pub fn tuned(&self, tuning: Tuning) -> Engine {
+        let tuning_id = xxhash_rust::xxh3::xxh3_64(format!("{tuning:?}").as_bytes());
         Engine {
-            gateway: Arc::new(Gateway { tuning, ..Gateway::clone(&self.gateway) }),
+            gateway: Arc::new(Gateway { tuning, tuning_id, ..Gateway::clone(&self.gateway) }),
             ..self.clone()
         }
     }
@@ -289,6 +298,7 @@ impl Engine {
             view,
             queueing: self.queueing.clone(),
             reuse: self.reuse,
+            explains: false,
         }
     }
 }

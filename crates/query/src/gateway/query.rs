@@ -22,8 +22,8 @@ use crate::failure::Failure;
 use crate::memory::{MemoryMode, was_crowded_out};
 use crate::operators::{Plan, Sink};
 use crate::planner::{
-    BoundPlan, Estimator, Materializations, arrange, distribute, exchanges_repeat,
-    with_materializations,
+    BoundPlan, Estimator, Materializations, PlanKey, ReusablePlan, arrange, distribute,
+    exchanges_repeat, with_materializations,
 };
 
 /// One statement's plan and snapshot, which stay the same for all of its attempts.
@@ -34,6 +34,8 @@ pub(crate) struct Query {
     pub view: ReadView,
     pub queueing: Queueing,
     pub reuse: Reuse,
+    /// Whether its plan is to be shown.
+    pub explains: bool,
 }
 
 /// What becomes of the rows of a query that only reads.
@@ -92,7 +94,8 @@ impl Query {
         self.with_retries(Delivery::new(self.plan.outline(), client, &self.gateway), true).await
     }
 
-    pub async fn explain(self, analyze: bool) -> Result<Vec<String>, Failure> {
+    pub async fn explain(mut self, analyze: bool) -> Result<Vec<String>, Failure> {
+        self.explains = true;
         self.with_retries(Explain { started: analyze.then(Instant::now) }, analyze).await
     }
 
@@ -194,6 +197,17 @@ impl Query {
             executes,
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
+        // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is not
+        // worth keeping.
+        let context = &attempt.context;
+        let may_reuse = sink.is_none() && !context.spills_joins && !self.explains;
+        let key = (may_reuse && self.plan.is_repeated())
+            .then(|| PlanKey::of(&self.plan, &estimator, context, self.gateway.tuning_id));
+        if let Some(known) = key.as_ref().and_then(|key| self.gateway.plans.get(key))
+            && let Some(plan) = known.instantiate(&self.plan, &estimator, context, &attempt).await?
+        {
+            return Ok((attempt, plan));
+        }
         let planning = async {
             let logical = self.plan.logical()?;
             let materializations =
@@ -203,6 +217,11 @@ impl Query {
             distribute(&plan, sink, &estimator, &attempt.context, &attempt).await
         };
         let plan = Box::pin(planning).await?;
+        if let Some(key) = key
+            && let Some(reusable) = ReusablePlan::of(&plan, &self.plan, context)?
+        {
+            self.gateway.plans.insert(key, reusable);
+        }
         Ok((attempt, plan))
     }
 }

@@ -128,6 +128,22 @@ impl Codec {
     }
 }
 
+/// A hash of all of a plan but its scan, which must be the only one of our nodes in it.
+#[derive(Clone, Copy)]
+pub(crate) struct Outline(u128);
+
+impl Outline {
+    pub fn of(plan: &Plan) -> Result<Outline> {
+        assert_eq!(super::nodes_of(plan).filter_map(Shipped::of).count(), 1, "it has only a scan");
+        Ok(Outline(xxh3_128(&Codec::Template.write(plan)?)))
+    }
+
+    /// Equal only for plans that do the same to the same rows of the same table.
+    pub fn fingerprint(self, scan: &Scan) -> u128 {
+        xxh3_128(&codec::encode(&(self.0, scan)))
+    }
+}
+
 fn for_stages() -> ComposedPhysicalExtensionCodec {
     ComposedPhysicalExtensionCodec::new(vec![Arc::new(DistributedCodec), Arc::new(Codec::Whole)])
 }

@@ -132,6 +132,9 @@ pub(crate) struct GatewayBroadcast {
     pub payload: Payload,
     /// Whether only the leading task produces them, so that they appear once in all.
     pub once: bool,
+    /// Which of the planner's fetches they came from.
+    #[serde(skip)]
+    pub number: usize,
     /// Where they came from, for `EXPLAIN`.
     #[serde(skip)]
     pub source: Option<Plan>,

@@ -50,7 +50,7 @@ use datafusion::physical_plan::{
 };
 
 pub(crate) use barrier::Barrier;
-pub(crate) use codec::Codec;
+pub(crate) use codec::{Codec, Outline};
 pub(crate) use concat::Concat;
 pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
 pub(crate) use intermediate::IntermediateGather;
@@ -66,7 +66,7 @@ pub(crate) use materialize::{Location, Materialize, MaterializedScan, Partition}
 pub(crate) use parallel::probes;
 pub(crate) use per_part::{PartCache, PerPart};
 pub(crate) use runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
-pub(crate) use scan::Scan;
+pub(crate) use scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
 pub use sink::Output;
 pub(crate) use sink::{RenewedGrant, Sink};
 pub(crate) use spilled_join::Spilling;
@@ -223,7 +223,7 @@ pub(crate) fn with_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
 
 /// A fresh copy of `plan`'s top node, over inputs with the properties that its own have. Much the
 /// cheaper.
-fn with_like_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
+pub(crate) fn with_like_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     plan.clone()
         .replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?
         .reset_state()

@@ -8,6 +8,7 @@ use std::fmt;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -15,7 +16,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, SliceId};
-use understudy_rows::{ColumnId, ColumnType, Filter, TableShape, Test, Value, array_of};
+use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableShape, Test, Value, array_of};
 use understudy_storage::{PartView, TableView};
 use understudy_transaction::ReadView;
 use understudy_worker::Worker;
@@ -38,6 +39,34 @@ pub(crate) struct Scan {
     /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
     #[serde(skip)]
     pub names: Option<(String, SchemaRef)>,
+    #[serde(skip)]
+    pub origin: ScanOrigin,
+}
+
+/// Where a scan's filter came from, so that the gateway can make it again for other values.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ScanOrigin {
+    /// Which of the query's reads it is. `None` if the query has materializations.
+    pub read: Option<usize>,
+    pub restrictions: Vec<Restriction>,
+}
+
+/// A condition on one of a scan's columns that follows from the rows of a gateway broadcast.
+#[derive(Clone)]
+pub(crate) struct Restriction {
+    pub broadcast: usize,
+    pub column: usize,
+    pub condition: ConditionOfRows,
+}
+
+/// Takes the scan, its column and the rows. It is always right to give no condition.
+pub(crate) type ConditionOfRows =
+    Arc<dyn Fn(&Scan, usize, &RecordBatch) -> Option<Condition> + Send + Sync>;
+
+impl fmt::Debug for Restriction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "column {} by broadcast {}", self.column, self.broadcast)
+    }
 }
 
 /// Some parts of each of some slices.

@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use understudy_placement::{Layout, Timestamp};
 
+use super::distribute::Fetch;
 use super::{TableCache, Tuning};
 use crate::batches::Batches;
 use crate::node::Node;
@@ -47,11 +48,21 @@ pub(crate) struct PlanContext {
 }
 
 /// What the executor needs to know about a plan, besides the plan itself.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct PlanNotes {
     fragments: FragmentId,
     work: f64,
     materializations: Vec<Plan>,
+    pub(super) fetches: Vec<Fetch>,
+    /// Whether the plan is right only for the rows that were fetched while it was made.
+    pub(super) depends_on_rows: bool,
+}
+
+impl PlanNotes {
+    /// Forgets a plan that was given up. Its fragments keep their numbers, since some have run.
+    pub(super) fn start_again(&mut self) {
+        *self = PlanNotes { fragments: self.fragments, ..PlanNotes::default() };
+    }
 }
 
 impl PlanContext {
@@ -81,6 +92,19 @@ impl PlanContext {
     /// Notes a plan that was run first and materialized, for `EXPLAIN`.
     pub fn note_materialization(&self, plan: Plan) {
         self.notes.lock().materializations.push(plan);
+        self.note_dependence_on_rows();
+    }
+
+    /// Notes that the plan cannot be reused, because it is built from rows that were fetched.
+    pub fn note_dependence_on_rows(&self) {
+        self.notes.lock().depends_on_rows = true;
+    }
+
+    /// Notes that the rows of a gateway broadcast were fetched, and gives that fetch its number.
+    pub(super) fn note_fetch(&self, fetch: Fetch) -> usize {
+        let fetches = &mut self.notes.lock().fetches;
+        fetches.push(fetch);
+        fetches.len() - 1
     }
 
     pub fn materializations(&self) -> Vec<Plan> {

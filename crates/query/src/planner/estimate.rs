@@ -19,7 +19,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
 use parking_lot::Mutex;
 use understudy_dialect::LIKE_FUNCTIONS;
-use understudy_rows::{TableId, Test, Value};
+use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
@@ -98,6 +98,10 @@ pub(super) fn matches(left: &Estimate, right: &Estimate, on: &[(Expression, Expr
 impl Estimator {
     pub fn new(tables: HashMap<TableId, Arc<TableSize>>, workers: usize) -> Estimator {
         Estimator { tables, workers, observed: Mutex::default(), materialized: Mutex::default() }
+    }
+
+    pub(super) fn table_rows(&self, table: TableId) -> f64 {
+        self.tables.get(&table).map_or(UNSAMPLED_ROWS, |size| size.rows)
     }
 
     pub(super) fn observe(&self, plan: &Plan, rows: f64) {
@@ -196,6 +200,16 @@ impl Estimator {
         }
     }
 
+    /// About how many of the table's rows pass the filter.
+    pub(super) fn rows_passing(&self, table: &TableShape, filter: &Filter) -> f64 {
+        let size = self.tables.get(&table.id);
+        let table_rows = self.table_rows(table.id).max(1.0);
+        let unknown = ColumnSize { distinct: table_rows, commonest: 0.0, range: None };
+        let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
+        let shares = filter.conditions.iter().map(|it| share(&it.test, column(it.column)));
+        table_rows * shares.product::<f64>()
+    }
+
     fn scan(&self, scan: &Scan) -> Estimate {
         let size = self.tables.get(&scan.table.id);
         let table_rows = size.map_or(UNSAMPLED_ROWS, |size| size.rows).max(1.0);
@@ -205,8 +219,7 @@ impl Estimator {
             let tests = scan.filter.conditions.iter().filter(|condition| condition.column == id);
             tests.map(|condition| share(&condition.test, column(id))).product::<f64>()
         };
-        let rows = table_rows
-            * scan.table.columns.iter().map(|column| passing(column.id)).product::<f64>();
+        let rows = self.rows_passing(&scan.table, &scan.filter);
         let domain = |&position: &usize| {
             let id = scan.table.columns[position].id;
             Domain { distinct: (column(id).distinct * passing(id)).max(1.0), table_rows }

@@ -4,12 +4,17 @@
 //! out when they are *bound*. That is what then chooses slices and skips segments, and what the
 //! transaction records as its reads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
-use understudy_dialect::{Parameters, has_parameter, plan_with_values, with_values};
+use understudy_dialect::{
+    Materialization, Parameters, has_parameter, parameter_of, plan_with_values, with_values,
+};
 use understudy_rows::{Filter, TableShape};
 
 use super::conditions::{add_condition, translate};
@@ -18,10 +23,15 @@ use super::{StoredTable, with_materializations};
 /// An optimized plan, which need not have any parameters.
 #[derive(Debug)]
 pub struct GenericPlan {
+    /// Unique in the process.
+    id: u64,
+    has_run: AtomicBool,
     plan: LogicalPlan,
     parameters: Parameters,
     /// The scans of stored tables, each with whether it alone applies each of its conditions.
     scans: Vec<(TableScan, Vec<bool>)>,
+    /// The parameters that are used by anything but a scan.
+    outside_scans: BTreeSet<usize>,
 }
 
 /// A plan and the values of its parameters. Cheap to clone.
@@ -35,20 +45,28 @@ pub struct BoundPlan {
 impl GenericPlan {
     /// A plan that has parameters must have no materializations.
     pub fn new(plan: LogicalPlan, parameters: Parameters) -> Arc<GenericPlan> {
-        let mut scans = Vec::new();
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let (mut scans, mut outside_scans) = (Vec::new(), BTreeSet::new());
         let mut visit = |node: &LogicalPlan| {
             if let LogicalPlan::TableScan(scan) = node
                 && let Some(table) = StoredTable::scanned_by(scan)
             {
                 let is_relied_on = |it: &Expr| has_parameter(it) && table.translate(it).exact;
                 scans.push((scan.clone(), scan.filters.iter().map(is_relied_on).collect()));
+                return Ok(TreeNodeRecursion::Continue);
             }
-            Ok(TreeNodeRecursion::Continue)
+            node.apply_expressions(|expr| {
+                expr.apply(|part| {
+                    outside_scans.extend(parameter_of(part));
+                    Ok(TreeNodeRecursion::Continue)
+                })
+            })
         };
         for plan in with_materializations(&plan) {
             plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
         }
-        Arc::new(GenericPlan { plan, parameters, scans })
+        let (id, has_run) = (NEXT_ID.fetch_add(1, Relaxed), AtomicBool::new(false));
+        Arc::new(GenericPlan { id, has_run, plan, parameters, scans, outside_scans })
     }
 
     /// A plan that has no parameters, ready to run.
@@ -69,7 +87,6 @@ impl GenericPlan {
                 }
                 translation.conditions.into_iter().for_each(|it| add_condition(&mut filter, it));
             }
-            filter.conditions.sort_by_key(|condition| condition.column);
             Some((table.shape().clone(), filter))
         };
         let reads = self.scans.iter().map(read).collect::<Option<_>>()?;
@@ -102,7 +119,12 @@ impl BoundPlan {
             });
             visited.ok().map(|_| joins)
         };
-        self.reads == other.reads && joins(self) == joins(other)
+        let reads = |bound: &BoundPlan| {
+            let mut reads = bound.reads.to_vec();
+            reads.iter_mut().for_each(|(_, filter)| filter.conditions.sort_by_key(|it| it.column));
+            reads
+        };
+        reads(self) == reads(other) && joins(self) == joins(other)
     }
 
     /// The plan with its placeholders, for what does not depend on their values.
@@ -110,10 +132,40 @@ impl BoundPlan {
         &self.generic.plan
     }
 
-    /// The plan with the values written in.
+    /// The plan with the values written in. Unless it has materializations, each scan knows which
+    /// of the reads it is.
     pub(crate) fn logical(&self) -> Result<LogicalPlan> {
-        let plan = self.generic.plan.clone();
-        if self.values.is_empty() { Ok(plan) } else { plan_with_values(plan, &self.values) }
+        let mut plan = self.generic.plan.clone();
+        if !Materialization::all_in(&plan).is_empty() {
+            return Ok(plan);
+        } else if !self.values.is_empty() {
+            plan = plan_with_values(plan, &self.values)?;
+        }
+        let mut reads = 0..;
+        let number = |mut node: LogicalPlan| {
+            if let LogicalPlan::TableScan(scan) = &mut node
+                && let Some(mut table) = StoredTable::scanned_by(scan).cloned()
+            {
+                table.read = reads.next();
+                scan.source = provider_as_source(Arc::new(table));
+                return Ok(Transformed::yes(node));
+            }
+            Ok(Transformed::no(node))
+        };
+        Ok(plan.transform_down_with_subqueries(number)?.data)
+    }
+
+    /// Notes a run of the plan, and tells whether there has been one before.
+    pub(crate) fn is_repeated(&self) -> bool {
+        self.generic.has_run.swap(true, Relaxed)
+    }
+
+    pub(super) fn id(&self) -> u64 {
+        self.generic.id
+    }
+
+    pub(super) fn values_outside_scans(&self) -> Vec<ScalarValue> {
+        self.generic.outside_scans.iter().map(|&position| self.values[position].clone()).collect()
     }
 }
 

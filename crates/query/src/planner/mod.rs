@@ -12,7 +12,8 @@
 //!
 //! Planning is adaptive. The last pass may have a join's small side computed, through an
 //! [`Executor`], and plans the rest for the rows that it really has. A plan therefore belongs to
-//! one attempt at one snapshot, and is never cached.
+//! one attempt at one snapshot. Most can be made into a [`ReusablePlan`], from which later attempts
+//! with other values get theirs without planning.
 //!
 //! Two invariants hold. Estimates decide only speed, so every choice gives the same rows. And every
 //! node has one partition, because parallelism comes from tasks.
@@ -24,6 +25,7 @@
 mod conditions;
 mod context;
 mod distribute;
+mod distributed_plans;
 mod early_aggregate;
 mod estimate;
 mod generic;
@@ -52,7 +54,8 @@ use datafusion::physical_plan::union::UnionExec;
 
 pub use conditions::filter_of;
 pub(crate) use context::{Executor, PlanContext};
-pub(crate) use distribute::distribute;
+pub(crate) use distribute::{ReusablePlan, distribute};
+pub(crate) use distributed_plans::{DistributedPlans, PlanKey};
 pub(crate) use estimate::Estimator;
 pub use generic::{BoundPlan, GenericPlan};
 pub(crate) use materialized::{Materializations, with_materializations};

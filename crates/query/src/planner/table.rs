@@ -17,16 +17,18 @@ use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
 use super::conditions::{Translation, filter_of, translate};
 use super::materialized::with_materializations;
-use crate::operators::{Operation, Scan};
+use crate::operators::{Operation, Scan, ScanOrigin};
 
 /// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and
 /// run again.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct StoredTable {
     name: String,
     shape: Arc<TableShape>,
     schema: SchemaRef,
     indexed: Vec<ColumnId>,
+    /// Present in a copy that stands for one of a query's reads.
+    pub(super) read: Option<usize>,
 }
 
 impl StoredTable {
@@ -35,7 +37,7 @@ impl StoredTable {
     pub fn new(name: impl Into<String>, shape: Arc<TableShape>, schema: SchemaRef) -> StoredTable {
         let stored = shape.columns.iter().map(|column| column.column_type.arrow());
         assert!(stored.eq(schema.fields().iter().map(|field| field.data_type().clone())));
-        StoredTable { name: name.into(), shape, schema, indexed: Vec::new() }
+        StoredTable { name: name.into(), shape, schema, indexed: Vec::new(), read: None }
     }
 
     /// Scans look up values of these columns in secondary indexes.
@@ -109,6 +111,7 @@ impl TableProvider for StoredTable {
             indexed: self.indexed.clone(),
             is_large: false,
             names,
+            origin: ScanOrigin { read: self.read, restrictions: Vec::new() },
         };
         Ok(scan.plan(schema, Vec::new()))
     }

@@ -18,10 +18,10 @@ use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::TryStreamExt;
 
-use super::Distributor;
 use super::placement::{Place, Placed};
+use super::{Distributor, Fetch};
 use crate::batches::compact;
-use crate::operators::{Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of};
+use crate::operators::{GatewayBroadcast, Operation, Outline, Payload, Plan, Scan, nodes_of};
 use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
 use crate::planner::{BroadcastRows, CacheDependency};
 use crate::transport::{CachedBroadcast, encode_batches};
@@ -96,11 +96,24 @@ impl Distributor<'_> {
         placed: &Placed,
         once: bool,
     ) -> Result<Option<Fetched>> {
+        let is_cacheable = self.cacheable_scan(placed).is_some() && self.context.executes;
+        let outline = is_cacheable.then(|| Outline::of(&placed.plan)).transpose()?;
+        self.fetch_rows(placed, once, outline).await
+    }
+
+    /// As [`broadcast_from_gateway`](Self::broadcast_from_gateway). The table cache is used only if
+    /// the plan's `outline` is given.
+    pub(super) async fn fetch_rows(
+        &self,
+        placed: &Placed,
+        once: bool,
+        outline: Option<Outline>,
+    ) -> Result<Option<Fetched>> {
         let source = self.gather(placed.clone(), None).plan;
         if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
             return Ok(None);
         }
-        let fetched = match self.cacheable_scan(placed).filter(|_| self.context.executes) {
+        let fetched = match self.cacheable_scan(placed).zip(outline) {
             Some(scan) => self.cached_or_computed(scan, placed, &source).await?,
             None => self.compute(placed, &source).await?,
         };
@@ -113,18 +126,19 @@ impl Distributor<'_> {
             true => Payload::Cached(fetched.broadcast.name, Some(fetched.broadcast.clone())),
             false => Payload::Inline(fetched.broadcast.encoded().clone()),
         };
-        let broadcast_input = GatewayBroadcast { payload, once, source: Some(source) };
+        let number = self.context.note_fetch(Fetch { source: placed.clone(), once, outline, rows });
+        let broadcast_input = GatewayBroadcast { payload, once, number, source: Some(source) };
         let plan = broadcast_input.plan(schema, Vec::new());
         Ok(Some((Placed { plan, place: Place::Workers(None), rows }, fetched.rows.clone())))
     }
 
     async fn cached_or_computed(
         &self,
-        scan: &Scan,
+        (scan, outline): (&Scan, Outline),
         placed: &Placed,
         source: &Plan,
     ) -> Result<Option<Arc<BroadcastRows>>> {
-        let fingerprint = Codec::fingerprint(&placed.plan)?;
+        let fingerprint = outline.fingerprint(scan);
         let table_cache = self.context.table_cache.as_deref().expect("the scan is cacheable");
         if let Some((fetched, _)) = table_cache.get(fingerprint, self.context.snapshot).await {
             return Ok(Some(fetched));

@@ -201,7 +201,7 @@ impl Distributor<'_> {
     ) -> Result<Option<[Placed; 2]>> {
         match strategy {
             Strategy::GatewayBroadcast(side) => {
-                let Some((broadcast_input, rows)) = self.fetch(&sides, side, fetched).await? else {
+                let Some(known) = self.fetch(&sides, side, fetched).await? else {
                     return Ok(None);
                 };
                 let hash_join = node.downcast_ref::<HashJoinExec>();
@@ -214,8 +214,9 @@ impl Distributor<'_> {
                     && self.context.executes
                 {
                     sides[1 - side].plan =
-                        self.add_key_conditions(&sides[1 - side].plan, join, side, &rows)?;
+                        self.add_key_conditions(&sides[1 - side].plan, join, side, &known)?;
                 }
+                let (broadcast_input, _) = known;
                 if self.context.executes {
                     self.estimator.observe(join.sides[side], broadcast_input.rows);
                 }

@@ -11,6 +11,7 @@ mod aggregates;
 mod gateway_broadcasts;
 mod joins;
 mod placement;
+mod reuse;
 mod runtime_filters;
 mod scalar_subqueries;
 mod scan_conditions;
@@ -41,6 +42,8 @@ use crate::operators::{
     Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles, with_inputs,
 };
 use placement::{Key, Place, Placed, is_hashable};
+pub(super) use reuse::Fetch;
+pub(crate) use reuse::ReusablePlan;
 
 /// Gives the plan for the gateway to run, whose leaves are the `Gather`s of its fragments. This may
 /// take time, because the small inputs that the gateway broadcasts are computed on the way, so that
@@ -172,6 +175,11 @@ impl Distributor<'_> {
     }
 
     fn scan(&self, node: &Plan, scan: &Scan) -> Placed {
+        // Where the rows are known to be would then follow from the rows of a broadcast.
+        let mut restricted = scan.origin.restrictions.iter().map(|it| scan.projection[it.column]);
+        if restricted.any(|position| scan.table.distribution.contains(&position)) {
+            self.context.note_dependence_on_rows();
+        }
         if self.context.layout.slices_for_filter(&scan.table, &scan.filter).is_empty() {
             return Placed::at_gateway(Arc::new(EmptyExec::new(node.schema())));
         }

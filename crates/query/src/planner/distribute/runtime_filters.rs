@@ -109,6 +109,7 @@ impl Distributor<'_> {
             let Some(fetched) = self.broadcast_from_gateway(left, false).await? else {
                 return Ok(None);
             };
+            self.context.note_dependence_on_rows();
             return self.filter_by_rows(node, join, &wanted, fetched).map(Some);
         }
         let (source, column) = self.source_of_keys(small, best.ours);
@@ -133,6 +134,7 @@ impl Distributor<'_> {
         let Some(fetched) = self.broadcast_from_gateway(&placed, false).await? else {
             return Ok(None);
         };
+        self.context.note_dependence_on_rows();
         let key_filter = self.key_filter(&fetched, 0, large, best.theirs);
         if key_filter.share > self.context.tuning.passing {
             return Ok(None);
@@ -174,7 +176,7 @@ impl Distributor<'_> {
     ) -> Result<Prefetched> {
         let (broadcast_input, rows) = &fetched;
         self.estimator.observe(join.sides[0], broadcast_input.rows);
-        let mut right = self.add_key_conditions(join.sides[1], join, 0, rows)?;
+        let mut right = self.add_key_conditions(join.sides[1], join, 0, &fetched)?;
         for key in wanted {
             let mut key_filter = self.key_filter(&fetched, key.ours, &right, key.theirs);
             let count =

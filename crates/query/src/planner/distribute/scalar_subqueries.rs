@@ -4,6 +4,8 @@
 //! plans the join's other side, and adds to that side's scans the conditions that the row implies.
 //! The join then uses the very row that was fetched, so the subquery need not be repeatable.
 
+use std::sync::Arc;
+
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::{JoinSide, JoinType, Result, ScalarValue};
 use datafusion::logical_expr::Operator;
@@ -50,10 +52,11 @@ impl Distributor<'_> {
         let mut right = join.sides[1].clone();
         for (column, operator, value) in comparisons {
             // An error is left for the join, which may have no row to raise it for.
-            let Some(value) = only_value(&value, &fetched.1) else { continue };
-            right = self.restrict(&right, column, &|scan, column| {
+            let condition = move |scan: &Scan, column: usize, rows: &RecordBatch| {
+                let value = only_value(&value, rows)?;
                 comparison(&scan.table.columns[scan.projection[column]], operator, &value)
-            })?;
+            };
+            right = self.restrict(&right, column, &fetched, &(Arc::new(condition) as _))?;
         }
         let sides = vec![join.sides[0].clone(), join_order::rewrite(&right, self.estimator)?];
         Ok(Some((with_inputs(node, sides)?, fetched)))

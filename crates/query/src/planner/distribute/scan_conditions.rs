@@ -3,6 +3,7 @@
 //! workers.
 
 use std::ops::Bound;
+use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::Result;
@@ -15,8 +16,10 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
 
 use super::Distributor;
+use super::gateway_broadcasts::Fetched;
 use crate::operators::{
-    Barrier, CollectKeys, Exchange, Operation, Plan, RuntimeFilter, Scan, with_inputs,
+    Barrier, CollectKeys, ConditionOfRows, Exchange, GatewayBroadcast, Operation, Plan,
+    Restriction, RuntimeFilter, Scan, with_inputs,
 };
 use crate::planner::conditions::add_condition;
 use crate::planner::lineage::{Join, origin};
@@ -33,20 +36,25 @@ const MAX_PASSING_A_RANGE: f64 = 0.5;
 const MAX_PASSING_A_LIST: f64 = 0.99;
 
 impl Distributor<'_> {
-    /// `plan` without some of the rows that match none of `rows`, which are the join's side
+    /// `plan` without some of the rows that match none of those `fetched`, which are the join's side
     /// `known`.
     pub(super) fn add_key_conditions(
         &self,
         plan: &Plan,
         join: &Join,
         known: usize,
-        rows: &RecordBatch,
+        fetched: &Fetched,
     ) -> Result<Plan> {
         let mut plan = plan.clone();
         for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
             let Some(column) = column else { continue };
-            let keys = key.evaluate(rows)?.into_array(rows.num_rows())?;
-            plan = self.restrict(&plan, column, &|scan, at| condition_for(scan, at, &keys))?;
+            let key = key.clone();
+            // An error is left for the join.
+            let condition = move |scan: &Scan, column, rows: &RecordBatch| {
+                let keys = key.evaluate(rows).and_then(|keys| keys.into_array(rows.num_rows()));
+                condition_for(scan, column, &keys.ok()?)
+            };
+            plan = self.restrict(&plan, column, fetched, &(Arc::new(condition) as _))?;
         }
         Ok(plan)
     }
@@ -57,16 +65,19 @@ impl Distributor<'_> {
         &self,
         plan: &Plan,
         column: usize,
-        condition: &dyn Fn(&Scan, usize) -> Option<Condition>,
+        fetched: &Fetched,
+        condition: &ConditionOfRows,
     ) -> Result<Plan> {
         if let Some(scan) = Scan::of(plan) {
-            let restricted =
-                condition(scan, column).and_then(|it| self.restrict_scan(plan, scan, it));
+            let broadcast = GatewayBroadcast::of(&fetched.0.plan).expect("it was fetched").number;
+            let restriction = Restriction { broadcast, column, condition: condition.clone() };
+            let restricted = self.restrict_scan(plan, scan, restriction, &fetched.1);
             return Ok(restricted.unwrap_or_else(|| plan.clone()));
         }
         if let Some(exchange) = Exchange::of(plan) {
             let mut exchange = exchange.clone();
-            exchange.fragment.plan = self.restrict(&exchange.fragment.plan, column, condition)?;
+            exchange.fragment.plan =
+                self.restrict(&exchange.fragment.plan, column, fetched, condition)?;
             return Ok(exchange.plan(plan.schema(), Vec::new()));
         }
         // This stops at a cached aggregate, whose fingerprint stands for its scan as it is.
@@ -84,14 +95,22 @@ impl Distributor<'_> {
             return Ok(plan.clone());
         };
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
-        inputs[input] = self.restrict(&inputs[input], column, condition)?;
+        inputs[input] = self.restrict(&inputs[input], column, fetched, condition)?;
         with_inputs(plan, inputs)
     }
 
-    fn restrict_scan(&self, plan: &Plan, scan: &Scan, condition: Condition) -> Option<Plan> {
+    fn restrict_scan(
+        &self,
+        plan: &Plan,
+        scan: &Scan,
+        restriction: Restriction,
+        rows: &RecordBatch,
+    ) -> Option<Plan> {
+        let condition = (restriction.condition)(scan, restriction.column, rows)?;
         let is_list = matches!(condition.test, Test::OneOf(_));
         let mut scan = scan.clone();
         add_condition(&mut scan.filter, condition);
+        scan.origin.restrictions.push(restriction);
         // A fragment that visits no slice would have no task to run the rest of it.
         let visits_any =
             !self.context.layout.slices_for_filter(&scan.table, &scan.filter).is_empty();
