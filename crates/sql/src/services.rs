@@ -4,6 +4,7 @@
 //! them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
@@ -36,6 +37,7 @@ struct Shared {
     engine: Engine,
     counters: Counters,
     planners: Semaphore,
+    plans_made: AtomicU64,
     live_system: Arc<dyn LiveSystem>,
     all_workers_bytes: u64,
     file_locations: Locations,
@@ -61,6 +63,7 @@ impl Services {
             engine,
             counters,
             planners,
+            plans_made: AtomicU64::new(0),
             live_system,
             all_workers_bytes,
         }))
@@ -96,6 +99,10 @@ impl Services {
 
     pub fn meters(&self) -> &Meters {
         &self.0.meters
+    }
+
+    pub fn plans_made(&self) -> &AtomicU64 {
+        &self.0.plans_made
     }
 
     pub fn all_workers_bytes(&self) -> u64 {

@@ -7,12 +7,14 @@
 //!
 //! Every statement has one right answer. In most, any order that could matter is total, and floats
 //! are multiples of a quarter, so that their sums are exact. The others are built on inputs with
-//! several right answers, and ask whether an invariant holds (`invariants.rs`).
+//! several right answers, and ask whether an invariant holds (`invariants.rs`). Some are sent
+//! again with other values, so that their plans are reused (`repeats.rs`).
 
 mod definitions;
 mod expression;
 mod frames;
 mod invariants;
+mod repeats;
 mod spellings;
 mod statement;
 mod tables;

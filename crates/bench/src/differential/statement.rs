@@ -3,6 +3,7 @@
 use super::tables::{COLUMNS, KINDS, Key, Kind, Table};
 use crate::random::Random;
 
+#[derive(Clone)]
 pub struct Statement {
     pub text: String,
     pub session: Session,
@@ -21,6 +22,7 @@ pub enum Session {
 }
 
 /// What a statement leaves behind, which decides how it is checked and whether it is committed.
+#[derive(Clone)]
 pub enum Effect {
     None,
     /// It changes the catalog or a setting, or adds rows that a later statement will compare.
@@ -110,19 +112,21 @@ impl Generator {
     /// One statement, or a few that belong together.
     pub fn statements(&mut self) -> Vec<Statement> {
         (self.subqueries_left, self.aliases) = (self.pick(&[0, 1, 2, 3]), 0);
-        vec![match self.random.below(100) {
+        let statement = match self.random.below(100) {
             0..2 => return self.definition_and_use(),
             2..15 => self.change(),
-            15..27 => self.invariant(),
-            27..35 => self.framed_window(),
-            35..43 => self.spelling(),
+            15..27 => return vec![self.invariant()],
+            27..35 => return vec![self.framed_window()],
+            35..43 => return vec![self.spelling()],
+            43..48 => return self.dashboard(),
             _ => {
                 let (kinds, ordered) = (self.kinds(4), self.random.chance(0.3));
                 let text = self.top_query(&kinds);
                 let text = if ordered { self.in_order(&text, kinds.len()) } else { text };
                 Statement { ordered, ..Statement::query(text) }
             }
-        }]
+        };
+        if self.random.chance(0.2) { self.with_other_values(statement) } else { vec![statement] }
     }
 
     /// A query that may begin with `WITH`.

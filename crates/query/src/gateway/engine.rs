@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use datafusion::arrow::array::RecordBatch;
@@ -259,6 +260,11 @@ impl Engine {
         analyze: bool,
     ) -> Result<Vec<String>, SqlError> {
         Ok(self.run_until_dropped(self.query(plan, view).explain(analyze)).await?)
+    }
+
+    /// How many times a query has been distributed, because there was no plan to reuse.
+    pub fn plans_made(&self) -> u64 {
+        self.gateway.plans.made.load(Ordering::Relaxed)
     }
 
     /// Forgets the table's cached size, as after `COPY` or `ANALYZE`.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::UInt64Type;
@@ -208,6 +209,7 @@ impl Query {
         {
             return Ok((attempt, plan));
         }
+        self.gateway.plans.made.fetch_add(1, Ordering::Relaxed);
         let planning = async {
             let logical = self.plan.logical()?;
             let materializations =

@@ -15,6 +15,7 @@
 //! one.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use datafusion::common::ScalarValue;
 use quick_cache::Weighter;
@@ -32,7 +33,11 @@ const FEW_ROWS: f64 = 64.0;
 const TYPICAL_BYTES: usize = 32 << 10;
 
 /// Shared by all of a gateway's queries, and bounded in bytes.
-pub(crate) struct DistributedPlans(Cache<PlanKey, Arc<ReusablePlan>, ByBytes>);
+pub(crate) struct DistributedPlans {
+    plans: Cache<PlanKey, Arc<ReusablePlan>, ByBytes>,
+    /// How many attempts have had to make a plan of their own.
+    pub made: AtomicU64,
+}
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct PlanKey {
@@ -126,15 +131,16 @@ impl PlanKey {
 
 impl DistributedPlans {
     pub fn new(bytes: usize) -> DistributedPlans {
-        DistributedPlans(Cache::with_weighter(bytes / TYPICAL_BYTES, bytes as u64, ByBytes))
+        let plans = Cache::with_weighter(bytes / TYPICAL_BYTES, bytes as u64, ByBytes);
+        DistributedPlans { plans, made: AtomicU64::new(0) }
     }
 
     pub fn get(&self, key: &PlanKey) -> Option<Arc<ReusablePlan>> {
-        self.0.get(key)
+        self.plans.get(key)
     }
 
     pub fn insert(&self, key: PlanKey, plan: ReusablePlan) {
-        uncounted(|| self.0.insert(key, Arc::new(plan)));
+        uncounted(|| self.plans.insert(key, Arc::new(plan)));
     }
 }
 

@@ -1,5 +1,7 @@
 //! One gateway's sessions and transactions at one moment, as other nodes are told of them.
 
+use std::sync::atomic::Ordering;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,9 @@ pub struct Report {
     pub gateway: NodeId,
     pub sessions: Vec<SessionReport>,
     pub waits: LatencyHistograms,
+    /// How many plans of each kind the gateway has made since it started.
+    pub logical_plans: u64,
+    pub distributed_plans: u64,
 }
 
 /// Times are in microseconds since 1970, by its gateway's clock.
@@ -136,7 +141,9 @@ impl SessionRegistry {
             }
         };
         let sessions = self.activities().iter().map(|activity| &**activity).map(describe).collect();
-        Report { gateway, sessions, waits: self.waits.copy() }
+        let logical_plans = services.plans_made().load(Ordering::Relaxed);
+        let distributed_plans = services.engine().plans_made();
+        Report { gateway, sessions, waits: self.waits.copy(), logical_plans, distributed_plans }
     }
 
     /// The plan of the statement that a session is running, if it has one and `viewer` acts for its

@@ -12,6 +12,7 @@
 mod cache;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
@@ -189,6 +190,7 @@ impl Plan {
     ) -> Result<Plan> {
         // Constant folding ignores errors, so it may have ignored a cancellation or a timeout.
         understudy_dialect::checkpoint()?;
+        compiler.scope.services.plans_made().fetch_add(1, Ordering::Relaxed);
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
         dependencies.is_single_use |= compiler.binder.is_momentary();
         let parameter_types = compiler.binder.parameter_types()?.into();

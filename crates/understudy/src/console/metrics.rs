@@ -96,6 +96,14 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
     });
     of_nodes("memory_bytes", "The node's own resident memory", |it| it.memory_bytes);
     register_counters(&mut registry, usage);
+    let plans = Family::<[(&str, String); 2], Counter>::default();
+    for Report { gateway, logical_plans, distributed_plans, .. } in &reports {
+        for (kind, count) in [("logical", logical_plans), ("distributed", distributed_plans)] {
+            let labels = [("node", gateway.to_string()), ("kind", kind.to_owned())];
+            plans.get_or_create(&labels).inc_by(*count);
+        }
+    }
+    registry.register("plans", "Plans that were made, for want of one to reuse", plans);
 
     for (index, kind) in ["query", "change", "commit"].into_iter().enumerate() {
         let waits = reports.iter().map(|report| {

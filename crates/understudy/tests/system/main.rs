@@ -20,6 +20,7 @@ mod logins;
 mod memory;
 mod misspellings;
 mod operating;
+mod plan_reuse;
 mod protocol;
 mod roles;
 mod seeing;

@@ -24,7 +24,7 @@ fn start_restocking(client: Client) -> JoinHandle<String> {
 }
 
 /// The status and the body.
-fn fetch(url: &str, options: &[&str]) -> (String, String) {
+pub fn fetch(url: &str, options: &[&str]) -> (String, String) {
     let text = succeed(
         Command::new("curl")
             .args(["-s", "--noproxy", "*", "-w", "%{http_code}", url])
@@ -34,7 +34,7 @@ fn fetch(url: &str, options: &[&str]) -> (String, String) {
     (status.to_owned(), body.to_owned())
 }
 
-fn console_of(system: &System) -> String {
+pub fn console_of(system: &System) -> String {
     system.status()["console"].as_str().unwrap().to_owned()
 }
 

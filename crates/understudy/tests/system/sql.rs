@@ -16,6 +16,40 @@ const FILES_AT_ONCE: usize = 4;
 
 struct Connection(Client);
 
+/// A distributed plan is kept on its second run, and reused from its third.
+const RUNS_BEFORE_REUSE: usize = 2;
+
+/// A connection with this setting also runs each query often enough for its plan to be reused.
+const GENERIC_PLANS: &str = "?options=-c%20plan_cache_mode%3Dforce_generic_plan";
+
+/// Sends a query that has no effect several times, and gives its last answer.
+struct Repeating(Connection);
+
+#[async_trait::async_trait]
+impl AsyncDB for Repeating {
+    type Error = Refused;
+    type ColumnType = DefaultColumnType;
+
+    async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Refused> {
+        let text = sql.to_lowercase();
+        let effects = [";", "into", "update", "delete", "nextval", "setval", "set_config"];
+        if (text.starts_with("select") || text.starts_with("with"))
+            && !effects.iter().any(|word| text.contains(word))
+        {
+            for _ in 0..RUNS_BEFORE_REUSE {
+                self.0.run(sql).await?;
+            }
+        }
+        self.0.run(sql).await
+    }
+
+    async fn shutdown(&mut self) {}
+
+    fn error_sql_state(error: &Refused) -> Option<String> {
+        Connection::error_sql_state(error)
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("{}", .0.as_db_error().map_or_else(|| .0.to_string(), |error| format!("{}: \
     {}", error.code().code(), error.message())))]
@@ -74,9 +108,17 @@ fn files() -> Vec<PathBuf> {
 
 /// The file's first failure, if it has one.
 async fn run_file(file: &Path, url: &str, label: &str) -> Option<String> {
-    let mut runner = Runner::new(|| async { Ok(Connection(connect(url).await)) });
-    runner.add_label(label);
-    runner.run_file_async(file).await.err().map(|error| error.display(false).to_string())
+    let connection = || async { Connection(connect(url).await) };
+    let outcome = if url.ends_with(GENERIC_PLANS) {
+        let mut runner = Runner::new(|| async { Ok(Repeating(connection().await)) });
+        runner.add_label(label);
+        runner.run_file_async(file).await
+    } else {
+        let mut runner = Runner::new(|| async { Ok(connection().await) });
+        runner.add_label(label);
+        runner.run_file_async(file).await
+    };
+    outcome.err().map(|error| error.display(false).to_string())
 }
 
 async fn run_all(files: Vec<PathBuf>, run: impl AsyncFn(PathBuf) -> Option<String>) {
@@ -110,8 +152,8 @@ async fn on_two_healthy_clusters() {
 
 /// Otherwise a statement would get a generic plan only if its shape had been seen before.
 #[tokio::test]
-async fn with_generic_plans() {
-    run_on_understudy(&[], &[], "?options=-c%20plan_cache_mode%3Dforce_generic_plan").await;
+async fn with_plans_reused() {
+    run_on_understudy(&[], &[], GENERIC_PLANS).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,94 @@
+//! That plans are reused, which no answer can show, and that reusing them lends no privilege.
+//! `tests/sql/plan_reuse.slt` and the differential fuzzer check the answers.
+
+use crate::roles::url_for;
+use crate::seeing::{console_of, fetch};
+use crate::support::{System, connect, refusal, rows};
+
+const TABLES: &str = "
+    CREATE TABLE store (store_id int PRIMARY KEY, region text);
+    CREATE TABLE stock (store_id int, sku int, on_hand int, PRIMARY KEY (store_id, sku));
+    CREATE TABLE sale (store_id int, id bigint PRIMARY KEY, day date, amount numeric(8,2));
+    INSERT INTO store SELECT i, 'region ' || i % 3 FROM generate_series(0, 99) i;
+    CREATE VIEW labelled AS SELECT * FROM sale JOIN store USING (store_id)";
+
+/// `#` stands for a number that is never the same twice.
+const STATEMENTS: [&str; 12] = [
+    "INSERT INTO stock VALUES (#, -1, 7), (#, -2, #)",
+    "BEGIN; INSERT INTO sale VALUES (#, #, now(), #.50); \
+     UPDATE stock SET on_hand = on_hand - # WHERE store_id = # AND sku = -1; COMMIT",
+    "/* question # */ SELECT on_hand FROM stock WHERE store_id = # AND sku IN (-1, #)",
+    "SELECT region, on_hand FROM stock JOIN store USING (store_id) WHERE store_id = # AND sku = -1",
+    "SELECT region, sum(amount) FROM labelled WHERE day = DATE '2026-01-01' + # GROUP BY 1",
+    "SELECT count(1) FROM (SELECT * FROM sale) AS t WHERE t.store_id IN (#, 1#) LIMIT 1000",
+    "SELECT * FROM sale LEFT JOIN store s USING (store_id) WHERE sale.store_id = # ORDER BY 2",
+    "SELECT count(*) FROM sale WHERE day >= TO_DATE('20#-01-01', 'YYYY-MM-DD') AND amount > #.5",
+    "SELECT count(*) FROM sale WHERE day > date_trunc('month', now()) - INTERVAL '# days'",
+    "SELECT count(*) FROM sale WHERE store_id = ANY ('{#,1#}')",
+    "WITH t AS (SELECT * FROM sale WHERE store_id = #) SELECT max(id) FROM t GROUP BY day",
+    "EXECUTE week (#, '2026-01-01')",
+];
+
+const PREPARE: &str = "PREPARE week (int, date) AS SELECT day, sum(amount) FROM sale \
+                       WHERE store_id = $1 AND day BETWEEN $2 AND $2 + 6 GROUP BY 1";
+
+/// How many logical and how many distributed plans the gateway has made.
+fn plans_made(system: &System) -> [u64; 2] {
+    let (_, metrics) = fetch(&format!("{}/metrics", console_of(system)), &[]);
+    ["logical", "distributed"].map(|kind| {
+        let name = format!("understudy_plans_total{{node=\"gateway-0\",kind=\"{kind}\"}} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+    })
+}
+
+#[tokio::test]
+async fn a_shape_that_has_been_seen_is_not_planned_again() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    rows(&client, TABLES).await;
+    rows(&client, PREPARE).await;
+    for statement in STATEMENTS {
+        let mut before = [0; 2];
+        for number in 10..60 {
+            if number == 20 {
+                before = plans_made(&system);
+            }
+            let text = statement.replace('#', &number.to_string());
+            rows(&client, &text).await;
+            if text.starts_with("SELECT") {
+                client.query(&text, &[]).await.unwrap();
+            }
+        }
+        let [logical, distributed] = plans_made(&system);
+        assert_eq!(logical - before[0], 0, "{statement}");
+        // A new sample of a table's size may call for another distributed plan.
+        assert!(distributed - before[1] < 20, "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn a_plan_is_reused_only_while_its_user_has_the_privileges() {
+    let system = System::start(&["--workers", "2"]);
+    let root = system.connect().await;
+    rows(&root, TABLES).await;
+    rows(&root, "CREATE USER ann PASSWORD 'a'; CREATE USER bob PASSWORD 'b'").await;
+    rows(&root, "GRANT SELECT, UPDATE ON store TO ann").await;
+    let ann = connect(&url_for(&system, "ann:a")).await;
+    let bob = connect(&url_for(&system, "bob:b")).await;
+    let statements = |number: u32| {
+        [
+            format!("SELECT count(*) FROM store WHERE store_id < {number}"),
+            format!("UPDATE store SET region = 'r{number}' WHERE store_id = {number}"),
+        ]
+    };
+    for statement in (1..6).flat_map(statements) {
+        rows(&root, &statement).await;
+        rows(&ann, &statement).await;
+        assert_eq!(refusal(&bob, &statement).await.0, "42501");
+    }
+    rows(&root, "REVOKE ALL ON store FROM ann; GRANT SELECT, UPDATE ON store TO bob").await;
+    for statement in statements(6) {
+        assert_eq!(refusal(&ann, &statement).await.0, "42501");
+        rows(&bob, &statement).await;
+    }
+}
