@@ -23,6 +23,7 @@ const DASHBOARDS: &[&str] = &[
     "SELECT a.id, count(b.id) FROM {1} a LEFT JOIN {2} b ON b.store = a.store AND b{?} WHERE a{?} \
      GROUP BY 1",
     "SELECT a.id, b.n FROM {1} a FULL JOIN {2} b USING (store, id) WHERE a{?} OR b{?}",
+    "SELECT n FROM {1} a WHERE store IN (0, {k}) AND id IN (0, {k}, {k}, {k}) AND a{?}",
     "SELECT * FROM (SELECT * FROM {1} a WHERE a{?}) b WHERE b{?}",
     "SELECT * FROM (SELECT * FROM {1} WHERE id IN ({k}, {k}, {k}, {k})) a \
      WHERE id IN ({k}, {k}, {k}, {k})",

@@ -450,12 +450,11 @@ impl Binder<'_> {
         };
         let signs =
             if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
-        let arguments = [
-            self.coerce(array, common.array())?.expr,
-            self.coerce(value, common)?.expr,
-            text(signs),
-            text(common.name()),
-        ];
+        let mut array = self.coerce(array, common.array())?.expr;
+        if let SqlType::Char(_) = element {
+            array = call("trimmed_elements_text", [array]);
+        }
+        let arguments = [array, self.coerce(value, common)?.expr, text(signs), text(common.name())];
         Ok(call("array_holds", arguments))
     }
 

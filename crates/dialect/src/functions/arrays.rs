@@ -122,6 +122,10 @@ pub(super) fn declare(library: &mut Library) {
             });
             Texts(texts.0.into_iter().map(|text| text.map(fit).transpose()).collect::<Result<_>>()?)
         }
+        "trimmed_elements"(texts: Texts) -> Texts {
+            let trimmed = |text: String| text.trim_end_matches(' ').to_owned();
+            Texts(texts.0.into_iter().map(|text| text.map(trimmed)).collect())
+        }
         "characters_of"(text: &str) -> Texts { Texts::of(text.split_inclusive(|_| true))? }
         "nulls_filled"(texts: Texts, filling: &str) -> Texts {
             super::text::bounded(texts.0.iter().filter(|text| text.is_none())

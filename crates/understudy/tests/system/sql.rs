@@ -32,7 +32,9 @@ impl AsyncDB for Repeating {
 
     async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Refused> {
         let text = sql.to_lowercase();
-        let effects = [";", "into", "update", "delete", "nextval", "setval", "set_config"];
+        // The last is a view that calls `nextval`.
+        let effects =
+            [";", "into", "update", "delete", "nextval", "setval", "set_config", "drawing"];
         if (text.starts_with("select") || text.starts_with("with"))
             && !effects.iter().any(|word| text.contains(word))
         {
