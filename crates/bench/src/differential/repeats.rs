@@ -1,8 +1,8 @@
 //! Statements that are sent again with other values, so that their plans are reused.
 //!
-//! A generic plan is made when a shape is seen for the second time, and its distributed plan is kept
-//! on its second run. So each statement here is sent several times, from both sessions. Between two
-//! of those, the rows or the definitions that it depends on may change.
+//! A generic plan is made when a shape is seen for the second time, and its distributed plan is
+//! kept on its second run. So each statement here is sent several times, from both sessions.
+//! Between two of those, the rows or the definitions that it depends on may change.
 
 use super::statement::{Effect, Generator, Session, Statement};
 use super::tables::Kind;
@@ -150,8 +150,8 @@ impl Generator {
     }
 }
 
-/// The kind and the length of the constant that `text` starts with, if [`Generator::constant`] could
-/// have written it.
+/// The kind and the length of the constant that `text` starts with, if [`Generator::constant`]
+/// could have written it.
 fn constant_at(text: &str) -> Option<(Kind, usize)> {
     let is_digit = |character: char| character.is_ascii_digit() || "-.".contains(character);
     let quoted = |start: &str| Some(start.len() + text.strip_prefix(start)?.find('\'')? + 1);

@@ -198,8 +198,8 @@ impl Query {
             executes,
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
-        // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is not
-        // worth keeping.
+        // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
+        // not worth keeping.
         let context = &attempt.context;
         let may_reuse = sink.is_none() && !context.spills_joins && !self.explains;
         let key = (may_reuse && self.plan.is_repeated())

@@ -1,18 +1,18 @@
 //! The cache of distributed plans.
 //!
 //! A plan is [reused](ReusablePlan) only for a run that the planner could not have told from the
-//! first in any way that matters. Its key therefore holds all that the planner can conclude from the
-//! values:
+//! first in any way that matters. Its key therefore holds all that the planner can conclude from
+//! the values:
 //!
 //! - What makes a plan *right*: which columns of each scan are fixed to one value, which of those
 //!   values are equal, and whether the scan visits no slice, one, some or all. The values of the
 //!   parameters that are used outside scans are in the key as they are.
 //! - What makes it *good*: the order of magnitude of each table and of the rows that each scan is
-//!   expected to give. So a year's range gets another plan than a day's, and so does a table that has
-//!   grown.
+//!   expected to give. So a year's range gets another plan than a day's, and so does a table that
+//!   has grown.
 //!
-//! Nothing is ever invalidated. The key names a logical plan, and after DDL the SQL layer makes a new
-//! one.
+//! Nothing is ever invalidated. The key names a logical plan, and after DDL the SQL layer makes a
+//! new one.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

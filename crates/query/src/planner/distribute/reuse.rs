@@ -1,7 +1,7 @@
 //! Reusing a distributed plan for other values and another snapshot.
 //!
-//! A [`ReusablePlan`] is a finished plan with everything that belonged to one run taken out. Running
-//! it again takes three steps, and none of them plans anything:
+//! A [`ReusablePlan`] is a finished plan with everything that belonged to one run taken out.
+//! Running it again takes three steps, and none of them plans anything:
 //!
 //! 1. Each scan gets the filter that the new values give it.
 //! 2. Each gateway broadcast is fetched again, in the order in which the planner fetched it, and
@@ -41,8 +41,8 @@ use crate::planner::context::PlanNotes;
 use crate::planner::lineage::Join;
 use crate::planner::{BoundPlan, Estimator, Executor, PlanContext};
 
-/// The plan was chosen for the rows that each broadcast had. If one has this many times as many, and
-/// more than a few, the query is planned again.
+/// The plan was chosen for the rows that each broadcast had. If one has this many times as many,
+/// and more than a few, the query is planned again.
 const MAX_GROWTH: f64 = 8.0;
 const FEW_ROWS: f64 = 32.0;
 

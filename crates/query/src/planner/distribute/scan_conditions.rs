@@ -36,8 +36,8 @@ const MAX_PASSING_A_RANGE: f64 = 0.5;
 const MAX_PASSING_A_LIST: f64 = 0.99;
 
 impl Distributor<'_> {
-    /// `plan` without some of the rows that match none of those `fetched`, which are the join's side
-    /// `known`.
+    /// `plan` without some of the rows that match none of those `fetched`, which are the join's
+    /// side `known`.
     pub(super) fn add_key_conditions(
         &self,
         plan: &Plan,
