@@ -18,6 +18,8 @@ use crate::part::Part;
 use crate::part_id::PartId;
 use crate::recent::SharedRow;
 use crate::segment::Segment;
+use crate::store::FileUser;
+use crate::tablet_index::Step;
 
 /// A log record, which is the only way in which stored rows change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub enum Change {
     /// Installs the result of a flush or a compaction.
     /// [`SliceRows::finish`](crate::SliceRows::finish) makes it.
     Rewrite(Box<Rewritten>),
+    /// Adds a file to a tablet index. [`SliceRows::finish`](crate::SliceRows::finish) makes it.
+    Index(Box<Indexed>),
     /// Commits or aborts a transaction. It does nothing if the transaction has no unresolved
     /// changes here, so it may be repeated.
     Resolve {
@@ -86,11 +90,21 @@ pub struct Rewritten {
     pub(crate) in_escrow: Vec<(IndexKey, Address)>,
 }
 
+/// A step in building a section of one table's tablet index. It changes no row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Indexed {
+    pub(crate) table: TableId,
+    pub(crate) step: Step,
+}
+
 impl Change {
     /// The paths of the new files that the change refers to. A copy must have them before it
     /// applies the change.
     pub fn files(&self) -> Vec<String> {
-        paths(self.segments())
+        match self {
+            Change::Index(indexed) => paths(&indexed.step.file),
+            _ => paths(self.segments()),
+        }
     }
 
     pub(crate) fn segments(&self) -> Vec<&Arc<Segment>> {
@@ -104,6 +118,6 @@ impl Change {
     }
 }
 
-pub(crate) fn paths<'s>(segments: impl IntoIterator<Item = &'s Arc<Segment>>) -> Vec<String> {
-    segments.into_iter().map(|segment| segment.file.to_string()).collect()
+pub(crate) fn paths<'u, U: FileUser>(users: impl IntoIterator<Item = &'u Arc<U>>) -> Vec<String> {
+    users.into_iter().map(|user| user.file().to_string()).collect()
 }

@@ -7,7 +7,7 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::{Key, ValueError};
 
 /// The result of a read, or of planning a write.
-pub type Result<T> = std::result::Result<T, StorageError>;
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 /// Why storage refused a request. No error leaves the stored state changed.
 #[derive(Debug, thiserror::Error)]

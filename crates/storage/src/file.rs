@@ -1,4 +1,4 @@
-//! The names and checksums of segment files.
+//! The names and checksums of files.
 //!
 //! A file has two kinds of checksum. The one in its header covers the whole file, and is used to
 //! check a file without knowing anything else about it. Each [`Piece`] also has its own, so that a
@@ -18,12 +18,15 @@ pub(crate) struct FileId {
     pub worker: WorkerId,
     pub incarnation: Incarnation,
     pub number: u64,
+    /// Whether it belongs to a tablet index. Any other file is a segment.
+    pub is_index: bool,
 }
 
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let FileId { slice, worker, incarnation, number } = self;
-        write!(formatter, "{slice}/{}-{incarnation}-{number:06}.parquet", worker.0)
+        let FileId { slice, worker, incarnation, number, is_index } = self;
+        let extension = if *is_index { "index" } else { "parquet" };
+        write!(formatter, "{slice}/{}-{incarnation}-{number:06}.{extension}", worker.0)
     }
 }
 

@@ -109,6 +109,28 @@ pub(crate) fn prefix(key: &[u8], columns: usize) -> &[u8] {
     &key[..(0..columns).fold(0, |end, _| end + length_of_first(&key[end..]))]
 }
 
+/// Appends a variable-length integer, in seven bits to a byte.
+pub(crate) fn put_number(mut number: u64, into: &mut Vec<u8>) {
+    while number >= 0x80 {
+        into.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    into.push(number as u8);
+}
+
+/// The inverse of [`put_number`].
+pub(crate) fn take_number(bytes: &mut &[u8]) -> Result<u64, &'static str> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first().ok_or("a number is cut short")?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(number);
+        }
+    }
+    Err("a number is too long")
+}
+
 /// A list of encoded keys in one allocation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]

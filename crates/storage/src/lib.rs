@@ -85,11 +85,12 @@ mod slice;
 mod snapshot;
 mod store;
 mod tablet;
+mod tablet_index;
 mod temporary_usage;
 mod write;
 mod zone_map;
 
-pub use change::{Change, Rewritten, Written};
+pub use change::{Change, Indexed, Rewritten, Written};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
 pub use read::{Allowance, Few, PartIdentity, PartView, Scan, TableView, passing};

@@ -8,8 +8,8 @@
 //! Advancing the horizon concerns only the parts that have been changed lately. Those are listed
 //! separately, as the *active* parts.
 //!
-//! Only the parts themselves are replicated. Two copies may group them differently, which changes
-//! no result.
+//! Only the parts themselves and their [tablet index](crate::tablet_index) are replicated. Two
+//! copies may group them differently, which changes no result.
 
 use std::ops::{Bound, Deref, RangeInclusive};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use understudy_rows::Column;
 
 use crate::part::Part;
 use crate::part_id::PartId;
+use crate::tablet_index::TabletIndex;
 use crate::zone_map::ZoneMap;
 
 type ById = OrdMap<PartId, Arc<Part>>;
@@ -35,6 +36,7 @@ pub(crate) struct Parts {
     groups: Arc<Vec<Arc<SegmentGroup>>>,
     /// Every part that is not [inactive](Part::is_inactive), and perhaps some that are.
     active: OrdSet<PartId>,
+    index: Arc<TabletIndex>,
 }
 
 pub(crate) struct SegmentGroup {
@@ -68,13 +70,25 @@ impl SegmentGroup {
 }
 
 impl Parts {
-    /// The parts in order, leaving out those in groups that are not `wanted`.
-    pub fn in_groups(
+    /// The parts that come after `start`, in order, leaving out those in groups that are not
+    /// `wanted`.
+    pub fn in_groups_after(
         &self,
+        start: Option<PartId>,
         wanted: impl Fn(&SegmentGroup) -> bool,
     ) -> impl Iterator<Item = (&PartId, &Arc<Part>)> {
-        let groups = self.groups.iter().filter(move |group| wanted(group));
-        groups.flat_map(|group| self.all.range(group.ids.clone())).chain(self.ungrouped())
+        let later = &self.groups[self.groups.partition_point(|it| Some(*it.ids.end()) <= start)..];
+        let groups = later.iter().filter(move |group| wanted(group));
+        let parts = groups.flat_map(|group| self.all.range(group.ids.clone()));
+        parts.chain(self.ungrouped()).skip_while(move |(id, _)| Some(**id) <= start)
+    }
+
+    pub fn index(&self) -> &TabletIndex {
+        &self.index
+    }
+
+    pub fn index_mut(&mut self) -> &mut TabletIndex {
+        Arc::make_mut(&mut self.index)
     }
 
     /// The active parts, in order. Some may have become inactive since they were listed.
@@ -140,16 +154,24 @@ impl Deref for Parts {
     }
 }
 
+/// What is replicated.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
+    all: ById,
+    index: Arc<TabletIndex>,
+}
+
 impl Serialize for Parts {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.all.serialize(serializer)
+        Stored { all: self.all.clone(), index: self.index.clone() }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Parts {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Parts, D::Error> {
-        let (all, mut parts): (ById, _) =
-            (understudy_host::codec::untrusting_map(deserializer)?, Parts::default());
+        let Stored { all, index } = Stored::deserialize(deserializer)?;
+        let mut parts = Parts { index, ..Parts::default() };
         all.into_iter().for_each(|(id, part)| parts.add(id, part));
         Ok(parts)
     }

@@ -21,6 +21,9 @@ pub struct Settings {
     pub bulk_rows: usize,
     /// The size of a full segment. A compaction holds about four of them in memory.
     pub segment_rows: usize,
+    /// How many segments make a new section of a tablet index, and how many sections are merged at
+    /// once. It must be at least two.
+    pub index_segments: usize,
 }
 
 impl Default for Settings {
@@ -32,6 +35,7 @@ impl Default for Settings {
             flush_rows: 16 << 10,
             bulk_rows: 2 << 10,
             segment_rows: 256 << 10,
+            index_segments: 16,
         }
     }
 }
@@ -59,6 +63,7 @@ impl Settings {
             flush_rows: 16,
             bulk_rows: 8,
             segment_rows: 64,
+            index_segments: 2,
         }
     }
 }

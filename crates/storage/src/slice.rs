@@ -16,7 +16,6 @@ use crate::change::{Written, paths};
 use crate::part::Body;
 use crate::part_id::PartId;
 use crate::recent::RunIndex;
-use crate::segment::Segment;
 use crate::tablet::{Removed, Tablet};
 use crate::temporary_usage::TemporaryUsage;
 use crate::{Change, Result, StorageError, Store};
@@ -31,11 +30,12 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.tablets
-            .values()
-            .flat_map(|tablet| tablet.parts.values())
-            .filter_map(|part| part.segment())
+    /// The paths of its segments, and of the files of its tablet indexes.
+    pub fn files(&self) -> Vec<String> {
+        let parts = || self.tablets.values().map(|tablet| &tablet.parts);
+        let mut files = paths(parts().flat_map(|it| it.values()).filter_map(|part| part.segment()));
+        files.extend(paths(parts().flat_map(|it| it.index().files())));
+        files
     }
 }
 
@@ -58,7 +58,7 @@ pub struct SliceRows {
 pub struct TableSize {
     /// The rows that the newest committed state shows.
     pub rows: u64,
-    /// The bytes of segments on disk and of runs in memory, hidden versions included.
+    /// The bytes of files on disk and of runs in memory, hidden versions included.
     pub bytes: u64,
     /// The number of files.
     pub segments: u64,
@@ -107,6 +107,7 @@ impl SliceRows {
                     Body::Segment(segment) => store.note_user(segment),
                 }
             }
+            tablet.parts.index().files().for_each(|file| store.note_user(file));
             for transaction in tablet.journals.keys() {
                 written.entry(*transaction).or_default().insert(*table);
             }
@@ -134,6 +135,15 @@ impl SliceRows {
             Change::Write(ref written) => self.write(written),
             Change::Rewrite(ref rewritten) => {
                 self.alter(rewritten.table, |tablet| tablet.rewrite(rewritten))
+            }
+            Change::Index(ref indexed) => {
+                indexed.step.file.iter().for_each(|file| self.store.note_user(file));
+                let mut replaced = Vec::new();
+                self.alter(indexed.table, |tablet| {
+                    replaced = tablet.parts.index_mut().apply(&indexed.step);
+                    Removed::new()
+                });
+                self.store.note_dropped(replaced.into_iter());
             }
             Change::Resolve { transaction, outcome } => {
                 for table in self.written.remove(&transaction).unwrap_or_default() {
@@ -171,6 +181,7 @@ impl SliceRows {
             Change::DropTable(table) => {
                 self.changed_tables.get_mut().remove(&table);
                 if let Some(tablet) = self.state.tablets.remove(&table) {
+                    self.store.note_dropped(tablet.parts.index().files().map(|it| it.file));
                     self.retire(
                         table,
                         tablet.parts.iter().map(|(id, part)| (*id, part.clone())).collect(),
@@ -251,6 +262,8 @@ impl SliceRows {
                 Body::Segment(_) => size.segments += 1,
             }
         }
+        let index = self.tablet(table).into_iter().flat_map(|tablet| tablet.parts.index().files());
+        size.bytes += index.map(|file| file.file_bytes).sum::<u64>();
         size
     }
 
@@ -323,9 +336,9 @@ impl SliceRows {
         bytes
     }
 
-    /// The paths of the segments in the current state.
+    /// The paths of the files in the current state.
     pub fn files(&self) -> Vec<String> {
-        paths(self.state.segments())
+        self.state.files()
     }
 
     /// The paths of the slice's files that must not be deleted yet. See [`Store::files_in_use`].

@@ -12,7 +12,6 @@ use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::change::paths;
 use crate::column::stored_value;
 use crate::slice::State;
 use crate::{Result, SliceRows, Store, TableView, key};
@@ -60,9 +59,9 @@ impl StateSnapshot {
         self.state.tablets.values().map(|tablet| tablet.parts.len()).sum()
     }
 
-    /// The paths of the segments that must be kept, or sent, with the encoded state.
+    /// The paths of the files that must be kept, or sent, with the encoded state.
     pub fn files(&self) -> Vec<String> {
-        paths(self.state.segments())
+        self.state.files()
     }
 
     /// The digest of each table at the snapshot `at`. It reads every row. Tables that have no rows

@@ -182,7 +182,13 @@ impl Store {
 
     pub(crate) fn new_file(&self, slice: SliceId) -> FileId {
         let number = self.files_named.fetch_add(1, Ordering::Relaxed);
-        FileId { slice, worker: self.worker, incarnation: self.incarnation, number }
+        FileId {
+            slice,
+            worker: self.worker,
+            incarnation: self.incarnation,
+            number,
+            is_index: false,
+        }
     }
 
     /// Writes, without syncing it, the file that `user` names.

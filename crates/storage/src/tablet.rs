@@ -67,6 +67,8 @@ impl Tablet {
             Some("the rows in escrow are not those that the journals add to")
         } else if !self.open_run.is_none_or(is_run) {
             Some("the open run is not a run")
+        } else if !self.parts.index().is_whole() {
+            Some("a section of a tablet index lacks a file")
         } else if self.parts.keys().any(|id| *id >= self.next_part) {
             Some("a part has an id that is yet to be given out")
         } else if self

@@ -324,3 +324,76 @@ fn a_segment_is_a_parquet_file() {
     let rows: Vec<Row> = batches.flat_map(|batch| rows_of(&batch.unwrap()).unwrap()).collect();
     assert_eq!(rows, Vec::from_iter((0..20).rev().map(|n| row([n, 20 - n, 0]))));
 }
+
+/// Receipts in no order, so that each day's segment covers nearly the whole range of keys.
+fn scattered(day: i64) -> impl Iterator<Item = [i64; 3]> {
+    (day * 64..(day + 1) * 64).map(move |n| [n * 7919 % 1_000_003, day, 1])
+}
+
+fn of_receipt(receipt: i64) -> Filter {
+    let test = Test::one_of(vec![Integer(receipt)]);
+    Filter { conditions: vec![Condition { column: ColumnId(0), test }] }
+}
+
+fn is_index(path: &&String) -> bool {
+    path.ends_with(".index")
+}
+
+#[test]
+fn a_key_that_is_unrelated_to_the_order_is_found_without_reading_most_segments() {
+    let mut sales = Sales::with(Settings { index_segments: 4, ..Settings::tiny() });
+    for day in 0..150 {
+        sales.bulk(BulkAction::Insert, scattered(day)).unwrap();
+        sales.commit();
+        sales.maintain(0);
+    }
+    let mut segments = sales.rows.files();
+    segments.retain(|path| !is_index(&path));
+    assert_eq!(segments.len(), 150);
+    // Whatever read one of these would now fail.
+    let kept = 70;
+    for (_, path) in segments[..140].iter().enumerate().filter(|(day, _)| *day != kept) {
+        fs::remove_file(sales.directory.path().join(path)).unwrap();
+    }
+    let [receipt, ..] = scattered(kept as i64).nth(5).unwrap();
+    let duplicate = sales.bulk(BulkAction::Insert, [[receipt, 0, 0]]);
+    assert!(matches!(duplicate, Err(StorageError::DuplicateKey { .. })));
+    sales.bulk(BulkAction::Insert, scattered(150)).unwrap();
+    sales.put([receipt, 150, 2]);
+    sales.commit();
+    let rows = |snapshot| sales.view(snapshot).unwrap().rows(&of_receipt(receipt)).unwrap();
+    assert_eq!([rows(150), rows(151)], [[row([receipt, 70, 1])], [row([receipt, 150, 2])]]);
+}
+
+#[test]
+fn a_tablet_index_is_built_only_where_it_helps_and_goes_with_its_segments() {
+    let index_files = |sales: &Sales| sales.rows.files().iter().filter(is_index).count();
+    let (mut ordered, mut unordered) = (Sales::new(), Sales::new());
+    for day in 0..40 {
+        ordered.bulk(BulkAction::Insert, (0..64).map(|n| [day * 64 + n, day, 1])).unwrap();
+        unordered.bulk(BulkAction::Insert, scattered(day)).unwrap();
+        for sales in [&mut ordered, &mut unordered] {
+            sales.commit();
+            sales.maintain(0);
+        }
+    }
+    assert_eq!(index_files(&ordered), 0);
+    assert!(index_files(&unordered) > 10);
+
+    let (path, first) = (unordered.directory.path().to_owned(), scattered(0).next().unwrap());
+    let files =
+        Vec::from_iter(unordered.rows.files().iter().filter(is_index).map(|it| path.join(it)));
+    let saved = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    files.iter().zip(&saved).for_each(|(file, it)| fs::write(file, vec![0; it.len()]).unwrap());
+    let damaged = unordered.bulk(BulkAction::Insert, [first]);
+    assert!(matches!(damaged, Err(StorageError::Damaged { path, .. }) if is_index(&&path)));
+    assert_eq!(unordered.view(40).unwrap().rows(&of_receipt(first[0])).unwrap(), [row(first)]);
+    files.iter().zip(&saved).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+
+    let in_order = (0..40).flat_map(scattered).map(|[receipt, ..]| [receipt, receipt, 1]);
+    unordered.bulk(BulkAction::Replace, in_order).unwrap();
+    unordered.commit();
+    unordered.forget_the_past();
+    unordered.maintain(0);
+    assert_eq!(index_files(&unordered), 0);
+}

@@ -59,6 +59,8 @@ impl Worker {
     async fn run_job(&self, copy: &SliceCopy<SliceState>, job: Job) -> Result<(), JobError> {
         if job.is_flush() {
             probe!("worker: recent rows are flushed")
+        } else if job.is_indexing() {
+            probe!("worker: a tablet index is built")
         } else {
             probe!("worker: segments are compacted")
         }

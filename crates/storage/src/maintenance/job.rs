@@ -1,301 +1,60 @@
-//! Online compaction: rewriting parts while transactions go on changing them.
+//! The work that maintenance hands out: a rewrite of some parts, or a step for a tablet index.
 //!
-//! A job has three steps:
-//!
-//! 1. It starts from a copy of its input parts, as they were at one moment.
-//! 2. Without the slice's lock, [`Job::run`] writes every version that a reader could still come to
-//!    see: the current ones, the uncommitted ones, and the before-images ahead of the horizon. The
-//!    history that it knows goes into the new files as stamps. It remembers the new address of each
-//!    version.
-//! 3. Under the lock, [`SliceRows::finish`] translates whatever refers to the inputs by then into
-//!    addresses in the outputs: the hidden sets, the commits that arrived meanwhile, and the undo
-//!    journals.
-//!
-//! # Invariants
-//!
-//! - Every snapshot from the horizon on sees the same rows before and after the rewrite.
-//! - No writer waits for a job, and no job aborts a transaction. A job is discarded only if one of
-//!   its inputs has grown or gone, or the state has been restored.
-//! - A file never says that a version is uncommitted. Only the hidden set and the journals do, so
-//!   uncommitted versions may be stored among committed ones, and a commit rewrites nothing.
+//! Either kind writes new files without the slice's lock, and then becomes a [`Change`] under it.
 
-use std::cmp::Reverse;
-use std::sync::Arc;
+use super::indexing::{FinishedIndexJob, IndexJob};
+use super::rewrite::{FinishedRewrite, Rewrite};
+use crate::{Change, Result, SliceRows};
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::concat_batches;
-use arrow::datatypes::Int64Type;
-use roaring::RoaringBitmap;
-use understudy_placement::{SliceId, Timestamp};
-use understudy_rows::{Filter, TableId, TableShape};
+/// Work that [`Maintenance`](crate::Maintenance) has chosen, and that has yet to run.
+pub struct Job(pub(super) Kind<Rewrite, IndexJob>);
 
-use crate::change::paths;
-use crate::journal::Effect;
-use crate::key::{self, Keys};
-use crate::part::{Body, Part};
-use crate::part_id::PartId;
-use crate::read::{ScanPlan, Visible};
-use crate::segment::{self, CREATED, REPLACED, Segment, Stamps, Unsorted};
-use crate::tablet::Tablet;
-use crate::{Change, Result, Rewritten, SliceRows, StateSnapshot, Store};
+/// The files that a [`Job`] wrote. Keep it until its change has been applied, because it keeps
+/// those files in use.
+pub struct FinishedJob(Kind<FinishedRewrite, FinishedIndexJob>);
 
-/// The offset of a version that was garbage, and so is in no output.
-const DROPPED: u32 = u32::MAX;
-
-/// A flush or a compaction that [`Maintenance`](crate::Maintenance) has chosen, and that has yet to
-/// run.
-pub struct Job {
-    store: Arc<Store>,
-    slice: SliceId,
-    instance: Arc<()>,
-    shape: TableShape,
-    horizon: Timestamp,
-    inputs: Vec<Input>,
-}
-
-struct Input {
-    id: PartId,
-    part: Arc<Part>,
-    uncommitted: RoaringBitmap,
-}
-
-/// The files that a [`Job`] wrote, and the new address of each version. Keep it until its change
-/// has been applied, because it keeps those files in use.
-pub struct FinishedJob {
-    table: TableId,
-    instance: Arc<()>,
-    moves: Vec<Relocation>,
-    segments: Vec<Arc<Segment>>,
-}
-
-/// What became of one input.
-struct Relocation {
-    id: PartId,
-    /// How many of its commits the job saw.
-    arrivals: u64,
-    /// For each position, its offset in the concatenation of the outputs, or [`DROPPED`].
-    offsets: Vec<u32>,
+pub(super) enum Kind<R, I> {
+    Rewrite(R),
+    Index(I),
 }
 
 impl Job {
-    pub(super) fn new(rows: &StateSnapshot, tablet: &Tablet, ids: &[PartId]) -> Job {
-        let input = |&id: &PartId| {
-            let mut uncommitted = RoaringBitmap::new();
-            tablet.entries_of(id).for_each(|(_, entries)| uncommitted |= &entries.total.created);
-            Input { id, part: tablet.parts[&id].clone(), uncommitted }
-        };
-        Job {
-            store: rows.store.clone(),
-            slice: rows.slice,
-            instance: tablet.instance.clone(),
-            shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
-            horizon: rows.state.horizon,
-            inputs: ids.iter().map(input).collect(),
-        }
-    }
-
-    /// Whether the inputs are runs, so that the job will free memory.
+    /// Whether it writes out runs, and so will free memory.
     pub fn is_flush(&self) -> bool {
-        self.inputs.iter().any(|input| input.part.segment().is_none())
+        matches!(&self.0, Kind::Rewrite(rewrite) if rewrite.is_flush())
     }
 
-    /// Reads the inputs and writes new segments, which are not yet synced. Call it without the
-    /// slice's lock.
+    /// Whether it builds a tablet index, and so rewrites no rows.
+    pub fn is_indexing(&self) -> bool {
+        matches!(self.0, Kind::Index(_))
+    }
+
+    /// Writes new files, which are not yet synced. Call it without the slice's lock.
     pub fn run(self) -> Result<FinishedJob> {
-        let everything = self.query(&self.shape);
-        let (mut batches, mut stamps, mut moves) = (Vec::new(), Vec::new(), Vec::new());
-        for Input { id, part, uncommitted } in &self.inputs {
-            let all_stamps = self.stamps_of(part)?;
-            let mut garbage = &*part.hidden - uncommitted;
-            garbage.retain(|position| all_stamps[position as usize].replaced == Timestamp(0));
-
-            let mut offsets = vec![0; all_stamps.len()];
-            garbage.iter().for_each(|position| offsets[position as usize] = DROPPED);
-            for (offset, kept) in
-                offsets.iter_mut().zip(all_stamps).filter(|(offset, _)| **offset != DROPPED)
-            {
-                *offset = stamps.len() as u32;
-                stamps.push(kept);
-            }
-            moves.push(Relocation { id: *id, arrivals: part.history.arrivals, offsets });
-            batches.extend(everything.read(part, Visible::AllBut(Arc::new(garbage)))?);
-        }
-        let joined = concat_batches(&self.shape.schema(), &batches)?;
-        drop(batches);
-        assert_eq!(
-            joined.num_rows(),
-            stamps.len(),
-            "a job reads exactly the versions that it keeps"
-        );
-
-        let built = self.write(joined.columns(), &stamps)?;
-        for offset in moves
-            .iter_mut()
-            .flat_map(|moves| &mut moves.offsets)
-            .filter(|offset| **offset != DROPPED)
-        {
-            *offset = built.offsets[*offset as usize];
-        }
-        Ok(FinishedJob {
-            table: self.shape.id,
-            instance: self.instance,
-            moves,
-            segments: built.segments,
-        })
-    }
-
-    fn write(&self, arrays: &[ArrayRef], stamps: &[Stamps]) -> Result<segment::Built> {
-        let key_arrays =
-            key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
-        let keys = Keys::of_columns(key_arrays, stamps.len());
-        let mut by_key = keys.sort(0..stamps.len() as u32);
-        for versions in
-            by_key.chunk_by_mut(|&left, &right| keys.get(left as usize) == keys.get(right as usize))
-        {
-            // The key index promises this order: first the versions that have not been replaced,
-            // and then the rest from newest to oldest.
-            versions.sort_by_key(|&row| {
-                let replaced = stamps[row as usize].replaced;
-                (replaced != Timestamp(0), Reverse(replaced))
-            });
-        }
-        segment::build(
-            &self.store,
-            self.slice,
-            &Unsorted { shape: &self.shape, arrays, keys: &keys, by_key: &by_key, stamps },
-        )
-    }
-
-    /// Each version's stamps that are ahead of the horizon, from the file and from the history.
-    fn stamps_of(&self, part: &Arc<Part>) -> Result<Vec<Stamps>> {
-        let mut stamps = Vec::with_capacity(part.rows() as usize);
-        if part.has_stamps_after(self.horizon) {
-            let (columns, key) = (vec![CREATED, REPLACED], vec![0]);
-            let shape = TableShape {
-                id: self.shape.id,
-                columns,
-                key,
-                distribution: Vec::new(),
-                spread: None,
-                order: Vec::new(),
-            };
-            let kept = |stamp: &i64| {
-                Some(Timestamp(*stamp as u64)).filter(|at| *at > self.horizon).unwrap_or_default()
-            };
-            for batch in self.query(&shape).read(part, Visible::AllBut(Arc::default()))? {
-                let [created, replaced] =
-                    [0, 1].map(|index| batch.column(index).as_primitive::<Int64Type>().values());
-                let pairs = created.iter().map(kept).zip(replaced.iter().map(kept));
-                stamps.extend(pairs.map(|(created, replaced)| Stamps { created, replaced }));
-            }
-        }
-        stamps.resize(part.rows() as usize, Stamps::default());
-        for (at, effect) in part.history.after(self.horizon) {
-            effect.created.iter().for_each(|position| stamps[position as usize].created = at);
-            effect.replaced.iter().for_each(|position| stamps[position as usize].replaced = at);
-        }
-        Ok(stamps)
-    }
-
-    fn query(&self, shape: &TableShape) -> ScanPlan {
-        ScanPlan::new(
-            &self.store,
-            shape,
-            &Vec::from_iter(0..shape.columns.len()),
-            &Filter::default(),
-        )
+        Ok(FinishedJob(match self.0 {
+            Kind::Rewrite(rewrite) => Kind::Rewrite(rewrite.run()?),
+            Kind::Index(job) => Kind::Index(job.run()?),
+        }))
     }
 }
 
 impl FinishedJob {
     /// The files that must be synced on both copies before [`SliceRows::finish`].
     pub fn files(&self) -> Vec<String> {
-        paths(&self.segments)
-    }
-
-    /// Where some positions of an input now are, as a set for each output.
-    fn relocate(&self, moves: &Relocation, positions: &RoaringBitmap) -> Vec<RoaringBitmap> {
-        let mut offsets: Vec<u32> =
-            positions.iter().map(|position| moves.offsets[position as usize]).collect();
-        // These are mostly in order already, since both the input and the outputs are sorted.
-        offsets.sort();
-        let (mut rest, mut start) = (offsets.as_slice(), 0);
-        let share = |segment: &Arc<Segment>| {
-            let ours;
-            (ours, rest) =
-                rest.split_at(rest.partition_point(|&offset| offset < start + segment.rows));
-            let set = RoaringBitmap::from_sorted_iter(ours.iter().map(|offset| offset - start));
-            start += segment.rows;
-            set.expect("no two versions share an offset")
-        };
-        self.segments.iter().map(share).collect()
-    }
-
-    fn relocate_effect(
-        &self,
-        moves: &Relocation,
-        effect: &Effect,
-    ) -> impl Iterator<Item = (usize, Effect)> {
-        let pairs = self
-            .relocate(moves, &effect.created)
-            .into_iter()
-            .zip(self.relocate(moves, &effect.replaced));
-        let effects = pairs.map(|(created, replaced)| Effect { created, replaced });
-        effects.enumerate().filter(|(_, effect)| !effect.is_empty())
+        match &self.0 {
+            Kind::Rewrite(rewrite) => rewrite.files(),
+            Kind::Index(job) => job.files(),
+        }
     }
 }
 
 impl SliceRows {
     /// Turns a finished job into a change, which must be applied before the lock is released.
-    /// Returns `None` if the job is out of date, because an input has grown or gone, or the state
-    /// has been restored.
+    /// Returns `None` if the job is out of date.
     pub fn finish(&self, job: &FinishedJob) -> Option<Change> {
-        let tablet =
-            self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.instance, &job.instance))?;
-        let new_part = |(number, segment): (u64, &Arc<Segment>)| {
-            (PartId(number), Part::new(Body::Segment(segment.clone())))
-        };
-        let mut outputs: Vec<(PartId, Part)> =
-            (tablet.next_part.0..).zip(&job.segments).map(new_part).collect();
-        let (mut entries, mut in_escrow) = (Vec::new(), Vec::new());
-        for moves in &job.moves {
-            let input = tablet
-                .parts
-                .get(&moves.id)
-                .filter(|part| part.rows() as usize == moves.offsets.len())?;
-            for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden))
-            {
-                *Arc::make_mut(&mut output.hidden) |= hidden;
-            }
-            for (at, effect) in input.history.arrived_since(moves.arrivals) {
-                for (index, moved) in job.relocate_effect(moves, effect) {
-                    outputs[index].1.history.record(at, moved);
-                }
-            }
-            for (key, row) in tablet.escrow.rows.iter().filter(|(_, it)| it.address.0 == moves.id) {
-                let moved = job.relocate(moves, &RoaringBitmap::from([row.address.1]));
-                let address =
-                    moved.iter().zip(&outputs).find_map(|(it, (id, _))| Some((*id, it.min()?)));
-                in_escrow.push((key.clone(), address.expect("a job keeps every current version")));
-            }
-            for (transaction, journalled) in tablet.entries_of(moves.id) {
-                for (&statement, effect) in &journalled.by_statement {
-                    let moved = job.relocate_effect(moves, effect);
-                    entries.extend(
-                        moved.map(|(index, moved)| {
-                            (transaction, outputs[index].0, statement, moved)
-                        }),
-                    );
-                }
-            }
+        match &job.0 {
+            Kind::Rewrite(rewrite) => self.finish_rewrite(rewrite),
+            Kind::Index(job) => job.change_to(self),
         }
-        let inputs = job.moves.iter().map(|moves| moves.id).collect();
-        Some(Change::Rewrite(Box::new(Rewritten {
-            table: job.table,
-            inputs,
-            outputs,
-            entries,
-            in_escrow,
-        })))
     }
 }

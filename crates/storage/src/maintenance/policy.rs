@@ -4,7 +4,8 @@
 //! 2. **Merge** small segments of similar size, four at a time. A row is rewritten about twice
 //!    before it reaches a full segment.
 //! 3. **Clean** a segment that is a quarter garbage, or whose history takes too much memory.
-//! 4. **Order** full segments that cover the same range, as they do after a load of unsorted rows.
+//! 4. **Index** the keys of many overlapping segments, by [rules of their own](super::indexing).
+//! 5. **Order** full segments that cover the same range, as they do after a load of unsorted rows.
 //!
 //! Full segments that do not overlap and do not change are never rewritten, however large the
 //! table. Once a table is *quiet*, which means that writes to it have stopped, the thresholds fall,
@@ -22,6 +23,9 @@ use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use super::Job;
+use super::indexing::{self, IndexJob, Need};
+use super::job::Kind;
+use super::rewrite::Rewrite;
 use crate::key::Keys;
 use crate::part_id::PartId;
 use crate::slice::State;
@@ -81,11 +85,24 @@ impl Maintenance {
             };
             policies.push(TabletPolicy { tablet, settings: &rows.store.settings, quiet, classes });
         }
-        let rules =
-            [TabletPolicy::flush, TabletPolicy::merge, TabletPolicy::clean, TabletPolicy::order];
-        let chosen = rules
-            .iter()
-            .find_map(|rule| policies.iter().find_map(|policy| Some((policy, rule(policy)?))));
+        let rewrite = |tablet, inputs: &[PartId]| Kind::Rewrite(Rewrite::new(rows, tablet, inputs));
+        let by = |rule: fn(&TabletPolicy<'_>) -> Option<Vec<PartId>>| {
+            policies.iter().find_map(|policy| Some(rewrite(policy.tablet, &rule(policy)?)))
+        };
+        let index = |policy: &TabletPolicy<'_>| {
+            let TabletPolicy { tablet, settings, .. } = *policy;
+            let is_paused = self.flush_only_until.contains_key(&tablet.shape.id);
+            Some(match (!is_paused).then(|| indexing::need_of(tablet, settings))?? {
+                Need::Begin(section) => Kind::Index(IndexJob::new(rows, tablet, Some(section))),
+                Need::Continue => Kind::Index(IndexJob::new(rows, tablet, None)),
+                Need::Flush(run) => Kind::Rewrite(Rewrite::new(rows, tablet, &[run])),
+            })
+        };
+        let chosen = by(|policy| policy.flush())
+            .or_else(|| by(|policy| policy.merge()))
+            .or_else(|| by(|policy| policy.clean()))
+            .or_else(|| policies.iter().find_map(index))
+            .or_else(|| by(|policy| policy.order()));
         if chosen.is_none() {
             for (table, tablet) in &rows.state.tablets {
                 let pause =
@@ -98,11 +115,11 @@ impl Maintenance {
                 }
             }
         }
-        chosen.map(|(policy, inputs)| Job::new(rows, policy.tablet, &inputs))
+        chosen.map(Job)
     }
 }
 
-/// The four rules, applied to one tablet. Each returns the parts that it would rewrite.
+/// The rules that rewrite, applied to one tablet. Each returns the parts that it would rewrite.
 struct TabletPolicy<'a> {
     tablet: &'a Tablet,
     settings: &'a Settings,

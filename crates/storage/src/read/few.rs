@@ -105,6 +105,10 @@ impl Found {
         allowance: &mut Allowance,
     ) -> Result<Option<()>> {
         let spend = |left: &mut usize, spent| left.checked_sub(spent).map(|rest| *left = rest);
+        if query.cached_only {
+            // It is better to go to the disk for the tablet index than to do without it.
+            query.located_by(view.parts.index())?;
+        }
         for part in view.parts_for(query) {
             let Some(()) = spend(&mut allowance.tests, TESTS_PER_VISIT) else { return Ok(None) };
             let Some(mut cursor) = query.open(&part)? else { continue };

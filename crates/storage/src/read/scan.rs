@@ -32,6 +32,7 @@ use crate::part_id::PartId;
 use crate::parts::{Parts, SegmentGroup};
 use crate::segment::Segment;
 use crate::store::{CacheOnly, CacheOrDisk, ReadMode};
+use crate::tablet_index::TabletIndex;
 use crate::zone_map::Passing;
 use crate::{Result, StorageError, Store};
 
@@ -110,17 +111,38 @@ impl ScanPlan {
         }
     }
 
-    /// The parts that [may match](Self::may_match).
+    /// The parts that [may match](Self::may_match), each with whether the tablet index led to it.
     pub fn possible_among<'p>(
         &self,
         parts: &'p Parts,
-    ) -> impl Iterator<Item = (&'p PartId, &'p Arc<Part>)> {
+    ) -> impl Iterator<Item = (PartId, &'p Arc<Part>, bool)> {
         let may_pass = |group: &SegmentGroup| {
             let passing =
                 |(column, test): &(Column, Test)| Some(group.zone_map_of(column)?.passing(test));
             self.tests.iter().all(|test| passing(test) != Some(Passing::None))
         };
-        parts.in_groups(may_pass).filter(|(_, part)| self.may_match(part))
+        // A scan is right without an index that cannot be read, and the scrub will repair it.
+        let located = self.located_by(parts.index()).unwrap_or(None);
+        let last_covered = located.as_ref().and(parts.index().last_covered());
+        let located =
+            located.into_iter().flatten().filter_map(|id| Some((id, parts.get(&id)?, true)));
+        let others = parts.in_groups_after(last_covered, may_pass).map(|(id, it)| (*id, it, false));
+        located.chain(others).filter(|(_, part, _)| self.may_match(part))
+    }
+
+    /// If the filter lists keys, the only segments that can hold them of those that `index` covers.
+    pub(super) fn located_by(&self, index: &TabletIndex) -> Result<Option<Vec<PartId>>> {
+        let Some((prefixes, columns)) =
+            self.prefixes.as_ref().filter(|_| !index.sections.is_empty())
+        else {
+            return Ok(None);
+        };
+        let keys = prefixes.iter().map(|prefix| key::prefix(prefix, *columns));
+        let found = match self.cached_only {
+            true => index.locate::<CacheOnly>(&self.store, keys)?,
+            false => index.locate::<CacheOrDisk>(&self.store, keys)?,
+        };
+        Ok(Some(found.chunk_by(|one, other| one.0 == other.0).map(|same| same[0].0).collect()))
     }
 
     /// Whether some row of the part might pass, judging only by what is always in memory.
@@ -187,8 +209,10 @@ impl ScanPlan {
             Some(_) if self.cached_only && view.needs_stamps() => {
                 return Err(StorageError::NotCached);
             }
-            Some(segment) if self.cached_only => self.candidates::<CacheOnly>(segment)?,
-            Some(segment) => self.candidates::<CacheOrDisk>(segment)?,
+            Some(segment) if self.cached_only => {
+                self.candidates::<CacheOnly>(segment, view.is_located)?
+            }
+            Some(segment) => self.candidates::<CacheOrDisk>(segment, view.is_located)?,
             None => None,
         };
         if candidates.as_ref().is_some_and(RoaringBitmap::is_empty) {
@@ -202,9 +226,10 @@ impl ScanPlan {
     fn candidates<R: ReadMode>(
         &self,
         segment: &Segment,
+        is_located: bool,
     ) -> std::result::Result<Option<RoaringBitmap>, R::Failure> {
         if let Some((prefixes, columns)) = &self.prefixes {
-            let found = segment.find_prefixes::<R>(&self.store, prefixes, *columns)?;
+            let found = segment.find_prefixes::<R>(&self.store, prefixes, *columns, !is_located)?;
             return Ok(found.map(RoaringBitmap::from_iter));
         }
         for (column, values) in &self.indexed_values {

@@ -45,7 +45,7 @@ const SUMS: PartId = PartId(u64::MAX);
 #[derive(Clone)]
 pub struct TableView {
     pub(super) reader: Arc<Reader>,
-    parts: Parts,
+    pub(super) parts: Parts,
     pub(super) escrow: Escrow,
     /// The rows that the reader sees with additions which their stored versions lack.
     pub(super) sums: Option<Arc<Part>>,
@@ -74,6 +74,8 @@ pub struct PartView {
     reader: Arc<Reader>,
     pub(super) id: PartId,
     part: Arc<Part>,
+    /// Whether the tablet index has said that it holds some of the keys that are wanted.
+    pub(super) is_located: bool,
 }
 
 /// Identifies the visible rows of a segment by its file and the set of commits that have changed
@@ -191,7 +193,7 @@ impl TableView {
                 return Ok(true);
             }
         }
-        for (_, part) in query.possible_among(&self.parts) {
+        for (_, part, _) in query.possible_among(&self.parts) {
             if query.matches_any(part, commits_between(store, part, after, *snapshot)?.touched())? {
                 return Ok(true);
             }
@@ -205,7 +207,7 @@ impl TableView {
         self.reader.learned.iter().map(|(at, _)| *at).fold(self.latest_resolved, Timestamp::max)
     }
 
-    /// The parts that may hold rows that pass `filter`. It reads no file.
+    /// The parts that may hold rows that pass `filter`. It reads no segment.
     pub fn parts(&self, filter: &Filter) -> Vec<PartView> {
         self.parts_for(&self.query(&[], filter))
     }
@@ -240,8 +242,13 @@ impl TableView {
     pub(super) fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
         possible
-            .chain(self.sums.iter().map(|sums| (&SUMS, sums)))
-            .map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() })
+            .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
+            .map(|(id, part, is_located)| PartView {
+                reader: self.reader.clone(),
+                id,
+                part: part.clone(),
+                is_located,
+            })
             .collect()
     }
 

@@ -10,4 +10,5 @@ pub fn pieces(bytes: &[u8]) {
     is_intact(bytes);
     exercise::<Directory>(bytes);
     _ = index::decode_page(bytes);
+    crate::tablet_index::exercise(bytes);
 }

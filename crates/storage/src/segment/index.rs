@@ -9,11 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use understudy_placement::Timestamp;
+use understudy_rows::TableShape;
 
 use super::filter::KeyFilter;
 use super::{OpenSegment, Segment};
-use crate::key::{self, Keys};
-use crate::store::{DecodeResult, Decoded, ReadMode, Store};
+use crate::key::{self, Keys, put_number, take_number};
+use crate::store::{CacheOrDisk, DecodeResult, Decoded, ReadMode, Store};
 
 /// A prefix with more pages than this is found sooner by scanning its columns.
 const MAX_PAGES_PER_PREFIX: usize = 4;
@@ -85,26 +86,6 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
     Ok(page)
 }
 
-fn put_number(mut number: u64, into: &mut Vec<u8>) {
-    while number >= 0x80 {
-        into.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    into.push(number as u8);
-}
-
-fn take_number(bytes: &mut &[u8]) -> Result<u64, &'static str> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first().ok_or("a number is cut short")?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Ok(number);
-        }
-    }
-    Err("a number is too long")
-}
-
 impl Decoded for Page {
     fn memory_bytes(&self) -> usize {
         self.keys.memory_bytes() + self.entries.capacity() * size_of::<Entry>()
@@ -122,21 +103,27 @@ impl Segment {
     /// The versions of some sorted, distinct keys that can matter to a writer, in order of
     /// position. They are the versions that the file does not record as replaced, and the newest
     /// one that it does.
+    ///
+    /// If the tablet index has `located` some of the keys here, only those are looked for, and the
+    /// Bloom filter is not read.
     pub fn find_keys<R: ReadMode>(
         &self,
         store: &Store,
         keys: &Keys,
+        located: Option<&[u32]>,
     ) -> Result<Vec<Hit>, R::Failure> {
         let directory = self.directory::<R>(store)?;
-        let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
+        let mut cursor = Cursor::new(self.open(store, &directory));
+        let filter = located.is_none().then(|| cursor.filter::<R>()).transpose()?;
+        let in_range = if located.is_none() { self.within_range(keys) } else { 0..0 };
         let mut hits = Vec::new();
-        for index in self.within_range(keys) {
+        for index in in_range.chain(located.into_iter().flatten().map(|&index| index as usize)) {
             let key = keys.get(index);
             // When the previous key was found, this one probably will be too, so the Bloom filter
             // would only add to the cost.
             let previous_was_found =
                 hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
-            if previous_was_found || cursor.filter.may_hold(key) {
+            if previous_was_found || filter.as_ref().is_none_or(|filter| filter.may_hold(key)) {
                 cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
                     hits.push(Hit { key: index as u32, position, stamp });
                     !replaced
@@ -149,18 +136,22 @@ impl Segment {
 
     /// The positions of all versions whose keys start with one of some sorted prefixes, or `None`
     /// if they are too many for the index to help. Each prefix has at least `filtered_columns`
-    /// columns.
+    /// columns. The Bloom filter is large, and not worth reading if the tablet index has already
+    /// led here.
     pub fn find_prefixes<R: ReadMode>(
         &self,
         store: &Store,
         prefixes: &Keys,
         filtered_columns: usize,
+        uses_filter: bool,
     ) -> Result<Option<Vec<u32>>, R::Failure> {
         let directory = self.directory::<R>(store)?;
-        let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
+        let mut cursor = Cursor::new(self.open(store, &directory));
+        let filter = uses_filter.then(|| cursor.filter::<R>()).transpose()?;
         let mut positions = Vec::new();
         for prefix in self.within_range(prefixes).map(|index| prefixes.get(index)) {
-            if !cursor.filter.may_hold(key::prefix(prefix, filtered_columns)) {
+            if filter.as_ref().is_some_and(|it| !it.may_hold(key::prefix(prefix, filtered_columns)))
+            {
                 continue;
             }
             let last_keys = &directory.last_key_of_page;
@@ -175,13 +166,35 @@ impl Segment {
         }
         Ok(Some(positions))
     }
+
+    /// Shows `visitor` the index key of every version, in order.
+    pub fn for_each_key(&self, store: &Store, mut visitor: impl FnMut(&[u8])) -> crate::Result<()> {
+        let directory = self.directory::<CacheOrDisk>(store)?;
+        let mut cursor = Cursor::new(self.open(store, &directory));
+        for number in 0..directory.index_pages.len() {
+            cursor.page::<CacheOrDisk>(number)?.keys.iter().for_each(&mut visitor);
+        }
+        Ok(())
+    }
+
+    /// Whether a search would have to read this segment's Bloom filter for some key of `other`.
+    pub fn may_share_keys(&self, other: &Segment, shape: &TableShape) -> bool {
+        let overlaps = |&position: &usize| {
+            let column = &shape.columns[position];
+            let [ours, theirs] = [self, other].map(|it| it.zone_map_of(column)?.bounds());
+            ours.zip(theirs).is_none_or(|(ours, theirs)| ours.0 <= theirs.1 && theirs.0 <= ours.1)
+        };
+        let [ours, theirs] = [&self.key_range, &other.key_range];
+        ours.get(0) <= theirs.get(1)
+            && theirs.get(0) <= ours.get(1)
+            && shape.key.iter().all(overlaps)
+    }
 }
 
 /// Moves forward through the index as it is given ascending keys, so that a search for very many
 /// keys becomes a merge.
 struct Cursor<'a> {
     open: OpenSegment<'a>,
-    filter: Arc<KeyFilter>,
     page: Option<(usize, Arc<Page>)>,
     /// The page and entry at which the last search began. Everything before is less than the next
     /// key.
@@ -189,11 +202,13 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn new<R: ReadMode>(open: OpenSegment<'a>) -> Result<Cursor<'a>, R::Failure> {
-        let OpenSegment { store, segment, directory } = open;
-        let filter =
-            store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))?;
-        Ok(Cursor { open, filter, page: None, start: (0, 0) })
+    fn new(open: OpenSegment<'a>) -> Cursor<'a> {
+        Cursor { open, page: None, start: (0, 0) }
+    }
+
+    fn filter<R: ReadMode>(&self) -> Result<Arc<KeyFilter>, R::Failure> {
+        let OpenSegment { store, segment, directory } = self.open;
+        store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))
     }
 
     /// Shows `visitor` the entries whose keys start with `prefix`, for as long as it returns true.

@@ -87,7 +87,7 @@ impl Lookup {
         self.search.fetch()?;
         // The rows that were current a moment ago probably still are, so reading them now usually
         // saves a further attempt.
-        for (store, part) in &self.search.cold {
+        for (store, _, part) in &self.search.cold {
             let Some(segment) = part.segment() else { continue };
             let current = self
                 .search

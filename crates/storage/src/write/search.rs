@@ -23,7 +23,7 @@ use crate::part::Part;
 use crate::part_id::PartId;
 use crate::recent::RunIndex;
 use crate::segment::{Hit, Segment};
-use crate::store::{CacheOnly, CacheOrDisk};
+use crate::store::{CacheOnly, CacheOrDisk, ReadMode};
 use crate::tablet::Tablet;
 use crate::{Result, SliceRows, Store};
 
@@ -38,8 +38,21 @@ pub(super) struct Search {
     pub keys: Keys,
     bounds: KeyBounds,
     hits: BTreeMap<FileId, Option<Arc<Hits>>>,
+    located: Located,
+    /// The tablet, if the last attempt could not read its index.
+    cold_index: Option<(Arc<Store>, Tablet)>,
     /// The segments that the last attempt could not search.
-    pub cold: Vec<(Arc<Store>, Arc<Part>)>,
+    pub cold: Vec<(Arc<Store>, PartId, Arc<Part>)>,
+}
+
+/// What the tablet index said of the keys. That stays true however the index changes afterwards.
+#[derive(Default)]
+struct Located {
+    /// The [instance](Tablet::instance) of the tablet whose ids these are.
+    instance: Option<Arc<()>>,
+    last_covered: Option<PartId>,
+    /// The keys that each covered segment may hold, if it may hold any.
+    keys: BTreeMap<PartId, Vec<u32>>,
 }
 
 /// The versions of the keys in one part. The bitmap and the latest stamp let the second step deal
@@ -72,7 +85,8 @@ pub(super) struct FoundVersions {
 
 impl Search {
     pub fn new(keys: Keys, bounds: KeyBounds) -> Search {
-        Search { keys, bounds, hits: BTreeMap::new(), cold: Vec::new() }
+        let (hits, located, cold_index, cold) = Default::default();
+        Search { keys, bounds, hits, located, cold_index, cold }
     }
 
     /// Searches using only what is in memory. Returns `None` if some segments must be fetched
@@ -87,19 +101,18 @@ impl Search {
         let mut findings = FoundVersions::default();
         let Some(tablet) = rows.tablet(table) else { return Some(findings) };
         self.cold.clear();
-        let in_groups = tablet
-            .parts
-            .in_groups(|group| self.bounds.may_overlap(|column| group.zone_map_of(column)));
-        let possible: SmallVec<[_; 32]> = in_groups.collect();
-        for &(_, part) in &possible {
-            if part.segment().is_some_and(|segment| !self.search_cached(&rows.store, segment)) {
-                self.cold.push((rows.store.clone(), part.clone()));
-            }
+        let cheap = self.keys.len() * tablet.parts.index().sections.len() <= MAX_KEYS_UNDER_LOCK;
+        if !self.is_located_in(tablet)
+            && (!cheap || self.locate::<CacheOnly>(&rows.store, tablet).is_err())
+        {
+            self.cold_index = Some((rows.store.clone(), tablet.clone()));
+            return None;
         }
+        let possible = self.search_all_cached(&rows.store, tablet);
         if !self.cold.is_empty() {
             return None;
         }
-        for (&id, part) in possible {
+        for (id, part) in possible {
             let hits = match part.segment() {
                 Some(segment) => self.hits.get(&segment.file).cloned().flatten(),
                 None => Hits::of(self.search_run(part, &rows.run_indexes[&(table, id)])),
@@ -113,15 +126,51 @@ impl Search {
     }
 
     pub fn fetch(&mut self) -> Result<()> {
-        for (store, segment) in
-            self.cold.iter().filter_map(|(store, part)| Some((store, part.segment()?)))
-        {
-            self.hits.insert(
-                segment.file,
-                Hits::of(segment.find_keys::<CacheOrDisk>(store, &self.keys)?),
-            );
+        if let Some((store, tablet)) = self.cold_index.take() {
+            self.locate::<CacheOrDisk>(&store, &tablet)?;
+            self.search_all_cached(&store, &tablet);
+        }
+        for (store, id, part) in &self.cold {
+            let Some(segment) = part.segment() else { continue };
+            let located = self.located.keys.get(id).map(Vec::as_slice);
+            let hits = segment.find_keys::<CacheOrDisk>(store, &self.keys, located)?;
+            self.hits.insert(segment.file, Hits::of(hits));
         }
         Ok(())
+    }
+
+    fn is_located_in(&self, tablet: &Tablet) -> bool {
+        self.located.instance.as_ref().is_some_and(|it| Arc::ptr_eq(it, &tablet.instance))
+    }
+
+    fn locate<R: ReadMode>(&mut self, store: &Store, tablet: &Tablet) -> Result<(), R::Failure> {
+        let (index, mut keys) = (tablet.parts.index(), BTreeMap::<_, Vec<_>>::new());
+        for (id, key) in index.locate::<R>(store, self.keys.iter())? {
+            keys.entry(id).or_default().push(key);
+        }
+        let instance = Some(tablet.instance.clone());
+        self.located = Located { instance, last_covered: index.last_covered(), keys };
+        Ok(())
+    }
+
+    /// Returns the parts that may hold some of the keys, in order, and notes those that are cold.
+    fn search_all_cached<'t>(
+        &mut self,
+        store: &Arc<Store>,
+        tablet: &'t Tablet,
+    ) -> SmallVec<[(PartId, &'t Arc<Part>); 32]> {
+        let covered = self.located.keys.keys().filter_map(|id| tablet.parts.get_key_value(id));
+        let others = tablet.parts.in_groups_after(self.located.last_covered, |group| {
+            self.bounds.may_overlap(|column| group.zone_map_of(column))
+        });
+        let possible =
+            SmallVec::<[_; 32]>::from_iter(covered.chain(others).map(|(id, part)| (*id, part)));
+        for &(id, part) in &possible {
+            if part.segment().is_some_and(|segment| !self.search_cached(store, id, segment)) {
+                self.cold.push((store.clone(), id, part.clone()));
+            }
+        }
+        possible
     }
 
     pub fn hits_in(&self, segment: &Segment) -> &[Hit] {
@@ -129,16 +178,19 @@ impl Search {
     }
 
     /// Returns whether the segment's hits are now known.
-    fn search_cached(&mut self, store: &Store, segment: &Segment) -> bool {
+    fn search_cached(&mut self, store: &Store, id: PartId, segment: &Segment) -> bool {
         if !self.bounds.may_overlap(|column| segment.zone_map_of(column)) {
             return true;
         }
-        let possible = segment.within_range(&self.keys).len();
+        let located = self.located.keys.get(&id).map(Vec::as_slice);
+        let possible = located.map_or_else(|| segment.within_range(&self.keys).len(), <[_]>::len);
         if possible == 0 || self.hits.contains_key(&segment.file) {
             return true;
         }
         let cheap = possible <= MAX_KEYS_UNDER_LOCK;
-        let hits = cheap.then(|| segment.find_keys::<CacheOnly>(store, &self.keys).ok()).flatten();
+        let hits = cheap
+            .then(|| segment.find_keys::<CacheOnly>(store, &self.keys, located).ok())
+            .flatten();
         hits.map(|hits| self.hits.insert(segment.file, Hits::of(hits))).is_some()
     }
 

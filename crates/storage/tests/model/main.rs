@@ -68,6 +68,7 @@ impl History {
         settings.flush_rows = [16, 200][random.random_range(0..2)];
         settings.block_rows = [8, 70][random.random_range(0..2)];
         settings.cache_bytes = [1, 64 << 10, 8 << 20][random.random_range(0..3)];
+        settings.segment_rows = [16, 64][random.random_range(0..2)];
         let store = support::store(&disk, 1, settings);
         History {
             shape: Arc::new(random::shape(&mut random)),
