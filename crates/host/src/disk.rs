@@ -65,4 +65,10 @@ pub trait File: Send + Sync {
 
     /// A write and a sync in one trip to the thread that waits for the device.
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()>;
+
+    /// The same for a batch of the write-ahead log, which nearly all of the calling runtime's tasks
+    /// are waiting for. While the device is fast, the runtime's own thread may wait for it.
+    async fn write_and_sync_log(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        self.write_and_sync(offset, bytes).await
+    }
 }

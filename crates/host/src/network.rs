@@ -16,7 +16,7 @@ use understudy_placement::NodeId;
 
 use crate::{Host, codec};
 
-/// Each service has connections of its own, so that a heartbeat never queues behind a segment.
+/// What a call is for. A node has one handler for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Service {
     /// Liveness: heartbeats between peers, and probes. To an empty request a worker replies with
@@ -30,8 +30,10 @@ pub enum Service {
     Replication,
     /// Segment files and catch-up.
     Transfer,
-    /// Locks, keyed reads and commits, from coordinators to workers.
+    /// Locks, writes and commits, from coordinators to workers.
     Transaction,
+    /// Reads of a few rows by key.
+    Lookup,
     /// Batches of rows to be written.
     Bulk,
     /// Questions to a gateway about the transactions that it coordinates.
@@ -42,6 +44,36 @@ pub enum Service {
     Admin,
     /// To a worker, files to load. To a gateway, the progress of a `COPY`.
     Files,
+}
+
+/// The services that share a connection, and a thread at each end of it. A heartbeat thus never
+/// queues behind a commit, nor a commit behind a segment, and a gateway needs no more than five
+/// file descriptors for each worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Channel {
+    Heartbeats,
+    /// Its calls wait long by design, and are sent again if they wait longer.
+    Council,
+    Commits,
+    Queries,
+    /// Its messages are megabytes long.
+    Bulk,
+}
+
+impl Service {
+    pub(crate) fn channel_to(self, node: NodeId) -> Channel {
+        match self {
+            Service::Ping => Channel::Heartbeats,
+            Service::Council => Channel::Council,
+            // Every worker calls a gateway, and none with anything urgent.
+            Service::Coordinator if matches!(node, NodeId::Gateway(_)) => Channel::Queries,
+            Service::Raft | Service::Replication | Service::Transaction | Service::Coordinator => {
+                Channel::Commits
+            }
+            Service::Query | Service::Lookup | Service::Admin => Channel::Queries,
+            Service::Bulk | Service::Transfer | Service::Files => Channel::Bulk,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

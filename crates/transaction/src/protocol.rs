@@ -137,7 +137,12 @@ impl Request {
     }
 
     pub fn service(&self) -> Service {
-        if matches!(self, Self::Bulk(_)) { Service::Bulk } else { Service::Transaction }
+        match self {
+            Self::Bulk(_) => Service::Bulk,
+            // A worker serves these beside its queries, so that they never wait for its disk.
+            Self::Get { .. } | Self::Scan { .. } => Service::Lookup,
+            _ => Service::Transaction,
+        }
     }
 
     pub fn caller(&mut self) -> Option<&mut Caller> {

@@ -3,6 +3,7 @@
 use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
+use understudy_host::real::Priority;
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -48,6 +49,7 @@ impl NodeRuntimes {
                         Builder::new_multi_thread()
                             .worker_threads(1)
                             .thread_name("streams")
+                            .on_thread_start(|| Priority::Quick.adopt())
                             .enable_all()
                             .build()?,
                     );

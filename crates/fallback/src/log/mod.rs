@@ -169,7 +169,7 @@ impl Log {
     }
 
     async fn write(&self, file: &dyn understudy_host::File, offset: u64, batch: Bytes) {
-        while let Err(error) = file.write_and_sync(offset, batch.clone()).await {
+        while let Err(error) = file.write_and_sync_log(offset, batch.clone()).await {
             if !is_full(&error) {
                 return self.host.halt(format!("cannot sync the log: {error}")).await;
             }

@@ -5,9 +5,11 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::OpenError;
 use crate::codec::{DecodeError, FORMAT_VERSION};
@@ -18,8 +20,19 @@ use crate::{Disk, File};
 /// it away.
 const FORMAT_MARK: &str = "format-";
 
+/// The log is synced in place while its recent syncs have averaged less than this. Handing a sync
+/// to another thread and back costs more processor time than the sync, but a thread that waits for
+/// a slow device can neither forward entries to other workers nor grant locks.
+const MAX_SYNC_IN_PLACE: Duration = Duration::from_millis(2);
+/// The average gives the latest sync one part in this many.
+const SYNCS_AVERAGED: u32 = 32;
+const MAX_BYTES_IN_PLACE: usize = 256 << 10;
+
 pub struct Directory {
     root: PathBuf,
+    pub may_sync_in_place: bool,
+    /// The average time of the log's recent syncs.
+    sync_time: Arc<Mutex<Duration>>,
     /// The operating system releases this lock when the process dies, however it dies.
     _lock: Option<fs::File>,
 }
@@ -36,7 +49,7 @@ impl Directory {
             }
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
-        let directory = Directory { root: root.to_owned(), _lock: Some(lock) };
+        let directory = Directory { _lock: Some(lock), ..Directory::unclaimed(root) };
         let names = directory.list("").map_err(failed)?;
         let mut formats =
             names.iter().filter_map(|name| name.strip_prefix(FORMAT_MARK)?.parse().ok());
@@ -51,7 +64,14 @@ impl Directory {
     }
 
     pub fn unclaimed(root: &Path) -> Directory {
-        Directory { root: root.to_owned(), _lock: None }
+        // The device has to prove that it is fast.
+        let sync_time = Arc::new(Mutex::new(2 * MAX_SYNC_IN_PLACE));
+        Directory { root: root.to_owned(), may_sync_in_place: false, sync_time, _lock: None }
+    }
+
+    fn opened(&self, file: fs::File) -> Arc<dyn File> {
+        let sync_time = self.may_sync_in_place.then(|| self.sync_time.clone());
+        Arc::new(OpenFile { file: Arc::new(file), sync_time })
     }
 }
 
@@ -84,12 +104,12 @@ impl Disk for Directory {
             return Err(error);
         }
         let file = OpenOptions::new().read(true).write(true).create_new(true).open(path)?;
-        Ok(Arc::new(OpenFile(Arc::new(file))))
+        Ok(self.opened(file))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).open(self.root.join(path))?;
-        Ok(Arc::new(OpenFile(Arc::new(file))))
+        Ok(self.opened(file))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -128,35 +148,60 @@ impl Disk for Directory {
     }
 }
 
-struct OpenFile(Arc<fs::File>);
+struct OpenFile {
+    file: Arc<fs::File>,
+    /// `None` unless the log may be synced in place.
+    sync_time: Option<Arc<Mutex<Duration>>>,
+}
 
 #[async_trait]
 impl File for OpenFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.0.read_exact_at(&mut bytes, offset)?;
+        self.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size)
     }
 
     async fn sync(&self) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         waiting(move || file.sync_data()).await
     }
 
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         waiting(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data())).await
+    }
+
+    async fn write_and_sync_log(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let Some(average) = self.sync_time.clone().filter(|_| bytes.len() <= MAX_BYTES_IN_PLACE)
+        else {
+            return self.write_and_sync(offset, bytes).await;
+        };
+        let (file, is_fast) = (self.file.clone(), *average.lock() < MAX_SYNC_IN_PLACE);
+        let sync = move || {
+            let began = Instant::now();
+            file.write_all_at(&bytes, offset).and_then(|()| file.sync_data())?;
+            let mut average = average.lock();
+            *average = (*average * (SYNCS_AVERAGED - 1) + began.elapsed()) / SYNCS_AVERAGED;
+            Ok(())
+        };
+        if !is_fast {
+            return waiting(sync).await;
+        }
+        // The other tasks first send these entries on, so that both copies sync at the same time.
+        tokio::task::yield_now().await;
+        sync()
     }
 }

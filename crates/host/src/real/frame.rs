@@ -1,21 +1,22 @@
 //! What travels on a connection between nodes: a greeting, and then frames.
 //!
 //! A frame is a length, a call's number, a status and a body. Replies carry the number of their
-//! request and may come in any order.
+//! request and may come in any order. The number's lowest byte names the service, because several
+//! services share a connection.
 
 use std::io;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
 use understudy_placement::NodeId;
 
 use crate::Service;
 use crate::codec::{self, DecodeError};
+use crate::network::Channel;
 
 pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
@@ -25,17 +26,24 @@ const HEADER_BYTES: usize = 4 + 8 + 1;
 /// reply.
 pub const NO_CALL: u64 = 0;
 
+/// The number of a connection's `nth` call.
+pub fn call_number(nth: u64, service: Service) -> u64 {
+    nth << u8::BITS | service as u64
+}
+
+pub fn service_of(call: u64) -> Option<Service> {
+    // A variant without fields is encoded as its index.
+    codec::decode(&[call as u8]).ok()
+}
+
 /// Frames are gathered into one write up to this size, and larger bodies are written in place.
-const GATHER_BYTES: usize = 64 << 10;
+pub const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
 /// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and
 /// then stays silent long after it has healed. It is also how long a partial partition lasts before
 /// a proxied connection.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
-
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// The first frame's body. It keeps a system from answering another that reuses its ports.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,7 +53,7 @@ pub struct Greeting {
     /// See [`Peers::seat_of`](super::Peers::seat_of).
     pub seat: u32,
     pub to: NodeId,
-    pub service: Service,
+    pub channel: Channel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +70,25 @@ pub struct Frame {
     pub call: u64,
     pub status: Status,
     pub body: Bytes,
+}
+
+impl Frame {
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.body.len()
+    }
+
+    pub fn put_header(&self, bytes: &mut impl BufMut) {
+        bytes.put_u32_le(self.body.len() as u32);
+        bytes.put_u64_le(self.call);
+        bytes.put_u8(self.status as u8);
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(self.bytes());
+        self.put_header(&mut bytes);
+        bytes.extend_from_slice(&self.body);
+        bytes.into()
+    }
 }
 
 impl Greeting {
@@ -152,41 +179,7 @@ pub fn exercise_frames(bytes: &[u8]) {
     });
 }
 
-fn put_header(bytes: &mut Vec<u8>, call: u64, status: Status, body: &[u8]) {
-    bytes.extend((body.len() as u32).to_le_bytes());
-    bytes.extend(call.to_le_bytes());
-    bytes.push(status as u8);
-}
-
 pub async fn write_one(mut sink: impl AsyncWrite + Unpin, frame: Frame) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    put_header(&mut bytes, frame.call, frame.status, &frame.body);
-    bytes.extend_from_slice(&frame.body);
-    sink.write_all(&bytes).await?;
+    sink.write_all(&frame.encode()).await?;
     sink.flush().await
-}
-
-/// Writes frames until the queue closes, gathering those that are waiting into one system call.
-pub async fn write_all(
-    mut sink: impl AsyncWrite + Unpin,
-    queue: &mut mpsc::Receiver<Frame>,
-) -> io::Result<()> {
-    while let Some(first) = queue.recv().await {
-        let mut gathered = Vec::with_capacity(HEADER_BYTES + first.body.len().min(GATHER_BYTES));
-        let mut next = Some(first);
-        while let Some(Frame { call, status, body }) = next {
-            put_header(&mut gathered, call, status, &body);
-            if gathered.len() + body.len() <= GATHER_BYTES {
-                gathered.extend_from_slice(&body);
-            } else {
-                sink.write_all(&gathered).await?;
-                sink.write_all(&body).await?;
-                gathered.clear();
-            }
-            next = queue.try_recv().ok();
-        }
-        sink.write_all(&gathered).await?;
-        sink.flush().await?;
-    }
-    Ok(())
 }

@@ -9,20 +9,20 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
+use tokio_util::task::AbortOnDropHandle;
+use understudy_placement::NodeId;
 
-use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
+use super::frame::{self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status};
 use super::movable::Movable;
 use super::network::TcpNetwork;
+use super::outbox::Outbox;
 use super::proxy;
 use super::threads::halt;
 use crate::Service;
 
-/// Past this many unanswered requests the connection is no longer read, and TCP holds the caller
-/// back.
-const MAX_UNANSWERED: usize = 32_768;
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A caller that is turned away calls again as soon as the connection ends, and would fill both
 /// logs.
@@ -52,11 +52,11 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
 async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
     frame::tune(&socket)?;
     let (socket, peers) = (Movable::new(socket), network.book.peers());
-    let stream: Box<dyn Stream> = match &peers.tls {
-        Some(tls) => Box::new(
+    let stream = match &peers.tls {
+        Some(tls) => Either::Left(Box::new(
             timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??,
-        ),
-        None => Box::new(socket),
+        )),
+        None => Either::Right(socket),
     };
     let (source, sink) = tokio::io::split(stream);
     let mut requests = FrameReader::new(source);
@@ -65,7 +65,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         Ok(greeting) => greeting,
         Err(error) => return turn_away(sink, format!("the caller's greeting: {error}")).await,
     };
-    let Greeting { from, to, .. } = greeting;
+    let frame::Greeting { from, to, .. } = greeting;
     if greeting.system != peers.system {
         return turn_away(sink, format!("{from} belongs to another system")).await;
     } else if (to == network.node) == to_relay {
@@ -75,22 +75,26 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         // with one vote.
         return turn_away(sink, format!("the topology has {from} at another address")).await;
     }
-    let runtime = network.runtimes.of(greeting.service).clone();
+    let runtime = network.runtimes.of(greeting.channel).clone();
     if to_relay {
         let caller = requests.into_source().unsplit(sink);
         return runtime
             .spawn(async move { proxy::forward(caller, &peers, &greeting).await })
             .await?;
     }
+    let book = network.book.clone();
     let serving = async move {
-        let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
+        let replies = Arc::new(Outbox::new());
         tokio::select! {
-            ended = dispatch(requests, &greeting, &network, replies) => ended,
-            ended = frame::write_all(sink, &mut queued) => ended,
-            () = network.book.moved(from, &peers) => Ok(()),
+            biased;
+            ended = dispatch(requests, from, &network, &replies) => ended,
+            ended = replies.write_to(Box::new(sink)) => ended,
         }
     };
-    runtime.spawn(serving).await?
+    tokio::select! {
+        ended = AbortOnDropHandle::new(runtime.spawn(serving)) => ended?,
+        () = book.moved(from, &peers) => Ok(()),
+    }
 }
 
 async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Result<()> {
@@ -100,34 +104,37 @@ async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Res
     Err(io::Error::new(io::ErrorKind::InvalidData, reason))
 }
 
+/// While the outbox has no room for another reply the connection is not read, and TCP holds the
+/// caller back.
 async fn dispatch(
     mut requests: FrameReader<impl AsyncRead + Unpin>,
-    greeting: &Greeting,
+    from: NodeId,
     network: &TcpNetwork,
-    replies: mpsc::Sender<Frame>,
+    replies: &Arc<Outbox>,
 ) -> io::Result<()> {
     loop {
-        let slot = replies.clone().reserve_owned().await.map_err(io::Error::other)?;
         let Frame { call, body, .. } = requests.frame().await?;
         if call == NO_CALL {
             continue;
         }
-        let Some(handler) = network.handler(greeting.service) else {
-            slot.send(Frame { call, status: Status::Starting, body: Bytes::new() });
+        let (service, room) = (frame::service_of(call), replies.reserve().await);
+        let Some(handler) = service.and_then(|service| network.handler(service)) else {
+            let status = if service.is_some() { Status::Starting } else { Status::Garbled };
+            replies.queue(room, Frame { call, status, body: Bytes::new() });
             continue;
         };
         // A query changes nothing of the node's, so its panic need fail only itself.
-        let service = greeting.service;
-        let panicked = move || if service == Service::Query { None } else { halt() };
-        let replying = catch_unwind(AssertUnwindSafe(|| handler(greeting.from, body)));
+        let panicked = move || if service == Some(Service::Query) { None } else { halt() };
+        let replying = catch_unwind(AssertUnwindSafe(|| handler(from, body)));
         let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
+        let replies = replies.clone();
         let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
-            slot.send(match reply.unwrap_or_else(|_| panicked()) {
-                Some(body) if body.len() <= MAX_BODY_BYTES => {
-                    Frame { call, status: Status::Ok, body }
-                }
-                _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
-            });
+            let (status, body) = match reply.unwrap_or_else(|_| panicked()) {
+                Some(body) if body.len() <= MAX_BODY_BYTES => (Status::Ok, body),
+                _ => (Status::Garbled, Bytes::new()),
+            };
+            // The connection's task is on this runtime, and one sync often completes many replies.
+            replies.queue(room, Frame { call, status, body });
         });
         // Many answers are ready at once, and need no task.
         if (&mut answering).now_or_never().is_none() {

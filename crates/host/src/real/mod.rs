@@ -7,6 +7,7 @@ mod frame;
 mod listener;
 mod movable;
 mod network;
+mod outbox;
 mod priority;
 mod proxy;
 mod threads;
@@ -55,7 +56,8 @@ pub async fn open(
     open_divided(node, directory, address, peers, Handle::current()).await
 }
 
-/// Like [`open`], but queries and bulk rows come and go on another runtime.
+/// Like [`open`], but queries and bulk rows come and go on another runtime. If that is not the
+/// caller's, the caller's serves only commits, and so may wait for the log's syncs itself.
 pub async fn open_divided(
     node: NodeId,
     directory: &Path,
@@ -63,7 +65,8 @@ pub async fn open_divided(
     peers: impl Into<AddressBook>,
     streams: Handle,
 ) -> Result<Host, OpenError> {
-    let disk = Directory::claim(directory)?;
+    let mut disk = Directory::claim(directory)?;
+    disk.may_sync_in_place = streams.id() != Handle::current().id();
     let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
     let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
     let socket = socket.map_err(cannot_listen)?;

@@ -1,6 +1,6 @@
 //! A socket that wakes the runtime which polls it.
 //!
-//! A connection's service is known only after a handshake, and by then a plain socket is tied to
+//! A connection's channel is known only after a handshake, and by then a plain socket is tied to
 //! the runtime that accepted it.
 
 use std::io;

@@ -1,4 +1,4 @@
-//! The [`Network`] over TCP: one connection for each node and service called, opened on first use.
+//! The [`Network`] over TCP: one connection for each node and channel, opened on first use.
 //!
 //! A gateway of thousands of workers could use up its file descriptors, so past half of them idle
 //! connections are closed.
@@ -17,6 +17,7 @@ use understudy_placement::NodeId;
 use super::connection::Connection;
 use super::frame::Greeting;
 use super::threads::RuntimeHandles;
+use crate::network::Channel;
 use crate::{Handler, MachineId, Network, NetworkError, Service};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
@@ -86,17 +87,17 @@ impl Tls {
     pub const NAME: &str = "node.understudy";
 }
 
-type Connections = HashMap<(NodeId, Service), Connection>;
+type Connections = foldhash::HashMap<(NodeId, Channel), Arc<Connection>>;
 
 pub struct TcpNetwork {
     pub node: NodeId,
     pub book: AddressBook,
     /// Connections live on these, whichever thread first called.
     pub runtimes: RuntimeHandles,
-    connections: Mutex<Connections>,
+    connections: RwLock<Connections>,
     most_connections: usize,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
-    handlers: RwLock<HashMap<Service, Handler>>,
+    handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
@@ -117,6 +118,29 @@ impl TcpNetwork {
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.read().get(&service).cloned()
     }
+
+    /// Opens a connection, unless another thread has just done so.
+    fn connect(&self, key @ (to, channel): (NodeId, Channel)) -> Arc<Connection> {
+        let mut connections = self.connections.write();
+        if let Some(open) = connections.get(&key).filter(|open| !open.has_failed()) {
+            return open.clone();
+        }
+        connections.remove(&key);
+        // Only now and then, in case all are busy.
+        if connections.len() >= self.most_connections
+            && connections.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS)
+        {
+            close_idlest(&mut connections, self.most_connections - self.most_connections / 8);
+        }
+        let (peers, from) = (self.book.peers(), self.node);
+        let greeting =
+            Greeting { system: peers.system, from, seat: peers.seat_of(from), to, channel };
+        let cut_off = self.cut_off.lock().entry(to).or_default().clone();
+        let opened =
+            Connection::open(self.runtimes.of(channel), self.book.clone(), greeting, cut_off);
+        connections.insert(key, opened.clone());
+        opened
+    }
 }
 
 impl Network for TcpNetwork {
@@ -126,29 +150,9 @@ impl Network for TcpNetwork {
         service: Service,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let open = || {
-            let (peers, from) = (self.book.peers(), self.node);
-            let greeting =
-                Greeting { system: peers.system, from, seat: peers.seat_of(from), to, service };
-            let cut_off = self.cut_off.lock().entry(to).or_default().clone();
-            Connection::open(self.runtimes.of(service), self.book.clone(), greeting, cut_off)
-        };
-        let connection = {
-            let mut connections = self.connections.lock();
-            // Only now and then, in case all are busy.
-            if connections.len() >= self.most_connections
-                && connections.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS)
-                && !connections.contains_key(&(to, service))
-            {
-                close_idlest(&mut connections, self.most_connections - self.most_connections / 8);
-            }
-            let connection = connections.entry((to, service)).or_insert_with(open);
-            if connection.has_failed() {
-                *connection = open();
-            }
-            connection.clone()
-        };
-        Box::pin(connection.call(request))
+        let key = (to, service.channel_to(to));
+        let open = self.connections.read().get(&key).filter(|it| !it.has_failed()).cloned();
+        Box::pin(open.unwrap_or_else(|| self.connect(key)).call(service, request))
     }
 
     fn serve(&self, service: Service, handler: Handler) {
@@ -171,7 +175,7 @@ impl Network for TcpNetwork {
 fn close_idlest(connections: &mut Connections, keep: usize) {
     let mut idle: Vec<_> =
         connections.iter().filter_map(|(key, it)| Some((it.idle_since()?, *key))).collect();
-    idle.sort_unstable();
+    idle.sort_unstable_by_key(|(since, _)| *since);
     for (_, key) in idle.iter().take(connections.len().saturating_sub(keep)) {
         connections.remove(key);
     }

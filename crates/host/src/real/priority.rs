@@ -5,6 +5,10 @@
 //! not give that: it sets shares, and a woken thread still waits for the running one's time slice
 //! to end. Since Linux 6.12 a thread that asks for shorter slices than the running one preempts it.
 //! Older kernels ignore the request.
+//!
+//! Shares matter once every core is busy. A worker has one thread for commits and several for
+//! queries, so with equal shares a flood of queries would leave the commits a fraction of a core.
+//! Only a privileged process may raise a thread's priority, so all the others are lowered instead.
 
 use std::time::Duration;
 
@@ -12,7 +16,8 @@ use std::time::Duration;
 pub enum Priority {
     /// Heartbeats, replication and commits.
     Protocol,
-    /// Queries, for their first few milliseconds.
+    /// Queries, for their first few milliseconds, and their messages. Each such thread gets a
+    /// fifth of the share of one that carries commits.
     Quick,
     /// Flushes and bulk writes, which must not starve behind long queries.
     Compute,
@@ -30,9 +35,9 @@ impl Priority {
         let default_slice = Duration::ZERO;
         let (policy, niceness, slice) = match self {
             Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
-            Priority::Quick => (libc::SCHED_OTHER, 0, Duration::from_micros(700)),
-            Priority::Compute => (libc::SCHED_BATCH, 8, default_slice),
-            Priority::Steady => (libc::SCHED_BATCH, 10, default_slice),
+            Priority::Quick => (libc::SCHED_OTHER, 7, Duration::from_micros(700)),
+            Priority::Compute => (libc::SCHED_BATCH, 15, default_slice),
+            Priority::Steady => (libc::SCHED_BATCH, 17, default_slice),
             Priority::Spare => (libc::SCHED_IDLE, 19, default_slice),
         };
         let attributes = libc::sched_attr {

@@ -12,21 +12,43 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use rand::seq::IteratorRandom;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use understudy_placement::NodeId;
 
-use super::frame::{self, Greeting, Stream};
+use super::frame::{self, Greeting};
+use super::outbox::Sink;
 use super::{Peers, Tls};
-use crate::Service;
+use crate::network::Channel;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const PROXY_AFTER: Duration = Duration::from_millis(250);
 const PROXIES_TRIED: usize = 3;
 const DIRECT_RETRY: Duration = Duration::from_secs(5);
+
+pub type Source = Box<dyn AsyncRead + Send + Unpin>;
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn into_halves(self: Box<Self>) -> (Source, Sink);
+}
+
+impl Stream for TcpStream {
+    /// These halves share no lock, so a thread that writes never holds up the one that reads.
+    fn into_halves(self: Box<Self>) -> (Source, Sink) {
+        let (source, sink) = self.into_split();
+        (Box::new(source), Box::new(sink))
+    }
+}
+
+impl Stream for tokio_rustls::client::TlsStream<TcpStream> {
+    fn into_halves(self: Box<Self>) -> (Source, Sink) {
+        let (source, sink) = tokio::io::split(self);
+        (Box::new(source), Box::new(sink))
+    }
+}
 
 pub struct Opened {
     pub stream: Box<dyn Stream>,
@@ -58,7 +80,8 @@ pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
         Ok((stream, _)) = proxied => return Ok(Opened { stream, is_proxied: true }),
         () = sleep(CONNECT_LIMIT) => return Err(io::ErrorKind::TimedOut.into()),
     };
-    let limit = if greeting.service == Service::Ping { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
+    let limit =
+        if greeting.channel == Channel::Heartbeats { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
     let stream = timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await??;
     Ok(Opened { stream, is_proxied: false })
 }
@@ -75,7 +98,7 @@ pub async fn direct_way_reopens(peers: &Peers, node: NodeId) {
 
 /// On a proxy, for a caller whose greeting is for another node.
 pub async fn forward(
-    mut caller: impl Stream,
+    mut caller: impl AsyncRead + AsyncWrite + Unpin,
     peers: &Peers,
     greeting: &Greeting,
 ) -> io::Result<()> {
@@ -91,7 +114,7 @@ async fn through(proxy: NodeId, peers: &Peers, greeting: &Greeting) -> io::Resul
     if stream.read_u8().await? != 0 {
         return Err(io::Error::other(format!("{proxy} refuses this process")));
     }
-    tracing::info!(to = %greeting.to, service = ?greeting.service, "connected through {proxy}");
+    tracing::info!(to = %greeting.to, channel = ?greeting.channel, "connected through {proxy}");
     Ok(stream)
 }
 

@@ -15,7 +15,8 @@ use understudy_placement::NodeId;
 
 use super::bulk_cpus::BulkCpuSet;
 use super::{OpenError, Priority};
-use crate::{Service, Tasks};
+use crate::Tasks;
+use crate::network::Channel;
 
 /// Linux may allow only 32,768 threads in all.
 const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
@@ -39,21 +40,13 @@ pub struct RuntimeHandles {
 }
 
 impl RuntimeHandles {
-    pub fn of(&self, service: Service) -> &Handle {
-        match service {
-            Service::Ping => &self.heartbeats,
+    pub fn of(&self, channel: Channel) -> &Handle {
+        match channel {
+            Channel::Heartbeats => &self.heartbeats,
             // These carry megabytes, which a commit must not wait for, and queries, which must not
             // wait for commits.
-            Service::Query
-            | Service::Bulk
-            | Service::Transfer
-            | Service::Admin
-            | Service::Files => &self.streams,
-            Service::Raft
-            | Service::Council
-            | Service::Replication
-            | Service::Transaction
-            | Service::Coordinator => &self.protocol,
+            Channel::Queries | Channel::Bulk => &self.streams,
+            Channel::Council | Channel::Commits => &self.protocol,
         }
     }
 }

@@ -73,8 +73,8 @@ enum BackgroundJob {
 }
 
 impl Participant {
-    /// Serves `Service::Transaction` and `Service::Bulk`, and resolves orphans, for as long as the
-    /// node lives.
+    /// Serves `Service::Transaction`, `Service::Lookup` and `Service::Bulk`, and resolves orphans,
+    /// for as long as the node lives.
     pub fn start(
         host: Host,
         council: Client,
@@ -92,7 +92,7 @@ impl Participant {
             budgets,
             background_jobs: Mutex::default(),
         }));
-        for service in [Service::Transaction, Service::Bulk] {
+        for service in [Service::Transaction, Service::Lookup, Service::Bulk] {
             let serving = participant.clone();
             host.serve(service, move |_, envelope| {
                 // The first step is taken here, in the order of arrival, so that lock calls are not
