@@ -43,6 +43,6 @@ pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
-    Change, ChangeResult, CommitDecision, Decision, GatewayProcess, Outcomes, Proposal, Refusal,
-    Resource, Settled, Stamp, When,
+    Change, ChangeResult, CommitDecision, Counter, Decision, GatewayProcess, Outcomes, Proposal,
+    Refusal, Resource, Settled, Stamp, When,
 };

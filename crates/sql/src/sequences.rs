@@ -1,17 +1,20 @@
 //! The counters behind sequences.
 //!
-//! A counter is the catalog entry `counter/OID`: the first value that nobody has been given. A
-//! gateway *leases* a run of values by moving that on, in a transaction of its own, and hands them
-//! out from memory. No value is used before its lease has committed, so none is ever given twice,
-//! and a gateway that dies only leaves a gap.
+//! A counter's *origin* is the catalog entry `counter/OID`, which holds its first value and changes
+//! only with `setval`. The council counts how many values have been given out since. A gateway
+//! *leases* a run of values by adding to that count, and hands them out from memory. No value is
+//! used before its lease is durable, so none is ever given twice, and a gateway that dies only
+//! leaves a gap.
 //!
 //! Until the transaction that made a counter commits, nobody else can see it. It is *private*: it
 //! lives in its gateway's memory, and that commit stores it. So an entry that no sequence names is
-//! dead, and renewals sweep it away.
+//! dead, and is swept away when a gateway first uses some other counter.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,9 +29,10 @@ use crate::error::failed;
 
 pub const COUNTERS: &str = "counter/";
 
-const MIN_LEASE: i128 = 32;
-const MAX_LEASE: i128 = 1 << 20;
-/// A lease costs a commit, so one that is used up this soon is followed by a longer one.
+const MIN_LEASE: u32 = 32;
+const MAX_LEASE: u32 = 1 << 20;
+/// A lease costs an entry in the council's log, so one that is used up this soon is followed by a
+/// longer one.
 const SHORT_LEASE_TIME: Duration = Duration::from_secs(2);
 const MAX_CONFLICTS: u64 = 50;
 
@@ -36,25 +40,27 @@ const MAX_CONFLICTS: u64 = 50;
 pub struct Counters {
     coordinator: Coordinator,
     runtime: Handle,
-    leases: Mutex<HashMap<Oid, Arc<Mutex<Lease>>>>,
+    leases: Mutex<HashMap<Oid, Arc<tokio::sync::Mutex<Lease>>>>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Stored {
-    next: i128,
+struct Origin {
+    first: i128,
     /// Counts the calls of `setval`, each of which ends all leases.
     settings: u64,
 }
 
 #[derive(Default)]
 struct Lease {
-    from: Stored,
-    left: i128,
+    origin: Origin,
+    /// The values that are left, by how many come between the origin and them.
+    left: Range<u64>,
     is_private: bool,
     /// When the last one was taken, and its length.
-    renewed: Option<(Instant, i128)>,
+    renewed: Option<(Instant, u32)>,
 }
 
+#[derive(Debug)]
 pub struct Sequence {
     pub oid: Oid,
     pub name: String,
@@ -65,11 +71,18 @@ fn key(counter: Oid) -> String {
     format!("{COUNTERS}{}", counter.0)
 }
 
-fn store(transaction: &mut Transaction, counter: Oid, stored: Stored) {
+fn store(transaction: &mut Transaction, counter: Oid, origin: Origin) {
     transaction.change_catalog(
         key(counter),
-        Some(CatalogEntry { value: codec::encode(&stored), table: None }),
+        Some(CatalogEntry { value: codec::encode(&origin), table: None }),
     );
+}
+
+impl Lease {
+    fn private(first: i128) -> Lease {
+        let origin = Origin { first, settings: 0 };
+        Lease { origin, left: 0..u64::MAX, is_private: true, renewed: None }
+    }
 }
 
 impl Counters {
@@ -78,143 +91,170 @@ impl Counters {
     }
 
     pub fn create(&self, counter: Oid, first: i64) {
-        let lease = Lease {
-            from: Stored { next: first.into(), settings: 0 },
-            is_private: true,
-            ..Lease::default()
-        };
-        self.leases.lock().insert(counter, Arc::new(Mutex::new(lease)));
+        self.leases.lock().insert(counter, Arc::new(Lease::private(first.into()).into()));
     }
 
     /// Makes a private counter part of the transaction, which is about to commit.
-    pub fn publish(&self, transaction: &mut Transaction, counter: Oid) {
-        if let Some(lease) = self.leases.lock().remove(&counter) {
-            store(transaction, counter, lease.lock().from);
-        }
+    pub async fn publish(&self, transaction: &mut Transaction, sequence: &SequenceDefinition) {
+        let Some(lease) = self.leases.lock().remove(&sequence.counter) else { return };
+        let lease = lease.lock().await;
+        store(transaction, sequence.counter, lease.origin.after(sequence, lease.left.start));
     }
 
     pub fn forget(&self, counter: Oid) {
         self.leases.lock().remove(&counter);
     }
 
-    fn lease(&self, sequence: &Sequence) -> Arc<Mutex<Lease>> {
+    fn lease(&self, sequence: &Sequence) -> Arc<tokio::sync::Mutex<Lease>> {
         self.leases.lock().entry(sequence.definition.counter).or_default().clone()
     }
 
-    /// May block, as may [`Counters::set`], so neither is for the threads that carry commits.
-    pub fn next(&self, sequence: &Arc<Sequence>, seen: &Catalog) -> Result<i64> {
-        let (lease, step) = (self.lease(sequence), i128::from(sequence.definition.increment));
-        let mut lease = lease.lock();
+    /// The sequence's next value. `seen` is the caller's catalog, which shows any `setval` that the
+    /// caller may know of.
+    pub async fn next(self: &Arc<Self>, sequence: &Sequence, seen: &Catalog) -> Result<i64> {
+        let lease = self.lease(sequence);
+        let mut lease = lease.lock().await;
         if let Some(entry) = seen.peek(&key(sequence.definition.counter))
-            && catalog::decode::<Stored>(&entry.value)?.settings > lease.from.settings
+            && catalog::decode::<Origin>(&entry.value)?.settings > lease.origin.settings
         {
-            lease.left = 0;
+            lease.left = 0..0;
         }
-        if lease.left == 0 && lease.is_private {
-            (lease.from.next, lease.left) = sequence.run_from(lease.from.next, i128::MAX)?;
-        } else if lease.left == 0 {
-            let short_lived = lease.renewed.filter(|(when, _)| when.elapsed() < SHORT_LEASE_TIME);
-            let wanted = short_lived.map_or(MIN_LEASE, |(_, last)| MAX_LEASE.min(4 * last));
-            // A lease is charged to nobody, so that no insert fails for want of quota.
-            (lease.from, lease.left) = self.change(sequence, None, move |sequence, stored| {
-                let (first, count) = sequence.run_from(stored.next, wanted)?;
-                stored.next = first + count * step;
-                Ok((Stored { next: first, ..*stored }, count))
-            })?;
-            lease.renewed = Some((Instant::now(), wanted));
+        if lease.left.is_empty() {
+            Box::pin(self.renew(&mut lease, sequence)).await?;
         }
-        let value = lease.from.next;
-        (lease.from.next, lease.left) = (value + step, lease.left - 1);
-        Ok(value as i64)
+        let value = lease.origin.after(&sequence.definition, lease.left.start).first;
+        let value = sequence.within_bounds(value)?;
+        lease.left.start += 1;
+        Ok(value)
+    }
+
+    async fn renew(self: &Arc<Self>, lease: &mut Lease, sequence: &Sequence) -> Result<()> {
+        if lease.renewed.is_none() {
+            self.runtime.spawn(self.clone().sweep());
+        }
+        let short_lived = lease.renewed.filter(|(when, _)| when.elapsed() < SHORT_LEASE_TIME);
+        let count = short_lived.map_or(MIN_LEASE, |(_, last)| MAX_LEASE.min(4 * last));
+        let (council, key) = (self.coordinator.council().clone(), key(sequence.definition.counter));
+        let leasing = self.runtime.spawn(async move { council.lease(key, count).await });
+        let counter = leasing.await.map_err(SqlError::internal)?.map_err(failed)?;
+        let counter = counter.ok_or_else(|| sequence.gone())?;
+        lease.origin = catalog::decode(&counter.origin)?;
+        lease.left = counter.leased..counter.leased + u64::from(count);
+        lease.renewed = Some((Instant::now(), count));
+        Ok(())
     }
 
     /// Each call leaves a version in the catalog, which is charged to `author`.
-    pub fn set(&self, sequence: &Arc<Sequence>, next: i128, author: Author) -> Result<()> {
+    pub async fn set(&self, sequence: &Arc<Sequence>, first: i128, author: Author) -> Result<()> {
         let lease = self.lease(sequence);
-        let mut lease = lease.lock();
-        (lease.from.next, lease.left) = (next, 0);
+        let mut lease = lease.lock().await;
         if lease.is_private {
+            *lease = Lease::private(first);
             return Ok(());
         }
-        self.change(sequence, author, move |_, stored| {
-            *stored = Stored { next, settings: stored.settings + 1 };
-            Ok(())
-        })
-    }
-
-    /// Changes a stored counter, and waits for that to commit.
-    fn change<T: Send + 'static>(
-        &self,
-        sequence: &Arc<Sequence>,
-        author: Author,
-        change: impl Fn(&Sequence, &mut Stored) -> Result<T> + Send + Sync + 'static,
-    ) -> Result<T> {
+        lease.left = 0..0;
         let (coordinator, sequence) = (self.coordinator.clone(), sequence.clone());
-        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
-        self.runtime.spawn(async move {
-            for conflicts in 0.. {
-                match try_change(&coordinator, &sequence, author, &change).await {
+        let setting = self.runtime.spawn(async move {
+            let mut conflicts = 0;
+            loop {
+                match try_set(&coordinator, &sequence, first, author).await {
                     Err(error)
                         if error.state == SqlState::SERIALIZATION_FAILURE
-                            && conflicts < MAX_CONFLICTS =>
-                    {
-                        let pause = coordinator.host().random() % (2 + conflicts);
-                        tokio::time::sleep(Duration::from_millis(pause)).await;
-                    }
-                    outcome => return drop(sender.send(outcome)),
+                            && conflicts < MAX_CONFLICTS => {}
+                    outcome => return outcome,
                 }
+                let pause = coordinator.host().random() % (2 + conflicts);
+                tokio::time::sleep(Duration::from_millis(pause)).await;
+                conflicts += 1;
             }
         });
-        let (result, dead) = receiver.recv().map_err(SqlError::internal)??;
+        setting.await.map_err(SqlError::internal)?
+    }
+
+    /// For a backup: an origin from which the sequence would go on without repeating any value that
+    /// has been leased so far. `None` if none ever was.
+    pub async fn saved(&self, sequence: &SequenceDefinition) -> Result<Option<(String, Bytes)>> {
+        let key = key(sequence.counter);
+        let counter = self.coordinator.council().lease(key.clone(), 0).await.map_err(failed)?;
+        let Some(counter) = counter else { return Ok(None) };
+        let origin = catalog::decode::<Origin>(&counter.origin)?.after(sequence, counter.leased);
+        Ok(Some((key, codec::encode(&origin))))
+    }
+
+    /// Removes the dead counters, if there are any. A failure leaves them for the next time.
+    async fn sweep(self: Arc<Self>) -> Result<()> {
+        let mut transaction = self.coordinator.begin();
+        transaction.next_statement().await.map_err(failed)?;
+        let (catalog, sequences) =
+            (transaction.catalog(), catalog::sequences(transaction.catalog())?);
+        let live: foldhash::HashSet<_> =
+            sequences.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
+        let all = catalog.scan(COUNTERS).filter_map(|(key, _)| key[COUNTERS.len()..].parse().ok());
+        let dead = Vec::from_iter(all.map(Oid).filter(|counter| !live.contains(counter)));
+        dead.iter().for_each(|&counter| transaction.change_catalog(key(counter), None));
+        transaction.commit().await.map_err(failed)?;
         dead.into_iter().for_each(|counter| self.forget(counter));
-        Ok(result)
+        Ok(())
     }
 }
 
-/// Also returns the dead counters that it removed.
-async fn try_change<T>(
+async fn try_set(
     coordinator: &Coordinator,
     sequence: &Sequence,
+    first: i128,
     author: Author,
-    change: &impl Fn(&Sequence, &mut Stored) -> Result<T>,
-) -> Result<(T, Vec<Oid>)> {
+) -> Result<()> {
     let (mut transaction, counter) = (coordinator.begin(), sequence.definition.counter);
     transaction.next_statement().await.map_err(failed)?;
-    let catalog = transaction.catalog();
-    let gone = || {
-        SqlState::UNDEFINED_TABLE
-            .error(format!("sequence \"{}\" was dropped or restarted", sequence.name))
-    };
-    let mut stored = catalog::decode(&catalog.get(&key(counter)).ok_or_else(gone)?.value)?;
-    let result = change(sequence, &mut stored)?;
-
-    let sequences = catalog::sequences(catalog)?;
-    let live: foldhash::HashSet<_> =
-        sequences.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
-    let all =
-        catalog.scan(COUNTERS).filter_map(|(key, _)| key[COUNTERS.len()..].parse().ok().map(Oid));
-    let dead: Vec<_> = all.filter(|other| *other != counter && !live.contains(other)).collect();
-    dead.iter().for_each(|&other| transaction.change_catalog(key(other), None));
-    store(&mut transaction, counter, stored);
+    let entry = transaction.catalog().get(&key(counter)).ok_or_else(|| sequence.gone())?;
+    let settings = catalog::decode::<Origin>(&entry.value)?.settings + 1;
+    store(&mut transaction, counter, Origin { first, settings });
     transaction.charge_catalog_to(author);
-    transaction.commit().await.map(|_| (result, dead)).map_err(failed)
+    transaction.commit().await.map(drop).map_err(failed)
+}
+
+/// Waits for a counter in code that is not asynchronous, and so not on a thread that carries
+/// commits.
+pub fn wait_for<T>(counting: impl Future<Output = T>) -> T {
+    // The calling thread may be in the middle of a task, which cannot yield here.
+    futures::executor::block_on(tokio::task::unconstrained(counting))
+}
+
+impl Origin {
+    /// The origin once `count` values have been used. Its first value is out of bounds if the
+    /// sequence is exhausted.
+    fn after(self, sequence: &SequenceDefinition, count: u64) -> Origin {
+        let [step, least, greatest] =
+            [sequence.increment, sequence.least, sequence.greatest].map(i128::from);
+        let (again, end) = if step > 0 { (least, greatest) } else { (greatest, least) };
+        let values_from = |first: i128| match (least..=greatest).contains(&first) {
+            true => (end - first) / step + 1,
+            false => 0,
+        };
+        let (count, before_end) = (i128::from(count), values_from(self.first));
+        let first = match count >= before_end && sequence.cycles {
+            true => again + (count - before_end) % values_from(again) * step,
+            false => self.first + count.min(before_end) * step,
+        };
+        Origin { first, ..self }
+    }
 }
 
 impl Sequence {
-    /// The first and the number of the values that follow without a break, up to `wanted` of them.
-    fn run_from(&self, next: i128, wanted: i128) -> Result<(i128, i128)> {
-        let SequenceDefinition { increment, least, greatest, cycles, .. } = self.definition;
-        let (again, end, which) =
-            if increment > 0 { (least, greatest, "maximum") } else { (greatest, least, "minimum") };
-        let first = match (i128::from(least)..=greatest.into()).contains(&next) {
-            true => next,
-            false if cycles => again.into(),
-            false => {
+    fn within_bounds(&self, value: i128) -> Result<i64> {
+        let SequenceDefinition { increment, least, greatest, .. } = self.definition;
+        let (end, which) = if increment > 0 { (greatest, "maximum") } else { (least, "minimum") };
+        i64::try_from(value).ok().filter(|value| (least..=greatest).contains(value)).ok_or_else(
+            || {
                 let message =
                     format!("nextval: reached {which} value of sequence \"{}\" ({end})", self.name);
-                return Err(SqlState::new("2200H").error(message));
-            }
-        };
-        Ok((first, wanted.min((i128::from(end) - first) / i128::from(increment) + 1)))
+                SqlState::new("2200H").error(message)
+            },
+        )
+    }
+
+    fn gone(&self) -> SqlError {
+        SqlState::UNDEFINED_TABLE
+            .error(format!("sequence \"{}\" was dropped or restarted", self.name))
     }
 }

@@ -35,7 +35,7 @@ pub struct Services(Arc<Shared>);
 struct Shared {
     coordinator: Coordinator,
     engine: Engine,
-    counters: Counters,
+    counters: Arc<Counters>,
     planners: Semaphore,
     plans_made: AtomicU64,
     live_system: Arc<dyn LiveSystem>,
@@ -54,7 +54,7 @@ impl Services {
         all_workers_bytes: u64,
         file_locations: Locations,
     ) -> Services {
-        let counters = Counters::new(coordinator.clone());
+        let counters = Arc::new(Counters::new(coordinator.clone()));
         let planners = Semaphore::new(threads.div_ceil(2));
         Services(Arc::new(Shared {
             meters: Meters::serve(coordinator.host()),
@@ -89,7 +89,7 @@ impl Services {
         &self.0.engine
     }
 
-    pub fn counters(&self) -> &Counters {
+    pub fn counters(&self) -> &Arc<Counters> {
         &self.0.counters
     }
 

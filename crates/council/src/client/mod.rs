@@ -41,7 +41,7 @@ use crate::protocol::{
 use crate::state::updates::Subscription;
 use crate::state::{Command, GatewayProcess, Registration, fingerprint};
 use crate::{
-    CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Decision,
+    CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Counter, Decision,
     IssuedTimestamp, MemberStatus, Suspicion,
 };
 
@@ -156,6 +156,12 @@ impl Client {
     pub async fn allocate_ids(&self, count: u32) -> Result<Range<u64>, CouncilError> {
         let first: u64 = self.propose(Command::AllocateIds { count }).await?;
         Ok(first..first + u64::from(count))
+    }
+
+    /// Leases `count` numbers from the counter that belongs to the catalog's entry `key`, and gives
+    /// the counter as it was before. `None` if there is no such entry.
+    pub async fn lease(&self, key: String, count: u32) -> Result<Option<Counter>, CouncilError> {
+        self.propose(Command::Lease { key, count }).await
     }
 
     /// The newest roles that this client has heard of. The `version` moves only when an update of

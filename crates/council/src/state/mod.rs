@@ -5,6 +5,7 @@
 //! or meaningless changes nothing, and its answer says so.
 
 mod changes;
+mod counters;
 mod decisions;
 mod nodes;
 mod proposals;
@@ -27,6 +28,8 @@ use understudy_placement::{
 use understudy_rows::TableId;
 
 use self::changes::Changes;
+pub use self::counters::Counter;
+use self::counters::Counters;
 use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
 use self::nodes::Nodes;
@@ -61,6 +64,11 @@ pub(crate) enum Command {
     },
     /// Gives the first id.
     AllocateIds {
+        count: u32,
+    },
+    /// Gives an `Option<Counter>`.
+    Lease {
+        key: String,
         count: u32,
     },
     /// Gives a [`ChangeResult`] for each change.
@@ -110,6 +118,7 @@ pub(crate) struct State {
     pub horizon: Timestamp,
     pub timestamps: TimestampRange,
     last_id: u64,
+    counters: Counters,
     /// In order of dropping. Never shortened, since a worker may return after any absence.
     dropped: Vec<TableId>,
 }
@@ -128,6 +137,7 @@ impl State {
             horizon: Timestamp::default(),
             timestamps: TimestampRange::default(),
             last_id: 0,
+            counters: Counters::default(),
             dropped: Vec::new(),
         }
     }
@@ -147,6 +157,9 @@ impl State {
                 return encode(&self.register(node, process, previous, layout));
             }
             Command::AllocateIds { count } => return encode(&self.allocate_ids(count)),
+            Command::Lease { key, count } => {
+                return encode(&self.counters.lease(&self.catalog, key, count));
+            }
             Command::Reconfigure { from, changes } => {
                 return encode(&self.slices.reconfigure(&self.nodes, from, &changes));
             }
@@ -187,6 +200,7 @@ impl State {
             Command::AdvanceHorizon(horizon) => {
                 self.horizon = self.horizon.max(horizon);
                 self.usage.forget_before(self.horizon);
+                self.counters.forget_before(&self.catalog, self.horizon);
                 self.dropped.extend(self.catalog.advance_horizon(self.horizon));
             }
         }

@@ -36,7 +36,7 @@ async fn listed(client: &Client, transaction: TransactionId) -> Option<Stamp> {
     client.outcomes(None, snapshot).of(transaction)
 }
 
-async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
+pub async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
     let decision = propose(client, transaction, changing(now(client).await, changes)).await;
     assert!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
 }

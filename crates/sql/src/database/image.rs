@@ -5,9 +5,11 @@
 //! anew, since the workers of the new system may remember having dropped a table of the same
 //! number.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use understudy_dialect::{RelationColumn, Result, SqlState};
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
@@ -46,9 +48,14 @@ impl Database {
             let catalog = transaction.catalog();
             let entries =
                 catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
-            let entries = Vec::from_iter(entries);
+            let mut entries = BTreeMap::from_iter(entries);
             // A backup is a reader like any other: no commit may be backdated behind its back.
-            entries.iter().for_each(|(key, _)| catalog.rely_on(key));
+            entries.keys().for_each(|key| catalog.rely_on(key));
+            let sequences = catalog::sequences(catalog)?;
+            let sequences = sequences.iter().filter_map(|relation| relation.sequence());
+            let counters = sequences.map(|sequence| self.0.services.counters().saved(sequence));
+            entries.extend(try_join_all(counters).await?.into_iter().flatten());
+            let entries = Vec::from_iter(entries);
             let mut all = tables_of(transaction)?;
             let reads = Vec::from_iter(
                 all.tables.iter().map(|table| (table.shape.clone(), Filter::default())),

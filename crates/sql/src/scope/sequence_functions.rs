@@ -12,7 +12,7 @@ use understudy_introspection::function;
 
 use super::Scope;
 use crate::catalog::{Oid, Relation};
-use crate::sequences::Sequence;
+use crate::sequences::{Sequence, wait_for};
 use crate::syntax::{Kind, Privileges};
 
 /// What `nextval` last gave a session.
@@ -20,6 +20,13 @@ use crate::syntax::{Kind, Privileges};
 pub struct LastSequenceValues {
     by_sequence: HashMap<Oid, i64>,
     last: Option<i64>,
+}
+
+impl LastSequenceValues {
+    pub fn note(&mut self, sequence: Oid, value: i64) {
+        self.by_sequence.insert(sequence, value);
+        self.last = Some(value);
+    }
 }
 
 struct Caller {
@@ -85,38 +92,41 @@ impl Scope {
         self.ensure_reachable(&relation)?;
         relation.expect_kind(Kind::Sequence).map(|()| relation)
     }
-}
 
-impl Caller {
-    /// Whoever has `on_table` for the table that owns a sequence needs no privilege on the sequence
-    /// itself.
-    fn find(&self, text: &str, on_table: Privileges) -> Result<Arc<Sequence>> {
-        if let Some(sequence) = self.found.lock().get(text) {
-            return Ok(sequence.clone());
-        }
-        let (scope, relation) = (&self.scope, self.scope.sequence_named(text)?);
-        if scope.variables.is_on("transaction_read_only") && !relation.is_temporary() {
+    /// A sequence that this session may change. Whoever has `on_table` for the table that owns it
+    /// needs no privilege on the sequence itself.
+    pub fn usable_sequence(&self, text: &str, on_table: Privileges) -> Result<Sequence> {
+        let relation = self.sequence_named(text)?;
+        if self.variables.is_on("transaction_read_only") && !relation.is_temporary() {
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION
                 .error("cannot change a sequence in a read-only transaction"));
         }
         let definition = relation.sequence().expect("its kind was checked").clone();
-        let table = definition.owner.map(|(table, _)| scope.find_oid(table)).transpose()?.flatten();
+        let table = definition.owner.map(|(table, _)| self.find_oid(table)).transpose()?.flatten();
         let has_usage =
-            on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
-        if !has_usage && table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
-            scope.may_use(&relation, Privileges::UPDATE)?;
+            on_table == Privileges::INSERT && self.may_use(&relation, Privileges::USAGE).is_ok();
+        if !has_usage && table.is_none_or(|table| self.may_use(&table, on_table).is_err()) {
+            self.may_use(&relation, Privileges::UPDATE)?;
         }
-        let sequence = Arc::new(Sequence { oid: relation.oid, name: relation.name, definition });
+        Ok(Sequence { oid: relation.oid, name: relation.name, definition })
+    }
+}
+
+impl Caller {
+    fn find(&self, text: &str, on_table: Privileges) -> Result<Arc<Sequence>> {
+        if let Some(sequence) = self.found.lock().get(text) {
+            return Ok(sequence.clone());
+        }
+        let sequence = Arc::new(self.scope.usable_sequence(text, on_table)?);
         self.found.lock().insert(text.to_owned(), sequence.clone());
         Ok(sequence)
     }
 
     fn next(&self, text: &str) -> Result<i64> {
         let sequence = self.find(text, Privileges::INSERT)?;
-        let value = self.scope.services.counters().next(&sequence, &self.scope.catalog)?;
-        let mut last_values = self.scope.identity.last_values.lock();
-        last_values.by_sequence.insert(sequence.oid, value);
-        Ok(*last_values.last.insert(value))
+        let value = wait_for(self.scope.services.counters().next(&sequence, &self.scope.catalog))?;
+        self.scope.identity.last_values.lock().note(sequence.oid, value);
+        Ok(value)
     }
 
     fn set(&self, text: &str, value: i64, is_used: bool) -> Result<i64> {
@@ -127,11 +137,8 @@ impl Caller {
             return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error(message));
         }
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
-        self.scope.services.counters().set(
-            &sequence,
-            next,
-            self.scope.identity.catalog_author(),
-        )?;
+        let author = self.scope.identity.catalog_author();
+        wait_for(self.scope.services.counters().set(&sequence, next, author))?;
         self.scope
             .identity
             .last_values

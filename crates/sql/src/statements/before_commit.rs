@@ -15,12 +15,10 @@ pub async fn before_commit(context: &mut StatementContext<'_>) -> Result<()> {
         drop_relations(context, Vec::from_iter(to_drop), true).await?;
     }
     for (sequence, counter) in context.client.at_commit.counters.clone() {
-        if context
-            .scope()
-            .find_oid(sequence)?
-            .is_some_and(|it| it.sequence().is_some_and(|it| it.counter == counter))
-        {
-            context.services.counters().publish(context.transaction, counter);
+        let relation = context.scope().find_oid(sequence)?;
+        let definition = relation.as_ref().and_then(|relation| relation.sequence());
+        if let Some(definition) = definition.filter(|definition| definition.counter == counter) {
+            context.services.counters().publish(context.transaction, definition).await;
         }
     }
     Ok(())
