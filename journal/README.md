@@ -74,7 +74,8 @@ the chosen option was built, so that no measurement decided it.
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
 | [How do short queries go first?](priority-pools.md) | Tasks move to threads of lower priority as they use processor time | Reasoned; starting reports lower took the quick pool from 3.8 cores to 2.5 | Yes, with other allowances |
-| [How are threads scheduled?](threads.md) | One thread for commits and one for queries, and no pinning | Dashboard p50: about 10 ms before, 8 after | Yes, but it is suspected of slowing the feed under overload |
+| [How are threads scheduled?](threads.md) | One thread for commits and one for queries, and no pinning | Dashboard p50: about 10 ms before, 8 after | Yes, but it starved the feed under overload until queries were given smaller shares |
+| [What do messages and syncs cost?](cost-of-messages.md) | Fewer hand-offs: the commit thread syncs the log, and callers write their own frames | A sync: 85 processor µs through another thread, 37 in place | Yes |
 | [How is the batch kept from slowing dashboards?](pacing-the-batch.md) | It is confined to half of the cores | Dashboard p99 beside it: 26 ms before, 11 after | Yes |
 | [How do users share a node?](fair-shares.md) | The busiest user is not counted against the others | A join beside another user's 30: 10,149 ms before, 47 to 81 after | Yes |
 | [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
@@ -86,6 +87,8 @@ the chosen option was built, so that no measurement decided it.
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
 | [How are writes planned?](two-write-paths.md) | A fast path for statements by key, and our own writer for the rest | An `UPDATE`: 3.84 ms, against 9.98 by the general path | Yes |
+| [What do loaders' small writes cost?](small-writes.md) | Literal lists run through one template, and a small `COPY` goes by key | See its table | Yes |
+| [How do many gateways share a sequence?](sequences.md) | A lease is one addition at the council | 400 gateways: 214 of 715 leases failed before, and none of 800 after | Yes |
 | [Who parses statements, and when is a cached plan valid?](statement-grammar-and-plans.md) | Our own grammar; while the catalog entries that it read are unchanged | Reasoned | Yes, but stored SQL is now rewritten, as in the next row |
 | [How are views, checks and defaults stored?](stored-sql.md) | As text that depends on no setting, and is never pasted into a statement | Reasoned; the old way let any user read any table | Yes |
 | [How is `numeric` held?](numeric.md) | In 128 bits if its scale is known, and otherwise as a big integer | 97 of 99 TPC-DS results have PostgreSQL's exact text | Yes |

@@ -18,7 +18,7 @@ use understudy_dialect::{
     Binder, Context, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value,
     ast, checkpoint, held_bytes, reserve,
 };
-use understudy_rows::{Row, Value, array_of, value_at};
+use understudy_rows::{ColumnType, Row, Value, array_of, value_at};
 
 use crate::catalog::stored_value;
 use crate::scope::Scope;
@@ -32,6 +32,9 @@ pub type Tables<'t> = [(&'t str, &'t [RelationColumn])];
 #[derive(Clone, Copy)]
 pub struct Arguments<'a> {
     pub values: &'a [ScalarValue],
+    /// How many times the statement's `VALUES` list is evaluated, each time with the next part of
+    /// `values`. It is above one only for a template, which has no parameter outside that list.
+    pub repetitions: usize,
     pub context: Context,
 }
 
@@ -69,6 +72,8 @@ struct Computed {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Operand {
     Parameter(usize),
+    /// The time at which the transaction began.
+    Now,
     Column(usize, SqlType),
 }
 
@@ -123,6 +128,11 @@ impl CompiledExpression {
         let form = match (&bound, parameter_index(expr)) {
             (Expr::Literal(value, _), _) if is_storable => Form::Constant(stored_value(value)?),
             (Expr::Column(column), _) => Form::Column(locate(tables, column)?.0),
+            (Expr::Placeholder(bare), None)
+                if is_storable && let Some(index) = index_of(&bare.id) =>
+            {
+                Form::Parameter(index, sql_type)
+            }
             (_, Some(index)) if is_storable => {
                 Form::Parameter(index, binder.expression(expr, &[], None)?.sql_type)
             }
@@ -146,6 +156,9 @@ impl CompiledExpression {
             Expr::Column(column) => {
                 let (position, sql_type) = locate(tables, column)?;
                 Ok(field_for(Operand::Column(position, sql_type), sql_type.arrow()))
+            }
+            Expr::Placeholder(placeholder) if placeholder.id == Binder::NOW => {
+                Ok(field_for(Operand::Now, SqlType::TimestampTz.arrow()))
             }
             Expr::Placeholder(placeholder) => match (index_of(&placeholder.id), &placeholder.field)
             {
@@ -232,6 +245,10 @@ impl CompiledExpression {
             Operand::Parameter(index) => {
                 Ok(arguments.get(index)?.to_array_of_size(inputs.len())?)
             }
+            Operand::Now => {
+                let now = Value::Integer(arguments.context.now);
+                Ok(array_of(ColumnType::TimestampTz, std::iter::repeat_n(&now, inputs.len()))?)
+            }
             Operand::Column(position, sql_type) => inputs.column(position, sql_type),
         };
         let operands = computed.operands.iter().map(operand).collect::<Result<_>>()?;
@@ -253,7 +270,18 @@ impl CompiledExpression {
 
 impl<'a> Arguments<'a> {
     pub fn none(context: Context) -> Arguments<'a> {
-        Arguments { values: &[], context }
+        Arguments::new(&[], context)
+    }
+
+    pub fn new(values: &'a [ScalarValue], context: Context) -> Arguments<'a> {
+        Arguments { values, repetitions: 1, context }
+    }
+
+    /// The arguments of each repetition.
+    pub fn repeated(self) -> impl Iterator<Item = Arguments<'a>> {
+        let width = self.values.len() / self.repetitions;
+        (0..self.repetitions)
+            .map(move |nth| Arguments::new(&self.values[nth * width..][..width], self.context))
     }
 
     fn get(self, index: usize) -> Result<&'a ScalarValue> {

@@ -36,6 +36,12 @@ impl RowPattern {
         cells.filter(|(cell, _)| !build::is_default(cell)).map(|(_, &position)| position)
     }
 
+    /// Whether a row of these values leaves the column at `position` to its default.
+    pub fn takes_default(&self, values: &[ast::Expr], position: usize) -> bool {
+        let index = self.given.iter().position(|&given| given == position);
+        index.and_then(|index| values.get(index)).is_none_or(build::is_default)
+    }
+
     /// An expression for every column of the table.
     pub fn complete<'e>(
         &'e self,

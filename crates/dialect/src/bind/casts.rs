@@ -339,11 +339,12 @@ impl Binder<'_> {
 }
 
 pub fn placeholder(index: usize, sql_type: SqlType) -> Typed {
+    named_placeholder(format!("${}", index + 1), sql_type)
+}
+
+pub fn named_placeholder(id: String, sql_type: SqlType) -> Typed {
     let field = Field::new("", sql_type.arrow(), true).into();
-    Typed::new(
-        Expr::Placeholder(Placeholder::new_with_field(format!("${}", index + 1), Some(field))),
-        sql_type,
-    )
+    Typed::new(Expr::Placeholder(Placeholder::new_with_field(id, Some(field))), sql_type)
 }
 
 /// The position of a parameter that had no type when it was bound.

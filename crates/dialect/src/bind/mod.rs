@@ -126,6 +126,7 @@ pub struct Binder<'a> {
     parameter_types: Vec<Option<SqlType>>,
     parameter_values: Option<&'a [ScalarValue]>,
     momentary: bool,
+    leaves_now_open: bool,
     /// In which the statement's literals are read.
     literal_context: Context,
     has_session_literals: bool,
@@ -168,6 +169,7 @@ impl<'a> Binder<'a> {
             parameter_types: parameter_types.to_vec(),
             parameter_values: None,
             momentary: false,
+            leaves_now_open: false,
             literal_context: context,
             has_session_literals: false,
             has_relative_literals: false,
@@ -193,6 +195,15 @@ impl<'a> Binder<'a> {
     pub fn with_values(self, values: &'a [ScalarValue]) -> Binder<'a> {
         Binder { parameter_values: Some(values), ..self }
     }
+
+    /// Makes `now()` the placeholder [`Binder::NOW`], so that what is bound can be used again in
+    /// another transaction.
+    pub fn leaving_now_open(self) -> Binder<'a> {
+        Binder { leaves_now_open: true, ..self }
+    }
+
+    /// The id of the placeholder for the transaction's start. No statement can spell it.
+    pub const NOW: &'static str = "$now";
 
     /// `FOR UPDATE` and `INTO` are refused: the caller takes them out first.
     pub fn query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
@@ -366,6 +377,23 @@ pub fn assign_value(value: Value, from: SqlType, to: SqlType, context: Context) 
         _ if from == to => return Ok(value),
         (_, SqlType::Int2, SqlType::Int4) | (_, SqlType::Int2 | SqlType::Int4, SqlType::Int8) => {
             return Ok(value);
+        }
+        (Value::Null, ..) if from == to.unconstrained() => return Ok(value),
+        (&Value::Integer(whole), SqlType::Int8, SqlType::Int4) if i32::try_from(whole).is_ok() => {
+            return Ok(value);
+        }
+        (
+            Value::Text(text),
+            SqlType::Text | SqlType::Varchar(_),
+            SqlType::Text | SqlType::Varchar(_),
+        )
+        | (
+            Value::Text(text),
+            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(None),
+            SqlType::Char(Some(_)),
+        ) => {
+            let fitted = crate::values::primitive::fit_text(text, to, false)?;
+            return Ok(if fitted.len() == text.len() { value } else { Value::Text(fitted.into()) });
         }
         (Value::Bytes(bytes), SqlType::Numeric, SqlType::Decimal { precision, scale }) => {
             let shape = crate::values::decimal::Shape { precision, scale };

@@ -74,6 +74,10 @@ impl Binder<'_> {
     }
 
     fn now(&mut self, sql_type: SqlType) -> Result<Typed> {
+        if self.leaves_now_open {
+            let now = super::casts::named_placeholder(Self::NOW.into(), SqlType::TimestampTz);
+            return self.cast(now, sql_type, Coercion::Explicit);
+        }
         self.momentary = true;
         let now = ScalarValue::TimestampMicrosecond(Some(self.context.now), Some("+00:00".into()));
         self.cast(Typed::constant(now, SqlType::TimestampTz), sql_type, Coercion::Explicit)

@@ -76,6 +76,21 @@ pub fn decode(
         (SqlType::Int8, Format::Binary, Some(bytes)) => i64::from_be_bytes(exactly(bytes)?).into(),
         (SqlType::Int4, Format::Text, Some(bytes)) => parse_integer::<i32>(bytes, sql_type)?.into(),
         (SqlType::Int8, Format::Text, Some(bytes)) => parse_integer::<i64>(bytes, sql_type)?.into(),
+        (SqlType::Date, Format::Text, Some(bytes)) => {
+            ScalarValue::Date32(Some(parse_date(bytes, context)?.0))
+        }
+        (SqlType::Date, Format::Binary, Some(bytes)) => {
+            ScalarValue::Date32(Some(wire_date(bytes)?))
+        }
+        (SqlType::Numeric, Format::Text, Some(bytes)) => {
+            ScalarValue::BinaryView(Some(Numeric::parse(utf8(bytes)?)?.to_bytes()))
+        }
+        (SqlType::Numeric, Format::Binary, Some(bytes)) => {
+            ScalarValue::BinaryView(Some(Numeric::from_wire(bytes)?.to_bytes()))
+        }
+        (SqlType::Text | SqlType::Varchar(None), _, Some(bytes)) => {
+            ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned()))
+        }
         _ => ScalarValue::try_from_array(&decode_one(bytes, sql_type, format, context)?, 0)?,
     })
 }
@@ -144,6 +159,10 @@ fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
     bytes
         .try_into()
         .map_err(|_| SqlState::INVALID_BINARY_REPRESENTATION.error("incorrect binary data format"))
+}
+
+fn wire_date(bytes: &[u8]) -> Result<i32> {
+    Ok(Date(i32::from_be_bytes(exactly(bytes)?)).plus(WIRE_EPOCH_DAYS.into())?.0)
 }
 
 fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Builder> {
@@ -256,9 +275,7 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         (SqlType::Date, Text) => {
             each::<Date32Type>(sql_type, move |bytes| Ok(parse_date(bytes, context)?.0))
         }
-        (SqlType::Date, Binary) => each::<Date32Type>(sql_type, |bytes| {
-            Ok(Date(i32::from_be_bytes(exactly(bytes)?)).plus(WIRE_EPOCH_DAYS.into())?.0)
-        }),
+        (SqlType::Date, Binary) => each::<Date32Type>(sql_type, wire_date),
         (SqlType::Time, Text) => {
             each::<Time64MicrosecondType>(sql_type, move |bytes| Ok(parse_time(bytes, context)?.0))
         }

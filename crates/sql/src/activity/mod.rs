@@ -92,6 +92,7 @@ impl Activity {
                 Some(Kind::Query)
             }
             Command::Change(_)
+            | Command::Templated(_)
             | Command::ModifyingWith(_)
             | Command::CopyFrom { .. }
             | Command::Load(_) => Some(Kind::Change),

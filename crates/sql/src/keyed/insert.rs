@@ -6,17 +6,19 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_dialect::Result;
+use understudy_dialect::{Context, Result};
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, Value, value_at};
-use understudy_transaction::{Operation, Transaction};
+use understudy_transaction::{Catalog, Operation, Transaction};
 
 use super::KeyedResult;
 use super::additions::Additions;
 use super::projection::Projection;
 use super::row_constraints::RowConstraints;
+use super::serials::{Serial, SerialSource};
 use super::source::rows_of;
 use super::update::Assignments;
+use crate::catalog::Table;
 use crate::error::{UPSERT, affected_twice, unless_too_large};
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
 use crate::services::run_blocking;
@@ -26,9 +28,10 @@ use crate::targets;
 #[derive(Debug)]
 pub struct Insert {
     pub constraints: RowConstraints,
-    /// For each row, an expression for every column. A hidden row id is null here, and is filled in
-    /// later.
+    /// For each row, an expression for every column. A hidden row id or a serial is null here, and
+    /// is filled in later.
     pub rows: Arc<Vec<Vec<CompiledExpression>>>,
+    serials: Vec<Serial>,
     /// Whether the expressions call a sequence, and so may have to wait for the council.
     may_wait: bool,
     on_conflict: OnConflict,
@@ -63,17 +66,30 @@ impl Insert {
         let scope = compiler.scope;
         let assigned: Vec<_> =
             (0..table.columns.len()).map(|position| table.target(position)).collect();
-        let mut compile = |cells| -> Result<Vec<CompiledExpression>> {
-            row.complete(cells)?
-                .zip(&assigned)
-                .map(|(cell, target)| compiler.compile(cell, &[], Some(target)))
-                .collect()
+        let mut serials = Vec::new();
+        for position in 0..table.columns.len() {
+            let is_drawn = written.iter().map(|cells| row.takes_default(cells, position)).collect();
+            serials.extend(Serial::compile(scope, &table, position, is_drawn)?);
+        }
+        let null = build::null();
+        let mut compile_rows = |serials: &[Serial]| {
+            let mut compile = |(nth, cells): (usize, &&[_])| -> Result<Vec<CompiledExpression>> {
+                let mut cells = Vec::from_iter(row.complete(cells)?);
+                let drawn = serials.iter().filter(|serial| serial.is_drawn_in(nth));
+                drawn.for_each(|serial| cells[serial.position] = &null);
+                let cells = cells.into_iter().zip(&assigned);
+                cells.map(|(cell, target)| compiler.compile(cell, &[], Some(target))).collect()
+            };
+            let rows = || written.iter().enumerate().map(&mut compile).collect::<Result<_>>();
+            scope.with_waiting(true, rows).map(Arc::new)
         };
-        let rows =
-            Arc::new(scope.with_waiting(true, || {
-                written.into_iter().map(&mut compile).collect::<Result<_>>()
-            })?);
+        let mut rows = compile_rows(&serials)?;
         let may_wait = scope.notes.lock().uses_sequences;
+        if may_wait && !serials.is_empty() {
+            // The other calls may depend on these, so all are made in the order of the cells.
+            serials.clear();
+            rows = compile_rows(&serials)?;
+        }
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
         let mut additions = Some(Additions::default());
         let on_conflict = match targets::arbitration(
@@ -104,6 +120,7 @@ impl Insert {
         Ok(Some(Insert {
             constraints: RowConstraints::compile(compiler, table.clone())?,
             rows,
+            serials,
             may_wait,
             on_conflict,
             additions,
@@ -116,9 +133,39 @@ impl Insert {
         &self,
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
+        serials: SerialSource<'_>,
+    ) -> Result<Option<KeyedResult>> {
+        let proposed = self.proposed(transaction.catalog(), arguments, serials).await?;
+        self.write(transaction, proposed, arguments).await
+    }
+
+    /// Inserts whole rows that have been checked against `constraints`, as a small `COPY` does. It
+    /// gives up as [`run`](Self::run) does.
+    pub async fn load(
+        transaction: &mut Transaction,
+        table: Arc<Table>,
+        rows: Vec<Row>,
+        context: Context,
+    ) -> Result<Option<KeyedResult>> {
+        let plain = Insert {
+            additions: (!table.has_cross_row_constraints()).then(Additions::default),
+            constraints: RowConstraints { table, checks: Vec::new() },
+            rows: Arc::default(),
+            serials: Vec::new(),
+            may_wait: false,
+            on_conflict: OnConflict::Fail,
+            returning: None,
+        };
+        plain.write(transaction, rows, Arguments::none(context)).await
+    }
+
+    async fn write(
+        &self,
+        transaction: &mut Transaction,
+        proposed: Vec<Row>,
+        arguments: Arguments<'_>,
     ) -> Result<Option<KeyedResult>> {
         let (table, shape) = (&self.constraints.table, &self.constraints.table.shape);
-        let proposed = self.proposed(arguments).await?;
         if let Some(count) = self.send(transaction, &proposed, arguments).await? {
             let rows =
                 self.returning.as_ref().map(|it| it.batch(Inputs::Rows(&proposed), arguments));
@@ -209,15 +256,23 @@ impl Insert {
         Ok(applied.map(|applied| applied.inserted + if updates { applied.existing } else { 0 }))
     }
 
-    async fn proposed(&self, arguments: Arguments<'_>) -> Result<Vec<Row>> {
+    async fn proposed(
+        &self,
+        catalog: &Catalog,
+        arguments: Arguments<'_>,
+        serials: SerialSource<'_>,
+    ) -> Result<Vec<Row>> {
         let mut rows = if self.may_wait {
-            let (expressions, values, context) =
-                (self.rows.clone(), arguments.values.to_vec(), arguments.context);
-            run_blocking(move || rows_of(&expressions, Arguments { values: &values, context }))
-                .await?
+            let (expressions, values) = (self.rows.clone(), arguments.values.to_vec());
+            let Arguments { repetitions, context, .. } = arguments;
+            run_blocking(move || {
+                rows_of(&expressions, Arguments { values: &values, repetitions, context })
+            })
+            .await?
         } else {
             rows_of(&self.rows, arguments)?
         };
+        serials.fill(&mut rows, &self.serials, catalog, arguments.context).await?;
         rows.iter_mut().for_each(|row| self.constraints.table.round(row));
         if let Some(position) = self.constraints.table.row_id() {
             let ids = row_ids(rows.len());

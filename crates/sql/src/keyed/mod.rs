@@ -21,6 +21,7 @@ mod lookup;
 mod projection;
 mod row_constraints;
 mod select;
+mod serials;
 mod source;
 mod update;
 
@@ -31,9 +32,11 @@ use understudy_dialect::Result;
 use understudy_rows::Row;
 use understudy_transaction::Transaction;
 
+pub use insert::Insert;
 use projection::Projection;
 pub use projection::named_items;
 pub use row_constraints::RowConstraints;
+pub use serials::SerialSource;
 
 use crate::catalog::Table;
 use crate::expression::{Arguments, Compiler};
@@ -42,7 +45,7 @@ use crate::syntax::{Action, Command};
 #[derive(Debug)]
 pub enum Keyed {
     Select(select::Select),
-    Insert(insert::Insert),
+    Insert(Insert),
     Update(update::Update),
 }
 
@@ -62,9 +65,7 @@ impl Keyed {
                 select::Select::compile(compiler, query, *lock)?.map(Keyed::Select)
             }
             Command::Change(change) if change.with.is_none() => match change.action {
-                Action::Insert { .. } => {
-                    insert::Insert::compile(compiler, change)?.map(Keyed::Insert)
-                }
+                Action::Insert { .. } => Insert::compile(compiler, change)?.map(Keyed::Insert),
                 _ => update::Update::compile(compiler, change)?.map(Keyed::Update),
             },
             _ => None,
@@ -76,10 +77,11 @@ impl Keyed {
         &self,
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
+        serials: SerialSource<'_>,
     ) -> Result<Option<KeyedResult>> {
         match self {
             Keyed::Select(select) => select.run(transaction, arguments).await,
-            Keyed::Insert(insert) => insert.run(transaction, arguments).await,
+            Keyed::Insert(insert) => insert.run(transaction, arguments, serials).await,
             Keyed::Update(update) => update.run(transaction, arguments).await,
         }
     }

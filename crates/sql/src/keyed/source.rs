@@ -90,10 +90,17 @@ impl Source {
 }
 
 pub fn rows_of(expressions: &[Vec<CompiledExpression>], arguments: Arguments) -> Result<Vec<Row>> {
-    expressions
-        .iter()
-        .map(|cells| cells.iter().map(|cell| cell.value(arguments)).collect())
-        .collect()
+    let mut rows = Vec::with_capacity(expressions.len() * arguments.repetitions);
+    for arguments in arguments.repeated() {
+        for cells in expressions {
+            let mut row = Row::with_capacity(cells.len());
+            for cell in cells {
+                row.push(cell.value(arguments)?);
+            }
+            rows.push(row);
+        }
+    }
+    Ok(rows)
 }
 
 /// The elements of an array that depends on no column. A null array has none.

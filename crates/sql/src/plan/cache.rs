@@ -23,7 +23,7 @@ use understudy_dialect::{Result, SqlType};
 
 use super::Plan;
 use crate::scope::Environment;
-use crate::syntax::{self, Lexed, Lifted, Parsed, Shape};
+use crate::syntax::{self, Lexed, Lifted, LiteralRows, Parsed, Shape};
 use crate::variables::PlanCacheMode;
 
 /// Each of the three caches may take the gateway's memory divided by this, up to
@@ -100,19 +100,31 @@ impl PlanCache {
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn statements(&self, sql: &str, mode: PlanCacheMode) -> Result<Vec<Parsed>> {
         let lexed = (sql.len() <= MAX_SCRIPT_BYTES).then(|| syntax::lex(sql)).flatten();
-        let lift = |it: &Lexed| (it.parameters == 0).then(|| self.lift_lexed(it, mode)).flatten();
+        let lift = |it: &Lexed| {
+            let by_shape = || self.lift_lexed(it, mode).map(Parsed::from);
+            (it.parameters == 0).then(|| self.templated(it, mode).or_else(by_shape)).flatten()
+        };
         let lexed = lexed.unwrap_or_default();
         let lifted: Vec<_> = lexed.iter().map(lift).collect();
         if lifted.iter().all(Option::is_none) {
             return self.parse(sql);
         }
         // Errors and notices refer to the whole string.
-        let statement = |(lexed, lifted): (&Lexed, Option<Lifted>)| match lifted {
-            Some(lifted) => Some(lifted.into()),
+        let statement = |(lexed, lifted): (&Lexed, Option<Parsed>)| match lifted {
+            Some(lifted) => Some(lifted),
             None => only(self.parse(lexed.text).ok()?).filter(|it| it.truncated_names.is_empty()),
         };
         let statements: Option<_> = lexed.iter().zip(lifted).map(statement).collect();
         statements.map_or_else(|| self.parse(sql), Ok)
+    }
+
+    /// For a change with a list of literal rows, of which only the rest is parsed and cached.
+    #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
+    fn templated(&self, lexed: &Lexed, mode: PlanCacheMode) -> Option<Parsed> {
+        (mode != PlanCacheMode::ForceCustom).then_some(())?;
+        let (template, rows) = measured(|| LiteralRows::take_from(lexed)).0?;
+        let template = only(self.parse(&template).ok()?).filter(|it| it.truncated_names.is_empty());
+        Some(Parsed::templated(lexed.text, template?, rows))
     }
 
     /// The shape and the literals of one statement, if it has a shape that is worth keeping.

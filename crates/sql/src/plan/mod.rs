@@ -74,6 +74,7 @@ impl Plan {
     pub fn keyed(scope: &Scope, command: &Command, declared: &[Option<SqlType>]) -> Option<Plan> {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
+        compiler.binder = compiler.binder.leaving_now_open();
         let keyed = scope.with_waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
         if keyed.table().has_arrays() || !compiler.binder.pause().is_zero() {
             return None;
@@ -209,6 +210,10 @@ impl Plan {
     /// Whether it can be run as it is, now and again later.
     pub fn is_ready(&self) -> bool {
         !self.dependencies.is_single_use && !matches!(self.path, ExecutionPath::Unbound)
+    }
+
+    pub fn is_keyed(&self) -> bool {
+        matches!(self.path, ExecutionPath::Keyed(_))
     }
 
     /// The table that it changes, or finds rows of by key.

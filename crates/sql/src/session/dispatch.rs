@@ -55,6 +55,9 @@ impl Session {
             Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => {
                 Some(inner)
             }
+            Command::Templated(templated) => {
+                return Box::pin(self.describe_templated(parsed, templated, declared)).await;
+            }
             _ => None,
         };
         let plan = match planned {
@@ -121,6 +124,7 @@ impl Session {
                 let plan = current_plan(&mut context, parsed, plan).await?;
                 execute(&mut context, parsed, &plan, values).await
             }
+            Command::Templated(templated) => Box::pin(self.run_templated(parsed, templated)).await,
             // Boxed, so that the futures of the common statements stay small.
             other => Box::pin(self.utility(other, plan, values)).await,
         }
@@ -136,6 +140,7 @@ impl Session {
         let tag = match command {
             Command::Select { .. }
             | Command::Change(_)
+            | Command::Templated(_)
             | Command::ModifyingWith(_)
             | Command::Control(_) => {
                 unreachable!("these are run apart")
@@ -148,8 +153,7 @@ impl Session {
             }
             Command::CopyFrom { table, columns, options } => {
                 let copy =
-                    CopyIn::start(&mut self.statement_context().await?, table, columns, options)
-                        .await?;
+                    CopyIn::start(&mut self.statement_context().await?, table, columns, options)?;
                 return Ok(self.copy.insert(copy).response());
             }
             Command::CopyTo { source, options } => {

@@ -11,6 +11,7 @@
 
 mod cursors;
 mod dispatch;
+mod literal_rows;
 mod transactions;
 
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use crate::plan::{Plan, PlanCache};
 use crate::results::Notice;
 use crate::scope::Identity;
 use crate::services::Services;
-use crate::statements::{CopyIn, Response, TableChange, enforce_constraints, sweep_schemas};
+use crate::statements::{CopyIn, Response, sweep_schemas};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
 
@@ -278,26 +279,18 @@ impl Session {
     }
 
     pub async fn copy_data(&mut self, chunk: Bytes) -> Result<()> {
-        let copy = self.copy.as_mut().ok_or_else(no_copy)?;
-        self.client.interrupt.guard(copy.feed(chunk)).await
+        let mut copy = self.copy.take().ok_or_else(no_copy)?;
+        let interrupt = self.client.interrupt.clone();
+        interrupt.guard(copy.feed(&mut self.running_statement()?, chunk)).await?;
+        self.copy = Some(copy);
+        Ok(())
     }
 
-    /// Ends a `COPY FROM`, checks the constraints that span rows, and returns the command tag.
+    /// Ends a `COPY FROM`, and returns the command tag.
     pub async fn copy_done(&mut self) -> Result<String> {
         let copy = self.copy.take().ok_or_else(no_copy)?;
-        let (interrupt, table) = (self.client.interrupt.clone(), copy.table().clone());
-        let count = interrupt.guard(copy.finish()).await?;
-        if table.has_cross_row_constraints() {
-            interrupt
-                .guard(async {
-                    enforce_constraints(
-                        &mut self.statement_context().await?,
-                        [TableChange::loading(table)],
-                    )
-                    .await
-                })
-                .await?;
-        }
+        let interrupt = self.client.interrupt.clone();
+        let count = interrupt.guard(Box::pin(copy.finish(&mut self.running_statement()?))).await?;
         self.warn_of_skew()?;
         Ok(format!("COPY {count}"))
     }

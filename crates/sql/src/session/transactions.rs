@@ -161,21 +161,26 @@ impl Session {
     /// snapshot.
     pub(super) async fn statement_context(&mut self) -> Result<StatementContext<'_>> {
         self.open()?.has_snapshot = true;
+        let mut context = self.running_statement()?;
+        let StatementContext { transaction, client, .. } = &mut context;
+        transaction.set_lock_timeout(client.variables.lock_timeout);
+        client.lock_policy.iter().for_each(|policy| transaction.restrict_locks(policy));
+        context.next_statement().await?;
+        Ok(context)
+    }
+
+    /// The context of the statement that has been started, for one that spans several messages.
+    pub(super) fn running_statement(&mut self) -> Result<StatementContext<'_>> {
         let evaluation = self.context();
-        let Session { services, plans, client, open: Some(open), .. } = self else {
-            unreachable!("it was just opened")
-        };
-        open.transaction.set_lock_timeout(client.variables.lock_timeout);
-        client.lock_policy.iter().for_each(|policy| open.transaction.restrict_locks(policy));
-        let mut context = StatementContext {
+        let Session { services, plans, client, open, .. } = self;
+        let open = open.as_mut().ok_or_else(|| SqlError::internal("no statement is running"))?;
+        Ok(StatementContext {
             services,
             transaction: &mut open.transaction,
             client,
             plans,
             evaluation,
-        };
-        context.next_statement().await?;
-        Ok(context)
+        })
     }
 
     /// Replaces the transaction with a new one if the client has seen nothing from it, and returns

@@ -24,6 +24,7 @@ use crate::catalog::Table;
 use crate::context::StatementContext;
 use crate::error::{failed, no_parameter};
 use crate::expression::Arguments;
+use crate::keyed::SerialSource;
 use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::{Batches, Tag, one_batch};
 use crate::syntax::{Change, Command, Parsed};
@@ -50,6 +51,18 @@ pub async fn run_plan(
     plan: &Arc<Plan>,
     values: &[ScalarValue],
 ) -> Result<Option<Response>> {
+    run_plan_repeatedly(context, command, plan, values, 1).await
+}
+
+/// The same for a keyed plan whose `VALUES` list has several [repetitions](Arguments::repetitions).
+pub async fn run_plan_repeatedly(
+    context: &mut StatementContext<'_>,
+    command: &Command,
+    plan: &Arc<Plan>,
+    values: &[ScalarValue],
+    repetitions: usize,
+) -> Result<Option<Response>> {
+    assert!(repetitions == 1 || plan.is_keyed(), "only the keyed path can repeat a row");
     context.client.activity.set_plan(plan);
     context.client.memory.use_plan(plan.bytes);
     if plan.parameter_types.len() > values.len() {
@@ -70,9 +83,10 @@ pub async fn run_plan(
     // The rare branches are boxed, so that the future of a keyed statement stays small.
     let done = match &plan.path {
         ExecutionPath::Keyed(keyed) => {
-            let mut result = keyed
-                .run(context.transaction, Arguments { values, context: context.evaluation })
-                .await?;
+            let (counters, identity) = (context.services.counters(), &*context.client.identity);
+            let serials = SerialSource { counters, identity };
+            let arguments = Arguments { values, repetitions, context: context.evaluation };
+            let mut result = keyed.run(context.transaction, arguments, serials).await?;
             if let Some(rows) = result.as_mut().and_then(|result| result.changed_rows.take()) {
                 Box::pin(enforce_constraints(context, table_change(keyed.table(), Some(rows))))
                     .await?;

@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 /// What stands for a literal in a skeleton. No statement can hold a zero byte.
-const NUMBER_MARK: &str = "\0n";
-const STRING_MARK: &str = "\0s";
+pub const NUMBER_MARK: &str = "\0n";
+pub const STRING_MARK: &str = "\0s";
 
 const OPERATOR_BYTES: &[u8] = b"+-*/<>=~!@#%^&|`?";
 
@@ -116,7 +116,7 @@ fn first_statement(text: &str) -> Option<Lexed<'_>> {
     Some(Lexed { text, skeleton, literals, parameters })
 }
 
-fn is_word_byte(byte: u8) -> bool {
+pub fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'$' || !byte.is_ascii()
 }
 

@@ -14,6 +14,7 @@ mod ddl;
 mod definitions;
 mod lexer;
 mod links;
+mod literal_rows;
 mod privileges;
 mod queries;
 mod reader;
@@ -21,6 +22,7 @@ mod shape;
 
 use std::sync::Arc;
 
+use datafusion::common::ScalarValue;
 use understudy_dialect::{Result, SqlType, ast};
 use understudy_files::text::CopyOptions;
 use understudy_transaction::LockMode;
@@ -35,6 +37,7 @@ pub use lexer::{Lexed, lex};
 pub use links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,
 };
+pub use literal_rows::LiteralRows;
 pub use privileges::Privileges;
 use reader::Reader;
 pub use shape::{Lifted, Shape};
@@ -67,6 +70,13 @@ impl Parsed {
             lifted: None,
         }
     }
+
+    /// The statement `text`, which is `template` with `rows` put back.
+    pub(crate) fn templated(text: &str, template: Parsed, rows: LiteralRows) -> Parsed {
+        let (bytes, rows) = (template.bytes + text.len() + rows.bytes(), Arc::new(rows));
+        let command = Command::Templated(Templated { template, rows, converted: None });
+        Parsed { bytes, ..Parsed::new(text, command) }
+    }
 }
 
 impl From<Lifted> for Parsed {
@@ -85,6 +95,7 @@ pub enum Command {
         never_waits: bool,
     },
     Change(Box<Change>),
+    Templated(Templated),
     /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each
     /// part finds what an earlier one gave under the name that [`build::provided`] gives its index.
     ModifyingWith(Vec<Arc<Command>>),
@@ -183,6 +194,16 @@ impl Command {
             _ => None,
         }
     }
+}
+
+/// A change whose `VALUES` list has not been parsed, but [taken out](literal_rows) of its text.
+#[derive(Debug)]
+pub struct Templated {
+    pub template: Parsed,
+    pub rows: Arc<LiteralRows>,
+    /// For a prepared statement, the types that the template's parameters had when it was
+    /// prepared, and the literals as values of those types.
+    pub converted: Option<(Arc<[SqlType]>, Vec<ScalarValue>)>,
 }
 
 /// Isolation levels are accepted and not kept, since every transaction gets the strongest.

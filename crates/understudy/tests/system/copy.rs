@@ -129,9 +129,16 @@ async fn a_copy_whose_commit_is_refused_gives_no_count() {
     let system = System::start(&["--workers", "4"]);
     let client = system.connect().await;
     client.batch_execute(TABLE).await.unwrap();
-    let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
-    sink.send(Bytes::from("1\tone\t1\n")).await.unwrap();
+    let other = system.connect().await;
+    let mut large = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    let rows = String::from_iter((1..=2_001).map(|key| format!("{key}\tone\t1\n")));
+    large.send(Bytes::from(rows)).await.unwrap();
+    let mut small = pin!(other.copy_in("COPY t FROM STDIN").await.unwrap());
+    small.send(Bytes::from("0\tone\t1\n")).await.unwrap();
     // Rows can be written without the council, but not committed.
     ["council-0", "council-1"].into_iter().for_each(|member| system.kill(member));
-    assert_eq!(sink.finish().await.unwrap_err().code().unwrap().code(), "58000");
+    let (large, small) = tokio::join!(large.finish(), small.finish());
+    // Only a bulk load asks whether the council is up before it proposes its commit.
+    assert_eq!(small.unwrap_err().code().unwrap().code(), "40003");
+    assert_eq!(large.unwrap_err().code().unwrap().code(), "58000");
 }

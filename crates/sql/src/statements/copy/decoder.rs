@@ -41,6 +41,7 @@ pub(super) struct Block {
 }
 
 /// Lines are counted from zero within the block, since blocks do not know how many went before.
+#[derive(Clone)]
 pub(super) struct BadRow {
     pub line: u64,
     pub column: Option<usize>,

@@ -7,14 +7,14 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_dialect::{Result, SqlError};
 use understudy_files::text::{BlockSplitter, CopyOptions};
+use understudy_rows::value_at;
 use understudy_transaction::{BulkAction, BulkWriter};
 
 use super::decoder::{BadRow, Block, Decoder};
-use crate::catalog::Table;
 use crate::context::StatementContext;
 use crate::error::failed;
-use crate::services::Services;
-use crate::statements::integrity::{TableChange, lock_for_checks};
+use crate::keyed::{Insert, KeyedResult};
+use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};
 use crate::statements::response::Response;
 use crate::syntax::Name;
 
@@ -25,18 +25,31 @@ const WRITER_BYTES: usize = 128 << 20;
 
 type Task<T> = AbortOnDropHandle<Result<T>>;
 
+/// A stream of up to this many rows takes the keyed path, if it also fits in one block. The bulk
+/// path costs less for each row, but makes a segment on every slice.
+const MAX_KEYED_ROWS: usize = 2_000;
+/// So little is decoded faster than it could be handed to another thread.
+const MAX_INLINE_BYTES: usize = 64 << 10;
+
 /// Dropping it stops the tasks. What they had written goes with the transaction's rollback.
 pub struct CopyIn {
-    services: Services,
     decoder: Arc<Decoder>,
+    /// Whether a default calls a sequence, and so may block the thread that decodes.
+    may_wait: bool,
     splitter: BlockSplitter,
     awaits_header: bool,
+    /// `None` until the stream has proved too large for the keyed path.
+    bulk: Option<BulkLoad>,
+}
+
+/// A task that takes blocks, in order, as they are decoded, and writes them in bulk.
+struct BulkLoad {
     blocks: mpsc::Sender<Task<Result<Block, BadRow>>>,
     writer: Task<u64>,
 }
 
 impl CopyIn {
-    pub async fn start(
+    pub fn start(
         context: &mut StatementContext<'_>,
         table: &Name,
         columns: &[String],
@@ -47,27 +60,9 @@ impl CopyIn {
         let table = &decoder.constraints.table;
         context.may_write("COPY FROM", Some(table))?;
         scope.notes.lock().dependencies.declare_private(context.transaction);
-        lock_for_checks(context, Some(TableChange::loading(table.clone()))).await?;
-        let grant = context.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
-        let services = context.services.clone();
-        // A worker holds each batch several times over while it decodes, sorts and encodes it.
-        let held_back = WRITER_BYTES.min((services.all_workers_bytes() / 16) as usize);
-        let writer =
-            BulkWriter::new(services.host().clone(), services.council().clone(), grant, held_back);
-        let (blocks, decoded) = mpsc::channel(BLOCKS_IN_FLIGHT);
-        let writer = AbortOnDropHandle::new(tokio::spawn(write(decoder.clone(), decoded, writer)));
-        Ok(CopyIn {
-            services,
-            decoder,
-            splitter: BlockSplitter::new(options.clone()),
-            awaits_header: options.header,
-            blocks,
-            writer,
-        })
-    }
-
-    pub fn table(&self) -> &Arc<Table> {
-        &self.decoder.constraints.table
+        let may_wait = scope.notes.lock().uses_sequences;
+        let splitter = BlockSplitter::new(options.clone());
+        Ok(CopyIn { decoder, may_wait, splitter, awaits_header: options.header, bulk: None })
     }
 
     pub fn response(&self) -> Response {
@@ -77,34 +72,97 @@ impl CopyIn {
         }
     }
 
-    pub async fn feed(&mut self, chunk: Bytes) -> Result<()> {
-        match self.splitter.push(&chunk)? {
-            Some(block) => self.decode(block).await,
-            None => Ok(()),
-        }
+    pub async fn feed(&mut self, context: &mut StatementContext<'_>, chunk: Bytes) -> Result<()> {
+        let Some(block) = self.splitter.push(&chunk)? else { return Ok(()) };
+        let decoding = self.decode(context, block);
+        self.load_in_bulk(context, decoding).await
     }
 
-    /// Returns the number of rows, once they are all durable.
-    pub async fn finish(mut self) -> Result<u64> {
-        let last = self.splitter.finish()?;
-        self.decode(last).await?;
-        drop(self.blocks);
-        let count = self.writer.await.map_err(SqlError::internal)??;
-        self.services.engine().forget_size(self.decoder.constraints.table.shape.id);
+    /// Writes the last rows, checks the constraints that span rows, and returns the number of rows.
+    pub async fn finish(mut self, context: &mut StatementContext<'_>) -> Result<u64> {
+        let (table, last) = (self.decoder.constraints.table.clone(), self.splitter.finish()?);
+        let decoded = match last.len() <= MAX_INLINE_BYTES && !self.may_wait {
+            true => self.decoder.decode(&last, self.awaits_header),
+            false => self.decode(context, last).await?,
+        };
+        let (count, changed_rows) = match self.load_by_key(context, &decoded).await? {
+            Some(KeyedResult { count, changed_rows, .. }) => (count, changed_rows),
+            None => {
+                self.load_in_bulk(context, std::future::ready(Ok(decoded))).await?;
+                let BulkLoad { blocks, writer } = self.bulk.expect("it has just been used");
+                drop(blocks);
+                let count = writer.await.map_err(SqlError::internal)??;
+                context.services.engine().forget_size(table.shape.id);
+                (count, None)
+            }
+        };
+        if table.has_cross_row_constraints() {
+            context.next_statement().await?;
+            enforce_constraints(context, [TableChange::inserting(table, changed_rows)]).await?;
+        }
         Ok(count)
     }
 
-    async fn decode(&mut self, block: Bytes) -> Result<()> {
-        // The writer stops listening only when it has failed.
-        let Ok(slot) = self.blocks.reserve().await else {
-            return (&mut self.writer).await.map_err(SqlError::internal)?.map(drop);
+    fn decode(
+        &mut self,
+        context: &StatementContext<'_>,
+        block: Bytes,
+    ) -> impl Future<Output = Result<Result<Block, BadRow>>> + use<> {
+        let (services, decoder) = (context.services.clone(), self.decoder.clone());
+        let has_header = std::mem::take(&mut self.awaits_header);
+        async move { services.compute(move || decoder.decode(&block, has_header)).await }
+    }
+
+    /// `None`, having changed nothing, unless `last` is the whole stream and is small.
+    async fn load_by_key(
+        &self,
+        context: &mut StatementContext<'_>,
+        last: &Result<Block, BadRow>,
+    ) -> Result<Option<KeyedResult>> {
+        let table = &self.decoder.constraints.table;
+        let batch = match last {
+            _ if self.bulk.is_some() => return Ok(None),
+            Err(bad) => return Err(self.decoder.locate(bad.clone(), 0)),
+            Ok(block) if block.rows.num_rows() > MAX_KEYED_ROWS => return Ok(None),
+            // The checks could not search for arrays by their stored form.
+            Ok(_) if table.has_arrays() && table.has_cross_row_constraints() => return Ok(None),
+            Ok(block) => &block.rows,
         };
-        let (services, decoder, has_header) =
-            (self.services.clone(), self.decoder.clone(), std::mem::take(&mut self.awaits_header));
-        let decoding =
-            async move { services.compute(move || decoder.decode(&block, has_header)).await };
+        let row = |index| batch.columns().iter().map(|column| value_at(column, index)).collect();
+        let rows = (0..batch.num_rows()).map(row).collect::<Result<_, _>>()?;
+        Insert::load(context.transaction, table.clone(), rows, self.decoder.context).await
+    }
+
+    async fn load_in_bulk(
+        &mut self,
+        context: &mut StatementContext<'_>,
+        decoding: impl Future<Output = Result<Result<Block, BadRow>>> + Send + 'static,
+    ) -> Result<()> {
+        let bulk = match &mut self.bulk {
+            Some(bulk) => bulk,
+            none => none.insert(BulkLoad::start(context, self.decoder.clone()).await?),
+        };
+        // The writer stops listening only when it has failed.
+        let Ok(slot) = bulk.blocks.reserve().await else {
+            return (&mut bulk.writer).await.map_err(SqlError::internal)?.map(drop);
+        };
         slot.send(AbortOnDropHandle::new(tokio::spawn(decoding)));
         Ok(())
+    }
+}
+
+impl BulkLoad {
+    async fn start(context: &mut StatementContext<'_>, decoder: Arc<Decoder>) -> Result<BulkLoad> {
+        let (table, services) = (&decoder.constraints.table, context.services);
+        lock_for_checks(context, Some(TableChange::loading(table.clone()))).await?;
+        let grant = context.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
+        // A worker holds each batch several times over while it decodes, sorts and encodes it.
+        let held_back = WRITER_BYTES.min((services.all_workers_bytes() / 16) as usize);
+        let writer =
+            BulkWriter::new(services.host().clone(), services.council().clone(), grant, held_back);
+        let (blocks, decoded) = mpsc::channel(BLOCKS_IN_FLIGHT);
+        let writer = AbortOnDropHandle::new(tokio::spawn(write(decoder, decoded, writer)));
+        Ok(BulkLoad { blocks, writer })
     }
 }
 

@@ -44,6 +44,11 @@ impl TableChange {
         }
     }
 
+    /// `rows` are known only if they were inserted by key.
+    pub fn inserting(table: Arc<Table>, rows: Option<ChangedRows>) -> TableChange {
+        TableChange { rows, ..TableChange::loading(table) }
+    }
+
     /// Adds what a bulk statement kept of its old rows.
     pub fn with(self, transition: Option<Transition>) -> TableChange {
         TableChange { transition, ..self }
