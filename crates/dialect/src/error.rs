@@ -10,10 +10,9 @@ use std::fmt;
 
 use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
+use datafusion::sql::sqlparser::tokenizer::Location;
 use serde::{Deserialize, Serialize};
 use understudy_budget::Stopped;
-
-use crate::unknown_name::UnknownName;
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
@@ -160,6 +159,13 @@ pub struct SqlError {
     /// The name that is at fault, until [`SqlError::located_in`] has found its position.
     #[serde(skip)]
     pub unknown_name: Option<Box<UnknownName>>,
+}
+
+/// The name that an error is about, and the place that its syntax tree claims for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnknownName {
+    pub(crate) parts: Vec<String>,
+    pub(crate) claimed: Option<Location>,
 }
 
 const CODE_MARK: &str = " (SQLSTATE ";

@@ -5,21 +5,15 @@
 //! [looks for the name in it](SqlError::located_in), and a wrong claim can do no harm.
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use crate::error::UnknownName;
 use crate::{SqlError, SqlState, ast, identifier};
 
 /// No match is suggested that takes more edits than this, or that changes over half of the name.
 const MAX_EDITS: usize = 3;
 /// A longer statement is not read again just to give a position.
 const MAX_SEARCHED_BYTES: usize = 1 << 20;
-
-/// The name that an error is about.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct UnknownName {
-    parts: Vec<String>,
-    claimed: Option<Location>,
-}
 
 impl SqlError {
     /// `42P01`, with the nearest of the names that are `known` in the schemas that were searched.

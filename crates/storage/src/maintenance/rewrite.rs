@@ -3,10 +3,10 @@
 //! A job has three steps:
 //!
 //! 1. It starts from a copy of its input parts, as they were at one moment.
-//! 2. Without the slice's lock, [`Rewrite::run`] writes every version that a reader could still come to
-//!    see: the current ones, the uncommitted ones, and the before-images ahead of the horizon. The
-//!    history that it knows goes into the new files as stamps. It remembers the new address of each
-//!    version.
+//! 2. Without the slice's lock, [`Rewrite::run`] writes every version that a reader could still
+//!    come to see: the current ones, the uncommitted ones, and the before-images ahead of the
+//!    horizon. The history that it knows goes into the new files as stamps. It remembers the new
+//!    address of each version.
 //! 3. Under the lock, [`SliceRows::finish`] translates whatever refers to the inputs by then into
 //!    addresses in the outputs: the hidden sets, the commits that arrived meanwhile, and the undo
 //!    journals.
@@ -59,8 +59,8 @@ struct Input {
     uncommitted: RoaringBitmap,
 }
 
-/// The files that a [`Rewrite`] wrote, and the new address of each version. Keep it until its change
-/// has been applied, because it keeps those files in use.
+/// The files that a [`Rewrite`] wrote, and the new address of each version. Keep it until its
+/// change has been applied, because it keeps those files in use.
 pub(super) struct FinishedRewrite {
     table: TableId,
     instance: Arc<()>,
