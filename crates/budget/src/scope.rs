@@ -19,6 +19,9 @@ const MIN_RESERVED_BYTES: usize = 64 << 10;
 
 struct Scope<'s> {
     budget: &'s Budget,
+    /// The budget within whose turn this one's work runs. Whoever would stop the work by dropping
+    /// it is then waiting for that turn to end, so the work stops when this budget's must.
+    enclosing: Option<&'s Budget>,
     /// The budget's own, unless the work is being [`measured`].
     account: &'s Account,
     /// What else counts towards the same limit.
@@ -61,8 +64,17 @@ pub(crate) fn enter<T>(budget: &Budget, work: impl FnOnce() -> T) -> T {
         let own_turn = Turn::default();
         let turn = outer.map_or(&own_turn, |outer| outer.turn);
         let (account, other_bytes) = (&budget.0.account, budget.0.inherited_bytes);
+        let enclosing = outer.map(|outer| outer.budget);
         within(
-            &Scope { budget, account, other_bytes, copies: 0, turn, reservation: &Cell::default() },
+            &Scope {
+                budget,
+                enclosing,
+                account,
+                other_bytes,
+                copies: 0,
+                turn,
+                reservation: &Cell::default(),
+            },
             work,
         )
     })
@@ -127,7 +139,8 @@ fn look(more_bytes: usize) -> Result<(), Stopped> {
         drop(scope.reservation.take());
         let now = coarse_time();
         if PASSED_AT.replace(0) != now {
-            if let Some(reason) = scope.budget.reason_to_stop(scope.turn.length(now)) {
+            let mut budgets = [scope.budget].into_iter().chain(scope.enclosing);
+            if let Some(reason) = budgets.find_map(|it| it.reason_to_stop(scope.turn.length(now))) {
                 return Err(reason);
             }
             scope.turn.make_way(now);

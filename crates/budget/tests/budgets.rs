@@ -102,3 +102,12 @@ fn a_task_that_never_yields_gives_up_its_runtimes_only_thread() {
     runtime.spawn(async move { drop(stop) });
     runtime.block_on(endless).unwrap();
 }
+
+#[test]
+fn work_within_anothers_turn_stops_when_that_must() {
+    let (_alone, inner) = (alone(), Budget::until_dropped());
+    let cancelled = Budget::watched(|_| Some(Stopped::Cancelled));
+    assert!(inner.budget().run(|| reserve(MIB)).is_ok());
+    let within = cancelled.run(|| inner.budget().run(|| reserve(MIB)));
+    assert!(matches!(within, Err(Stopped::Cancelled)));
+}

@@ -20,7 +20,7 @@ use crate::operators::{
     Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running, nodes_of,
 };
 use crate::planner::{Executor, PlanContext};
-use crate::pools::PriorityPool;
+use crate::pools::{PriorityPool, leave_caller};
 use crate::transport::QueryId;
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
@@ -162,6 +162,9 @@ impl Attempt {
             return Ok(futures::stream::empty().boxed());
         }
         let demand = self.demand_of(plan);
+        if demand > Demand::Short {
+            leave_caller().await;
+        }
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
             self.leave_admission();
             let slot = self

@@ -33,6 +33,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::{Attempt, Gateway};
 use crate::batches::Batches;
 use crate::failure::Failure;
+use crate::planner::BoundPlan;
 use crate::spool::Spool;
 
 const ROWS_HELD_FIRST: usize = 4096;
@@ -66,7 +67,8 @@ enum Policy {
 }
 
 impl Delivery {
-    pub fn new(plan: &LogicalPlan, client: Sender<RecordBatch>, gateway: &Gateway) -> Delivery {
+    pub fn new(bound: &BoundPlan, client: Sender<RecordBatch>, gateway: &Gateway) -> Delivery {
+        let plan = bound.outline();
         let runtime = gateway.node.state().runtime_env().clone();
         let fields: Vec<_> = plan
             .schema()
@@ -75,8 +77,8 @@ impl Delivery {
             .map(|field| SortField::new(field.data_type().clone()))
             .collect();
         let policy = match RowConverter::new(fields) {
-            _ if crate::reads(plan).is_empty() => Policy::Stream,
-            Ok(converter) if may_stream(plan) => Policy::StreamWithReceipts(converter),
+            _ if bound.reads().is_empty() => Policy::Stream,
+            Ok(converter) if may_stream(bound) => Policy::StreamWithReceipts(converter),
             _ => Policy::Hold,
         };
         let reservation =
@@ -229,12 +231,12 @@ impl SentBefore {
 
 /// Whether another attempt would give the same rows. Groups and windows are held even if they would
 /// be, since a slow client would otherwise keep all their state on the workers.
-fn may_stream(plan: &LogicalPlan) -> bool {
+fn may_stream(plan: &BoundPlan) -> bool {
     let keeps_state = |node: &LogicalPlan| {
         Ok(matches!(
             node,
             LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_)
         ))
     };
-    matches!(plan.exists(keeps_state), Ok(false)) && understudy_dialect::is_repeatable(plan)
+    matches!(plan.outline().exists(keeps_state), Ok(false)) && plan.is_repeatable()
 }

@@ -4,12 +4,12 @@ use std::collections::HashSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use futures::stream::BoxStream;
+use futures::channel::mpsc::Receiver;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -28,7 +28,7 @@ use crate::memory::MemoryMode;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Restarts, Sink};
 use crate::planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
-use crate::pools::PriorityPool;
+use crate::pools::{InPlace, PriorityPool};
 use crate::transport::{FromGateway, QueryId, ToGateway, WhichEnded};
 
 /// The table cache may take this fraction of a gateway's memory for queries, in addition to that
@@ -76,7 +76,10 @@ pub(crate) struct Gateway {
 
 /// A query's result. Dropping it stops the work on every node.
 pub struct Rows {
-    batches: BoxStream<'static, Result<RecordBatch, Failure>>,
+    batches: Receiver<RecordBatch>,
+    /// The query, until it has ended, and then its failure, which follows its rows.
+    running: Option<InPlace>,
+    failure: Option<Failure>,
     budget: StopOnDrop,
 }
 
@@ -91,7 +94,19 @@ impl Stream for Rows {
     type Item = Result<RecordBatch, SqlError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.batches.poll_next_unpin(context).map_err(SqlError::from)
+        if let Some(Poll::Ready(outcome)) = self.running.as_mut().map(|it| it.poll_unpin(context)) {
+            (self.running, self.failure) = (None, outcome.err());
+        }
+        match (ready!(self.batches.poll_next_unpin(context)), &mut self.running) {
+            (Some(batch), running) => {
+                // The query must go on whether or not more rows are read, so that it can notice a
+                // stalled client.
+                running.iter_mut().for_each(InPlace::move_to_pool);
+                Poll::Ready(Some(Ok(batch)))
+            }
+            (None, Some(_)) => Poll::Pending,
+            (None, None) => Poll::Ready(self.failure.take().map(|failure| Err(failure.into()))),
+        }
     }
 }
 
@@ -193,10 +208,8 @@ impl Engine {
     /// Starts an optimized plan. Hold the view's snapshot until the rows are dropped.
     pub fn run(&self, plan: impl Into<BoundPlan>, view: ReadView) -> Rows {
         let (sender, batches) = futures::channel::mpsc::channel(0);
-        // The query is polled whether or not its rows are read, so that it can notice a stalled
-        // client.
         let (query, budget) = (self.query(plan, view), Budget::until_dropped());
-        let watched = budget.budget();
+        let (watched, is_new) = (budget.budget(), !query.plan.has_run());
         let running = async move {
             tokio::select! {
                 biased;
@@ -204,14 +217,12 @@ impl Engine {
                 reason = watched.until_overdrawn() => Err(Failure::Sql(reason.into())),
             }
         };
-        let start = || {
-            self.queueing
-                .user
-                .run(|| self.gateway.node.pools.stream(PriorityPool::Quick, running.into_stream()))
-        };
-        let outcome = budget.budget().run(start);
-        let batches = batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err)));
-        Rows { batches: batches.fuse().boxed(), budget }
+        let pools = self.gateway.node.pools.clone();
+        let mut running = InPlace::new(pools, budget.budget(), self.queueing.user, running);
+        if is_new {
+            running.move_to_pool();
+        }
+        Rows { batches, running: Some(running), failure: None, budget }
     }
 
     /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows

@@ -26,6 +26,7 @@ use crate::planner::{
     BoundPlan, Estimator, Materializations, PlanKey, ReusablePlan, arrange, distribute,
     exchanges_repeat, with_materializations,
 };
+use crate::pools::leave_caller;
 
 /// One statement's plan and snapshot, which stay the same for all of its attempts.
 #[derive(Clone)]
@@ -92,7 +93,7 @@ impl Consumer for Explain {
 impl Query {
     /// Runs the query to its end, and sends each row to `client` exactly once.
     pub async fn run(self, client: Sender<RecordBatch>) -> Result<(), Failure> {
-        self.with_retries(Delivery::new(self.plan.outline(), client, &self.gateway), true).await
+        self.with_retries(Delivery::new(&self.plan, client, &self.gateway), true).await
     }
 
     pub async fn explain(mut self, analyze: bool) -> Result<Vec<String>, Failure> {
@@ -202,13 +203,14 @@ impl Query {
         // not worth keeping.
         let context = &attempt.context;
         let may_reuse = sink.is_none() && !context.spills_joins && !self.explains;
-        let key = (may_reuse && self.plan.is_repeated())
+        let key = (may_reuse && self.plan.note_run())
             .then(|| PlanKey::of(&self.plan, &estimator, context, self.gateway.tuning_id));
         if let Some(known) = key.as_ref().and_then(|key| self.gateway.plans.get(key))
             && let Some(plan) = known.instantiate(&self.plan, &estimator, context, &attempt).await?
         {
             return Ok((attempt, plan));
         }
+        leave_caller().await;
         self.gateway.plans.made.fetch_add(1, Ordering::Relaxed);
         let planning = async {
             let logical = self.plan.logical()?;

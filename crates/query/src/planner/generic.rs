@@ -5,15 +5,16 @@
 //! transaction records as its reads.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use understudy_dialect::{
-    Materialization, Parameters, has_parameter, parameter_of, plan_with_values, with_values,
+    Materialization, Parameters, has_parameter, is_repeatable, parameter_of, plan_with_values,
+    with_values,
 };
 use understudy_rows::{Filter, TableShape};
 
@@ -26,6 +27,7 @@ pub struct GenericPlan {
     /// Unique in the process.
     id: u64,
     has_run: AtomicBool,
+    is_repeatable: OnceLock<bool>,
     plan: LogicalPlan,
     parameters: Parameters,
     /// The scans of stored tables, each with whether it alone applies each of its conditions.
@@ -66,7 +68,15 @@ impl GenericPlan {
             plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
         }
         let (id, has_run) = (NEXT_ID.fetch_add(1, Relaxed), AtomicBool::new(false));
-        Arc::new(GenericPlan { id, has_run, plan, parameters, scans, outside_scans })
+        Arc::new(GenericPlan {
+            id,
+            has_run,
+            is_repeatable: OnceLock::new(),
+            plan,
+            parameters,
+            scans,
+            outside_scans,
+        })
     }
 
     /// A plan that has no parameters, ready to run.
@@ -155,8 +165,17 @@ impl BoundPlan {
         Ok(plan.transform_down_with_subqueries(number)?.data)
     }
 
+    pub(crate) fn has_run(&self) -> bool {
+        self.generic.has_run.load(Relaxed)
+    }
+
+    /// Whether another attempt at one snapshot would give the same rows.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        *self.generic.is_repeatable.get_or_init(|| is_repeatable(&self.generic.plan))
+    }
+
     /// Notes a run of the plan, and tells whether there has been one before.
-    pub(crate) fn is_repeated(&self) -> bool {
+    pub(crate) fn note_run(&self) -> bool {
         self.generic.has_run.swap(true, Relaxed)
     }
 

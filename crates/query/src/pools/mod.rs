@@ -10,7 +10,8 @@
 //!
 //! The invariants:
 //!
-//! - No query runs on the threads that carry commits.
+//! - No query runs on the threads that carry commits, but for the [first millisecond](in_place) at
+//!   its gateway of one whose plan is reused.
 //! - Work that takes a lock which commits need runs in the quick pool, so that a thread of low
 //!   priority is never left holding one.
 //! - Work keeps its statement's budget and its user, in whichever pool it runs.
@@ -20,6 +21,7 @@
 //! quick pool, each pool's threads are [shared](turns) between users. A pool starts its threads
 //! when it is first used, so an idle worker has none.
 
+mod in_place;
 mod single_threads;
 mod spawned;
 mod turns;
@@ -40,6 +42,7 @@ use tokio::sync::mpsc;
 use understudy_host::real::Priority;
 
 use crate::failure::Failure;
+pub(crate) use in_place::{InPlace, leave_caller};
 use single_threads::SingleThreadRuntimes;
 use spawned::under_current_budget;
 use turns::RunQueue;

@@ -114,7 +114,7 @@ impl Distributor<'_> {
         // A fragment that visits no slice would have no task to run the rest of it.
         let visits_any =
             !self.context.layout.slices_for_filter(&scan.table, &scan.filter).is_empty();
-        let restricted = scan.plan(plan.schema(), Vec::new());
+        let restricted = scan.in_place_of(plan, Vec::new());
         let passing = self.estimator.of(&restricted).rows / self.estimator.of(plan).rows;
         let most = if is_list { MAX_PASSING_A_LIST } else { MAX_PASSING_A_RANGE };
         (visits_any && (passing <= most || (is_list && !self.is_large(plan)))).then_some(restricted)
