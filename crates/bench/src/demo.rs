@@ -102,6 +102,7 @@ impl Demo {
             request_timeout: Duration::from_secs(60),
             rollbacks: 0,
             crashes: false,
+            overload: None,
             fault: Some(FaultPlan {
                 kind: FaultKind::Kill,
                 commands: None,

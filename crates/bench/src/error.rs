@@ -66,6 +66,10 @@ impl Failure {
         matches!(self.code(), "40001" | "40P01")
     }
 
+    pub(crate) fn is_queue_full(&self) -> bool {
+        self.code() == "53000"
+    }
+
     pub(crate) fn is_duplicate_key(&self) -> bool {
         self.code() == "23505"
     }

@@ -28,6 +28,7 @@ pub struct Plan {
     #[serde(rename = "patience_seconds", serialize_with = "seconds")]
     pub request_timeout: Duration,
     pub fault: Option<FaultPlan>,
+    pub overload: Option<Overload>,
     /// At night: how often the batch is rolled back, if it is, and whether every process is killed
     /// at the end.
     pub rollbacks: u32,
@@ -69,6 +70,17 @@ pub enum Batches {
 pub enum Arrivals {
     PerSecond(u32),
     BackToBack,
+}
+
+/// A stretch of a day in which far more is asked than usual.
+#[derive(Clone, Debug, Serialize)]
+pub struct Overload {
+    /// How many times the usual rate of queries is offered.
+    pub factor: f64,
+    #[serde(rename = "seconds", serialize_with = "seconds")]
+    pub length: Duration,
+    /// Threads that only use up processor time meanwhile.
+    pub busy_threads: u32,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -130,7 +142,8 @@ impl Plan {
     }
 
     pub fn connections(&self) -> u32 {
-        self.analysts + self.feeders * self.feed.len() as u32
+        let crowd = if self.overload.is_some() { self.analysts } else { 0 };
+        self.analysts + crowd + self.feeders * self.feed.len() as u32
     }
 }
 

@@ -8,7 +8,7 @@ use crate::feed::Stream;
 use crate::grocery::schema::{Layout, Table};
 use crate::grocery::{REGIONS, Size};
 use crate::load::Loading;
-use crate::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
+use crate::plan::{Arrivals, Batches, FaultKind, FaultPlan, Overload, Plan, Script};
 use crate::profile::Profile;
 use crate::target::Target;
 
@@ -52,6 +52,9 @@ impl Workload {
         } = self
         {
             return invalid("--batch commit rolls nothing back: leave out --rollbacks");
+        }
+        if load.overload.is_some_and(|factor| factor <= 1.0 || !matches!(self, Self::Day(_))) {
+            return invalid("--overload is for `day`, and must be more than 1");
         }
         let arrivals = match (self, load.queries_per_second) {
             (Self::Stampede(_), Some(_)) => {
@@ -100,6 +103,11 @@ impl Workload {
             })),
             rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
             crashes: self.extras().is_some_and(|extras| extras.crash),
+            overload: load.overload.map(|factor| Overload {
+                factor,
+                length: load.overload_for,
+                busy_threads: load.busy_threads,
+            }),
             fault: fault.fault.map(|kind| FaultPlan {
                 kind,
                 at: fault.fault_at,
@@ -114,8 +122,10 @@ impl Workload {
 impl Options {
     /// A plan with no load of its own, under which each kind of request is timed alone.
     pub fn cost_plan(&self, usual_duration: Duration) -> Result<Plan, BenchError> {
-        if self.fault.fault.is_some() || self.output.plot.is_some() {
-            return Err(BenchError::Options("--fault and --plot are not for `bench cost`".into()));
+        if self.fault.fault.is_some() || self.output.plot.is_some() || self.load.overload.is_some()
+        {
+            let why = "--fault, --overload and --plot are not for `bench cost`";
+            return Err(BenchError::Options(why.into()));
         }
         Ok(Plan {
             script: Script::Cost,
@@ -132,6 +142,7 @@ impl Options {
             neighbours: self.load.neighbours.clone(),
             request_timeout: self.load.patience.unwrap_or(Duration::from_secs(300)),
             fault: None,
+            overload: None,
             rollbacks: 0,
             crashes: false,
             processes: Vec::new(),

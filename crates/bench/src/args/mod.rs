@@ -163,6 +163,17 @@ struct LoadOptions {
     /// Clients that misbehave throughout, separated by commas.
     #[arg(long, value_enum, value_delimiter = ',', value_name = "KINDS")]
     neighbours: Vec<Neighbour>,
+    /// After --duration, bring as many analysts again, who raise the rate of queries this many
+    /// times. When they have left, allow 30 s to recover, and measure for --duration once more.
+    #[arg(long, value_name = "FACTOR", conflicts_with = "fault")]
+    overload: Option<f64>,
+    /// How long they stay.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "10m")]
+    #[arg(requires = "overload")]
+    overload_for: Duration,
+    /// Threads that only use up processor time while they stay, as other programs would.
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "overload")]
+    busy_threads: u32,
     /// How long a request is tried for before it has failed [default: 5m; 2h at night]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     patience: Option<Duration>,

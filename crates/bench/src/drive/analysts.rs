@@ -1,5 +1,6 @@
 //! The analysts: a connection each, asking on a schedule or as fast as they are answered.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -21,6 +22,8 @@ use crate::random::{Purpose, Random, hash};
 use crate::record::{Answer, Request};
 use crate::totals::Rows;
 
+const ALL_DAY: Range<Duration> = Duration::ZERO..Duration::MAX;
+
 pub async fn connect(server: &Arc<Server>, analysts: u32) -> Result<Arc<Pool>, BenchError> {
     let statements = dashboard_statements();
     Pool::connect(server, analysts, Order::RoundRobin, async |connection: &mut Connection| {
@@ -38,13 +41,19 @@ pub async fn ask(run: &Arc<Run>, pool: Arc<Pool>) {
     match run.plan.arrivals {
         Arrivals::PerSecond(0) => {}
         Arrivals::PerSecond(rate) => {
-            run.on_schedule(move |launcher| schedule(launcher, &pool, rate)).await
+            run.on_schedule(move |launcher| schedule(launcher, &pool, 0, rate.into(), ALL_DAY))
+                .await
         }
         Arrivals::BackToBack => {
             let analyst = |index| tokio::spawn(ask_without_pause(run.clone(), pool.clone(), index));
             join_all((0..run.plan.analysts.into()).map(analyst).map(parallel::joined)).await;
         }
     }
+}
+
+/// As [`ask`], for analysts who are there only during their `stay`.
+pub async fn ask_as_crowd(run: &Arc<Run>, pool: Arc<Pool>, rate: f64, stay: Range<Duration>) {
+    run.on_schedule(move |launcher| schedule(launcher, &pool, 1, rate, stay)).await
 }
 
 fn mix(run: &Run, stream: u64) -> Mix<'_> {
@@ -68,21 +77,25 @@ impl Thinning {
     }
 }
 
-fn schedule(launcher: &Launcher, pool: &Arc<Pool>, rate: u32) {
-    let mut mix = mix(&launcher.run, 0);
-    let mut arrivals = Random::new(launcher.run.data.grocery.seed, Purpose::Arrivals, 0);
-    let (mut due, mut thinning) = (Duration::ZERO, Thinning::default());
+/// Each `stream` has queries and times of its own.
+fn schedule(launcher: &Launcher, pool: &Arc<Pool>, stream: u64, rate: f64, stay: Range<Duration>) {
+    let mut mix = mix(&launcher.run, stream);
+    let mut arrivals = Random::new(launcher.run.data.grocery.seed, Purpose::Arrivals, stream);
+    let (mut due, mut thinning) = (stay.start, Thinning::default());
     loop {
-        due += Duration::from_secs_f64(arrivals.gap() / f64::from(rate));
+        due += Duration::from_secs_f64(arrivals.gap() / rate);
         let query = mix.draw(*launcher.run.recent_receipt.lock());
         if !thinning.admits(&launcher.run, query) {
             continue;
         }
         let (run, pool) = (launcher.run.clone(), pool.clone());
         let request = async move {
-            request(&run, &mut *pool.borrow().await, query, due).await;
+            let mut connection = pool.borrow().await;
+            if run.now() < stay.end {
+                request(&run, &mut connection, query, due).await;
+            }
         };
-        if !launcher.launch(due, request) {
+        if due >= stay.end || !launcher.launch(due, request) {
             return;
         }
     }
@@ -118,6 +131,7 @@ pub async fn request_as(
 ) -> Duration {
     let spelling = (style == DashboardStyle::Text).then(|| hash([due.as_nanos() as u64]));
     let mut attempts = Attempts::new(run, query.name());
+    let may_be_refused = run.plan.overload.is_some() && query.class() != Class::Dashboard;
     let mut answer = None;
     let mut again = !run.is_abandoned();
     while again {
@@ -130,6 +144,10 @@ pub async fn request_as(
                     answered: run.now(),
                     rows: rows.into_iter().collect(),
                 });
+                false
+            }
+            Err(failure) if failure.is_queue_full() && may_be_refused => {
+                attempts.give_up(&failure, connection).await;
                 false
             }
             Err(failure) => attempts.recover(&failure, connection).await,

@@ -36,6 +36,15 @@ impl<'a> Attempts<'a> {
             .unwrap_or(Err(Failure::Timeout(self.run.plan.request_timeout)))
     }
 
+    /// Records an error that the server had a right to give, and that fails no promise.
+    pub async fn give_up(&mut self, failure: &Failure, connection: &mut Connection) {
+        let example = || format!("{}: {failure}", self.name);
+        self.run.record.lock().errors.entry(failure.code().into()).or_default().add(example);
+        if connection.roll_back().await.is_err() {
+            connection.close();
+        }
+    }
+
     /// Records a failure, leaves the connection outside any transaction, and says whether to try
     /// again.
     pub async fn recover(&mut self, failure: &Failure, connection: &mut Connection) -> bool {

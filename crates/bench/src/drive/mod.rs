@@ -17,6 +17,7 @@ mod feeders;
 mod hostile;
 mod neighbours;
 pub mod night;
+mod overload;
 mod pool;
 mod run;
 mod ticker;
@@ -52,6 +53,8 @@ pub async fn measure(
         feeders
             .push(Pool::connect(server, plan.feeders, Order::MostRecent, async |_| Ok(())).await?);
     }
+    let crowd = plan.overload.as_ref().map(|_| analysts::connect(server, plan.analysts));
+    let crowd = OptionFuture::from(crowd).await.transpose()?;
     let fault = fault::Fault::prepare(plan, system, data.grocery.seed).await?;
     let failovers_before = OptionFuture::from(system.map(System::failovers)).await.transpose()?;
 
@@ -65,7 +68,7 @@ pub async fn measure(
         .map(|((stream, rate), pool)| feeders::feed(&run, pool, *stream, *rate));
     let load = async { tokio::join!(analysts::ask(&run, analysts), join_all(feeds)) };
     let script = async {
-        let outcome = script(&run, fault, system).await;
+        let outcome = script(&run, fault, crowd, system).await;
         run.end();
         outcome
     };
@@ -108,13 +111,18 @@ pub async fn measure(
 }
 
 async fn script(
-    run: &Run,
+    run: &Arc<Run>,
     fault: Option<fault::Fault<'_>>,
+    crowd: Option<Arc<Pool>>,
     system: Option<&System>,
 ) -> Result<Option<Night>, BenchError> {
     run.enter(Phase::WarmUp);
     sleep(run.plan.warm_up).await;
     run.enter(Phase::Healthy);
+    if let Some((overload, crowd)) = run.plan.overload.as_ref().zip(crowd) {
+        overload::script(run, overload, crowd).await;
+        return Ok(None);
+    }
     match run.plan.script {
         Script::Day => {
             // The load stays on until the victim has caught up, since catching up under load is the

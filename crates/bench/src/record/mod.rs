@@ -49,6 +49,9 @@ pub enum Phase {
     Failure,
     Degraded,
     CatchingUp,
+    Overload,
+    /// The time that the server is given to recover from an overload.
+    Draining,
     Recovered,
     /// From the batch in which every process is killed, until the end.
     Crashes,
@@ -64,6 +67,8 @@ impl Phase {
             Self::Failure => "failure",
             Self::Degraded => "degraded",
             Self::CatchingUp => "catching up",
+            Self::Overload => "overload",
+            Self::Draining => "draining",
             Self::Recovered => "recovered",
             Self::Crashes => "crashes",
         }

@@ -44,6 +44,8 @@ pub struct Report {
     never_repeated_share: f64,
     classes: BTreeMap<Class, ClassReport>,
     timeline: Vec<Mark>,
+    /// How many requests of each class succeeded in a second of each phase, if there was an overload.
+    rates: BTreeMap<Phase, BTreeMap<Class, f64>>,
     /// From bringing the victims back until every node was serving.
     catch_up_seconds: Option<f64>,
     catch_up: Option<CatchUp>,
@@ -148,6 +150,10 @@ impl Report {
             never_repeated_share: measured.iter().filter(is_never_repeated).count() as f64
                 / queries.max(1) as f64,
             classes: Class::ALL.into_iter().filter_map(class_report).collect(),
+            rates: match plan.overload {
+                Some(_) => rates_by_phase(&requests, &phases, ended),
+                None => BTreeMap::new(),
+            },
             timeline: phases
                 .iter()
                 .map(|(start, phase)| Mark { at_seconds: start.as_secs_f64(), phase: *phase })
@@ -180,6 +186,23 @@ impl Report {
             (None, None) => Ok(()),
         }
     }
+}
+
+fn rates_by_phase(
+    requests: &[Request],
+    phases: &[(Duration, Phase)],
+    ended: Duration,
+) -> BTreeMap<Phase, BTreeMap<Class, f64>> {
+    let ends = phases.iter().skip(1).map(|(start, _)| *start).chain([ended]);
+    let rates = |(&(start, phase), end): (&(Duration, Phase), Duration)| {
+        let mut rates = BTreeMap::new();
+        for request in requests.iter().filter(|it| it.succeeded && (start..end).contains(&it.done))
+        {
+            *rates.entry(request.class).or_default() += 1.0 / (end - start).as_secs_f64();
+        }
+        (phase, rates)
+    };
+    phases.iter().zip(ends).filter(|((_, phase), _)| *phase != Phase::WarmUp).map(rates).collect()
 }
 
 fn waits_by<K: Ord>(requests: &[&Request], key: impl Fn(&Request) -> K) -> BTreeMap<K, Waits> {

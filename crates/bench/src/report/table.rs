@@ -16,6 +16,11 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.write_heading(out)?;
         self.write_waits(out)?;
+        for (nth, (phase, rates)) in self.rates.iter().enumerate() {
+            let rates = rates.iter().map(|(class, rate)| format!("{rate:.1} {}", class.label()));
+            let heading = if nth == 0 { "\nAnswered each second:\n" } else { "" };
+            writeln!(out, "{heading}  {:<18}{}", phase.label(), Vec::from_iter(rates).join(", "))?;
+        }
         if let Some((catch_up, took)) = self.catch_up.as_ref().zip(self.catch_up_seconds) {
             self.write_catch_up(catch_up, took, out)?;
         }

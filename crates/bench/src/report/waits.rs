@@ -95,7 +95,8 @@ pub fn longest_stall(requests: &[&Request]) -> Wait {
     Wait(stalls.max().unwrap_or_default())
 }
 
-/// The phase in which a request fell due, unless a fault or a batch began while it was waiting.
+/// The phase in which a request fell due, unless a fault, an overload or a batch began while it was
+/// waiting.
 pub fn phase_of(request: &Request, phases: &[(Duration, Phase)]) -> Phase {
     let (before, after) =
         phases.split_at(phases.partition_point(|(start, _)| *start <= request.due));
@@ -105,7 +106,14 @@ pub fn phase_of(request: &Request, phases: &[(Duration, Phase)]) -> Phase {
     let met = after.iter().take_while(|(start, _)| *start < request.done).map(|(_, phase)| *phase);
     let met = met
         .filter(|phase| {
-            matches!(phase, Phase::Failure | Phase::Crashes | Phase::Batch | Phase::RolledBackBatch)
+            matches!(
+                phase,
+                Phase::Failure
+                    | Phase::Overload
+                    | Phase::Crashes
+                    | Phase::Batch
+                    | Phase::RolledBackBatch
+            )
         })
         .max();
     match (latest(false), latest(true), met) {
