@@ -1,14 +1,20 @@
-//! Admission control: how many queries that need much memory may run at once.
+//! Admission control: how many queries may run at once.
 //!
-//! Priority pools share out the processors, so as a rule only joins, sorts and large groupings wait
-//! here for a *slot*, and each only behind others of about its size. But every running task holds
-//! some decoded blocks, so where workers have little memory, any query of more than one slice needs
-//! a slot.
+//! Priority pools decide which running work gets the processors, but every running query also has
+//! messages, timers and memory on its workers, and a commit waits behind those messages. So a query
+//! of more than one slice waits here for a *slot*, and only behind others of about its size. There
+//! are enough slots to keep the workers busy, and an overload then lengthens only these queues.
 //!
-//! A slot is released when rows start to flow, so that a slow client holds none. It also expires
-//! after a while, so that a few endless queries cannot shut out the rest. Transactions that hold
-//! locks have separate slots, or everybody who wants their rows would be waiting for the readers
-//! too. Each class of slot is [shared fairly](super::fair_queue) between users.
+//! Short queries come first. A large one that has its slot must also wait its turn behind them, and
+//! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
+//! and yet none starves.
+//!
+//! A slot is released when rows start to flow, so that a slow client holds none. Transactions that
+//! hold locks have separate slots, or everybody who wants their rows would be waiting for the
+//! readers too. Each class of slot is [shared fairly](super::fair_queue) between users.
+//!
+//! A large query is refused if thousands of its user's are waiting already. Each of those holds a
+//! connection, which its client could otherwise use for a short one.
 //!
 //! A query that runs out of memory is not refused at once. It runs again with its joins spilling,
 //! and then with no other large query beside it: see [`MemoryMode`].
@@ -19,27 +25,33 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::oneshot::{self, Sender};
-use understudy_host::Host;
+use understudy_dialect::{SqlError, SqlState};
 
-use super::fair_queue::FairQueue;
+use super::fair_queue::{Claim, FairQueue, Permit};
 use crate::UserId;
 use crate::memory::MemoryMode;
 
-/// Where workers have this much memory, only joins, sorts and large groupings wait.
-const PLENTIFUL_MEMORY_BYTES: u64 = 1 << 30;
-/// With this many, short queries wait too. A waiting task costs timers and probes, so a backlog of
-/// them feeds itself.
-const MANY_WORKERS: u64 = 256;
+/// This many short queries may run on every worker at once, or two for each of the gateway's threads
+/// if that is more.
+const MIN_SHORT_QUERIES: u64 = 16;
+/// A waiting task costs timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
+
+/// How long a slot is counted at first. See [`FairQueue`].
+const SHORT_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The most large queries that one user may have waiting at one gateway. That is more than all of
+/// 1,500 analysts can ask at once.
+const MAX_BACKLOG: usize = 2000;
 
 /// The classes of query, from the lightest up. Each that has to wait has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
     /// It never waits.
     Negligible,
-    Short,
+    /// It takes a slot for each of so many workers that it visits.
+    Short(usize),
     /// It reads many rows, and keeps few.
     Scanning,
     Steady,
@@ -47,13 +59,20 @@ pub(crate) enum Demand {
 }
 
 pub(crate) struct Admission {
-    /// For each demand that has to wait.
-    for_readers: BTreeMap<Demand, FairQueue>,
-    for_lock_holders: BTreeMap<Demand, FairQueue>,
+    for_readers: Queues,
+    for_lock_holders: Queues,
+}
+
+struct Queues {
+    short: FairQueue,
+    /// Lets one large query at a time wait its turn in `short`.
+    turnstile: FairQueue,
+    /// For each of the other demands that has to wait.
+    large: BTreeMap<Demand, FairQueue>,
 }
 
 /// Given up when dropped.
-pub(crate) struct AdmissionSlot(#[expect(dead_code)] Sender<()>);
+pub(crate) struct AdmissionSlot(#[expect(dead_code)] Vec<Permit>);
 
 /// Tells whoever started a query whether it is waiting here. Clones share the answer.
 #[derive(Clone, Default)]
@@ -93,103 +112,150 @@ impl Drop for InQueue<'_> {
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission::for_workers(1, u64::MAX)
+        Admission::for_workers(1, u64::MAX, 1)
     }
 }
 
 impl Admission {
-    /// `memory_bytes` is what each has.
-    pub fn for_workers(workers: u64, memory_bytes: u64) -> Admission {
+    /// `memory_bytes` is what each has, and `threads` what the gateway has for each pool.
+    pub fn for_workers(workers: u64, memory_bytes: u64, threads: usize) -> Admission {
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
-        let mut counts = BTreeMap::from([
+        let short = (2 * threads as u64).max(MIN_SHORT_QUERIES);
+        let short = short.min(one_for_each(2).min(MAX_SHORT_TASKS / workers).max(8));
+        let large = [
+            (Demand::Scanning, one_for_each(16).clamp(2, 24)),
             (Demand::Steady, one_for_each(32).clamp(2, 24)),
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
-        ]);
-        if memory_bytes < PLENTIFUL_MEMORY_BYTES {
-            counts.extend([
-                (Demand::Short, one_for_each(2).max(8)),
-                (Demand::Scanning, one_for_each(16).max(2)),
-            ]);
-        }
-        if workers >= MANY_WORKERS {
-            let most = (MAX_SHORT_TASKS / workers).max(8);
-            counts
-                .entry(Demand::Short)
-                .and_modify(|count| *count = most.min(*count))
-                .or_insert(most);
-        }
-        let slots = || {
-            counts
-                .iter()
-                .map(|(&demand, &count)| (demand, FairQueue::new(count as usize)))
-                .collect()
+        ];
+        let queue = |(demand, slots)| (demand, FairQueue::new(slots as usize, SLOT_TIMEOUT));
+        let queues = || Queues {
+            short: FairQueue::new((short * workers) as usize, SHORT_SLOT_TIMEOUT),
+            turnstile: FairQueue::new(1, SLOT_TIMEOUT),
+            large: large.map(queue).into(),
         };
-        Admission { for_readers: slots(), for_lock_holders: slots() }
+        Admission { for_readers: queues(), for_lock_holders: queues() }
     }
 
-    pub fn limits(&self, demand: Demand) -> bool {
-        self.for_readers.contains_key(&demand)
+    /// Refuses a large query that would join too long a queue. One that holds locks may be the last
+    /// step of much work, and is never refused.
+    pub fn check_backlog(&self, demand: Demand, queueing: &Queueing) -> Result<(), SqlError> {
+        let backlogs = self.for_readers.large.values().map(|queue| queue.backlog_of(queueing.user));
+        if demand < Demand::Scanning
+            || queueing.holds_locks
+            || backlogs.sum::<usize>() < MAX_BACKLOG
+        {
+            return Ok(());
+        }
+        let message =
+            format!("{MAX_BACKLOG} large queries of this user are already waiting to run");
+        let hint = "The query was not run. Send it again later.";
+        Err(SqlState::INSUFFICIENT_RESOURCES.error(message).with_hint(hint))
     }
 
-    /// Waits for a slot, if this class needs one. The queue is bounded by the gateway's
-    /// connections.
+    /// Waits for a slot, if this class needs one.
     pub async fn enter(
         &self,
-        host: &Host,
         demand: Demand,
         memory_mode: MemoryMode,
         queueing: &Queueing,
-    ) -> Option<AdmissionSlot> {
-        let slots = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
-        let wanted = match (memory_mode, demand) {
+    ) -> AdmissionSlot {
+        let queues = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
+        let one = Claim::Slots(1);
+        let (wanted, claim) = match (memory_mode, demand) {
             (MemoryMode::Exclusive, _) => {
-                let large = [&self.for_readers, &self.for_lock_holders]
-                    .map(|all| all.range(Demand::Scanning..).rev());
-                large.into_iter().flatten().map(|(_, queue)| queue).collect()
+                let both = [&self.for_readers, &self.for_lock_holders];
+                (both.iter().flat_map(|all| all.large.values().rev()).collect(), Claim::Exclusive)
             }
-            (MemoryMode::Spilling, Demand::Steady) => vec![slots.get(&Demand::Heavy)?],
-            _ => vec![slots.get(&demand)?],
+            (_, Demand::Negligible) => return AdmissionSlot(Vec::new()),
+            (_, Demand::Short(workers)) => (vec![&queues.short], Claim::Slots(workers)),
+            (MemoryMode::Spilling, Demand::Steady) => (vec![&queues.large[&Demand::Heavy]], one),
+            _ => (vec![&queues.large[&demand]], one),
         };
         let (_in_queue, user, mut permits) = (queueing.join(), queueing.user, Vec::new());
-        if memory_mode == MemoryMode::Exclusive {
+        if claim == Claim::Exclusive {
             let others_are_idle = join_all(wanted.iter().map(|queue| queue.others_are_idle(user)));
             _ = tokio::time::timeout(SLOT_TIMEOUT, others_are_idle).await;
         }
         for queue in wanted {
-            permits.push(queue.acquire(user, memory_mode == MemoryMode::Exclusive).await);
+            permits.push(queue.acquire(user, claim).await);
         }
-        let (slot, given_up) = oneshot::channel();
-        host.spawn(async move {
-            let _ = tokio::time::timeout(SLOT_TIMEOUT, given_up).await;
-            drop(permits);
-        });
-        Some(AdmissionSlot(slot))
+        if demand >= Demand::Scanning {
+            let _turn = queues.turnstile.acquire(user, one).await;
+            drop(queues.short.acquire(user, one).await);
+        }
+        AdmissionSlot(permits)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use understudy_host::real::{self, Peers};
+    use tokio::task::unconstrained;
 
     use super::*;
 
     #[tokio::test]
     async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
-        let peers = Peers { system: 1, addresses: Arc::default(), tls: None };
-        let host = real::operator(&std::env::temp_dir(), peers).unwrap();
-        let admission = Admission::for_workers(1, 64 << 20);
+        let admission = Admission::for_workers(1, 64 << 20, 1);
         let try_to_enter = |demand, memory_mode, holds_locks| {
             admission
-                .enter(&host, demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
+                .enter(demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
                 .now_or_never()
         };
         let scans = Vec::from_iter(std::iter::from_fn(|| {
             try_to_enter(Demand::Scanning, MemoryMode::InMemory, false)
         }));
         assert_eq!(scans.len(), 4);
-        assert!(try_to_enter(Demand::Short, MemoryMode::InMemory, false).is_some());
+        assert!(try_to_enter(Demand::Short(1), MemoryMode::InMemory, false).is_some());
         assert!(try_to_enter(Demand::Scanning, MemoryMode::InMemory, true).is_some());
         assert!(try_to_enter(Demand::Heavy, MemoryMode::Exclusive, false).is_none());
+    }
+
+    #[tokio::test]
+    async fn short_queries_share_slots_by_the_workers_that_they_visit() {
+        for (visited, admitted) in [(400, 16), (4, 1600)] {
+            let (admission, queueing) =
+                (Admission::for_workers(400, 1 << 30, 1), Queueing::default());
+            let enter = || admission.enter(Demand::Short(visited), MemoryMode::InMemory, &queueing);
+            let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
+            assert_eq!(Vec::from_iter(running).len(), admitted);
+        }
+    }
+
+    #[tokio::test]
+    async fn one_large_query_starts_for_each_backlog_of_short_ones() {
+        let (admission, queueing) = (Admission::default(), Queueing::default());
+        let enter =
+            |demand| unconstrained(admission.enter(demand, MemoryMode::InMemory, &queueing));
+        let everywhere = Demand::Short(MIN_SHORT_QUERIES as usize);
+        let running = enter(everywhere).await;
+        let mut waiting =
+            [Demand::Scanning, Demand::Scanning, everywhere].map(|it| enter(it).boxed());
+        assert!(waiting.iter_mut().all(|entering| entering.now_or_never().is_none()));
+        drop(running);
+        let [first, mut second, short] = waiting;
+        let (_first, short) = (first.await, short.await);
+        assert!((&mut second).now_or_never().is_none());
+        drop(short);
+        second.await;
+    }
+
+    #[tokio::test]
+    async fn only_a_large_reader_behind_thousands_of_its_own_users_is_refused() {
+        let (admission, crowd) = (Admission::default(), Queueing::default());
+        let (mut running, mut waiting) = (Vec::new(), Vec::new());
+        while admission.check_backlog(Demand::Heavy, &crowd).is_ok() {
+            let mut entering = admission.enter(Demand::Heavy, MemoryMode::InMemory, &crowd).boxed();
+            match (&mut entering).now_or_never() {
+                Some(slot) => running.push(slot),
+                None => waiting.push(entering),
+            }
+        }
+        assert_eq!((running.len(), waiting.len()), (3, MAX_BACKLOG));
+        let refusal = admission.check_backlog(Demand::Scanning, &crowd).unwrap_err();
+        assert_eq!(refusal.state.code(), "53000");
+        assert!(admission.check_backlog(Demand::Short(1), &crowd).is_ok());
+        assert!(admission.check_backlog(Demand::Heavy, &crowd.holding_locks(true)).is_ok());
+        assert!(admission.check_backlog(Demand::Heavy, &crowd.clone().of_user(UserId(7))).is_ok());
     }
 }

@@ -47,7 +47,7 @@ pub(crate) struct Attempt {
 struct Progress {
     gathered: Vec<Fragment>,
 
-    admitted: Option<(Demand, Option<AdmissionSlot>)>,
+    admitted: Option<(Demand, AdmissionSlot)>,
 }
 
 impl Attempt {
@@ -129,27 +129,29 @@ impl Attempt {
 
     /// The class of admission slot that the plan needs.
     fn demand_of(&self, plan: &Plan) -> Demand {
+        let layout = &self.context.layout;
         let of_reading = |Gather { fragment, .. }: &Gather| {
-            if self.gateway.feedback.rows_of(fragment) / self.context.layout.worker_count() as f64
+            let slices = fragment.slices(layout).len();
+            let workers = slices.clamp(1, layout.worker_count());
+            if self.gateway.feedback.rows_of(fragment) / layout.worker_count() as f64
                 >= ROWS_TO_OUTLAST_QUICK
             {
                 Demand::Scanning
-            } else if fragment.slices(&self.context.layout).len() == 1 {
+            } else if slices == 1 {
                 Demand::Negligible
             } else {
-                Demand::Short
+                Demand::Short(workers)
             }
         };
         let fragments = nodes_of(plan).filter_map(Gather::of).map(|gather| &gather.fragment);
         match self.pool_for(
             self.context.expected_work() * self.gateway.feedback.uncached_share(fragments),
         ) {
-            PriorityPool::Quick if self.gateway.admission.limits(Demand::Short) => nodes_of(plan)
+            PriorityPool::Quick => nodes_of(plan)
                 .filter_map(Gather::of)
                 .map(of_reading)
                 .max()
                 .unwrap_or(Demand::Negligible),
-            PriorityPool::Quick => Demand::Negligible,
             PriorityPool::Steady => Demand::Steady,
             PriorityPool::Heavy | PriorityPool::Bulk => Demand::Heavy,
         }
@@ -167,11 +169,12 @@ impl Attempt {
         }
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
             self.leave_admission();
-            let slot = self
-                .gateway
-                .admission
-                .enter(&self.node().host, demand, self.retry_state.memory_mode, &self.queueing)
-                .await;
+            let (admission, memory_mode) = (&self.gateway.admission, self.retry_state.memory_mode);
+            // A query that has already waited its turn is not refused for having to try again.
+            if memory_mode == MemoryMode::InMemory && !self.retry_state.has_failures() {
+                admission.check_backlog(demand, &self.queueing)?;
+            }
+            let slot = admission.enter(demand, memory_mode, &self.queueing).await;
             self.progress.lock().admitted = Some((demand, slot));
         }
         let node = self.node();

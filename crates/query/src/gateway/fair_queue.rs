@@ -5,14 +5,24 @@
 //! queries of the other user who runs most are not counted against a request. No one user can then
 //! delay another, and no more than twice the capacity ever runs. When several users together fill
 //! the queue, a free slot goes to whoever runs fewest, and among those in rotation.
+//!
+//! A few endless queries must not shut out their user's others either, so a slot *expires*: after a
+//! while it is no longer counted, although its query runs on. But in an overload every query is
+//! slow, and admitting more would make them slower still. So each time that as many slots have
+//! expired as there are in all, the next must be held twice as long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
 
 use crate::UserId;
+
+/// How often, within the time that a slot lasts, a waiting request looks for expired ones.
+const CHECKS_PER_EXPIRY: u32 = 4;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -20,6 +30,7 @@ pub(super) struct FairQueue(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
+    expires_after: Duration,
     became_idle: Notify,
 }
 
@@ -29,10 +40,15 @@ struct State {
     users: BTreeMap<UserId, User>,
     /// Numbers requests, and orders the rotation.
     clock: u64,
+    /// By the number of the request that was granted.
+    holdings: BTreeMap<u64, Holding>,
+    /// The slots of those holdings that have expired.
+    expired: usize,
 }
 
 #[derive(Default)]
 struct User {
+    /// Slots that have not expired.
     running: usize,
     /// One of those running must be the user's only one.
     runs_exclusively: bool,
@@ -43,11 +59,26 @@ struct User {
 
 struct Request {
     number: u64,
-    is_exclusive: bool,
+    claim: Claim,
     grant: oneshot::Sender<()>,
 }
 
-/// A slot, or a request for one. Dropping it gives up either.
+/// How much of a queue's capacity a query wants.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claim {
+    Slots(usize),
+    /// One slot, while its user holds no other.
+    Exclusive,
+}
+
+struct Holding {
+    user: UserId,
+    slots: usize,
+    /// `None` once it has expired.
+    since: Option<Instant>,
+}
+
+/// Some slots, or a request for them. Dropping it gives up either.
 pub(super) struct Permit {
     queue: FairQueue,
     user: UserId,
@@ -55,15 +86,16 @@ pub(super) struct Permit {
 }
 
 impl FairQueue {
-    pub fn new(capacity: usize) -> FairQueue {
+    pub fn new(capacity: usize, expires_after: Duration) -> FairQueue {
         assert!(capacity > 0, "a queue without slots would admit nobody");
-        let state = Mutex::new(State { capacity, users: BTreeMap::new(), clock: 0 });
-        FairQueue(Arc::new(Shared { state, became_idle: Notify::new() }))
+        let (users, holdings) = Default::default();
+        let state = Mutex::new(State { capacity, users, clock: 0, holdings, expired: 0 });
+        FairQueue(Arc::new(Shared { state, expires_after, became_idle: Notify::new() }))
     }
 
-    /// One user's requests are granted in order. An exclusive one excludes only that user's others.
-    pub async fn acquire(&self, user: UserId, is_exclusive: bool) -> Permit {
-        let (grant, granted) = oneshot::channel();
+    /// One user's requests are granted in order, each as soon as any slot is free.
+    pub async fn acquire(&self, user: UserId, claim: Claim) -> Permit {
+        let (grant, mut granted) = oneshot::channel();
         let permit = {
             let mut state = self.0.state.lock();
             state.clock += 1;
@@ -72,12 +104,35 @@ impl FairQueue {
                 .users
                 .entry(user)
                 .or_insert_with(|| User { last_turn: number, ..User::default() });
-            requests.waiting.push_back(Request { number, is_exclusive, grant });
+            requests.waiting.push_back(Request { number, claim, grant });
             state.grant_slots();
             Permit { queue: self.clone(), user, number }
         };
-        granted.await.expect("a request is granted unless its permit is dropped");
+        while timeout(self.0.expires_after / CHECKS_PER_EXPIRY, &mut granted).await.is_err() {
+            self.expire_slots();
+        }
         permit
+    }
+
+    /// How many of the user's requests are waiting.
+    pub fn backlog_of(&self, user: UserId) -> usize {
+        self.0.state.lock().users.get(&user).map_or(0, |user| user.waiting.len())
+    }
+
+    fn expire_slots(&self) {
+        let state = &mut *self.0.state.lock();
+        for Holding { user, slots, since } in state.holdings.values_mut() {
+            let doublings = (state.expired / state.capacity) as u32;
+            let limit = self.0.expires_after.saturating_mul(2u32.saturating_pow(doublings));
+            if since.take_if(|since| since.elapsed() >= limit).is_some() {
+                state.expired += *slots;
+                state.users.get_mut(user).expect("a user who holds slots is listed").running -=
+                    *slots;
+            }
+        }
+        state.grant_slots();
+        state.users.retain(|_, user| user.running > 0 || !user.waiting.is_empty());
+        self.0.became_idle.notify_waiters();
     }
 
     /// Ends when no other user is running anything.
@@ -99,8 +154,12 @@ impl State {
             let user = self.users.get_mut(&id).expect("it was just chosen");
             let request = user.waiting.pop_front().expect("it has a request");
             self.clock += 1;
-            (user.runs_exclusively, user.last_turn) = (request.is_exclusive, self.clock);
-            user.running += 1;
+            let slots = if let Claim::Slots(slots) = request.claim { slots } else { 1 };
+            (user.runs_exclusively, user.last_turn) =
+                (request.claim == Claim::Exclusive, self.clock);
+            user.running += slots;
+            self.holdings
+                .insert(request.number, Holding { user: id, slots, since: Some(Instant::now()) });
             // If the caller has gone, its permit is about to give the slot back.
             _ = request.grant.send(());
         }
@@ -115,7 +174,8 @@ impl State {
         let fits = |user: &User| {
             let most_of_another = if user.running == most { second_most } else { most };
             user.waiting.front().is_some_and(|request| {
-                let clashes = user.running > 0 && (request.is_exclusive || user.runs_exclusively);
+                let clashes = user.running > 0
+                    && (request.claim == Claim::Exclusive || user.runs_exclusively);
                 !clashes && total - most_of_another < self.capacity
             })
         };
@@ -127,10 +187,15 @@ impl State {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.queue.0.state.lock();
+        let holding = state.holdings.remove(&self.number);
+        if let Some(Holding { slots, since: None, .. }) = holding {
+            state.expired -= slots;
+            return;
+        }
         let user = state.users.get_mut(&self.user).expect("a user with a permit is listed");
-        match user.waiting.iter().position(|request| request.number == self.number) {
-            Some(position) => drop(user.waiting.remove(position)),
-            None => user.running -= 1,
+        match holding {
+            Some(holding) => user.running -= holding.slots,
+            None => user.waiting.retain(|request| request.number != self.number),
         }
         let is_idle = user.running == 0;
         if is_idle && user.waiting.is_empty() {
@@ -151,28 +216,32 @@ mod tests {
 
     use super::*;
 
+    const EXPIRY: Duration = Duration::from_secs(20);
+
     fn try_acquire(queue: &FairQueue, user: u64) -> Option<Permit> {
-        queue.acquire(UserId(user), false).now_or_never()
+        queue.acquire(UserId(user), Claim::Slots(1)).now_or_never()
     }
 
     fn enqueue(queue: &FairQueue, user: u64, is_exclusive: bool) -> BoxFuture<'_, Permit> {
-        let mut request = queue.acquire(UserId(user), is_exclusive).boxed();
+        let mut request = queue
+            .acquire(UserId(user), if is_exclusive { Claim::Exclusive } else { Claim::Slots(1) })
+            .boxed();
         assert!((&mut request).now_or_never().is_none(), "user {user} was to wait");
         request
     }
 
-    #[test]
-    fn one_user_delays_only_itself() {
-        let queue = FairQueue::new(3);
+    #[tokio::test]
+    async fn one_user_delays_only_itself() {
+        let queue = FairQueue::new(3, EXPIRY);
         let _hog = Vec::from_iter(std::iter::from_fn(|| try_acquire(&queue, 1)));
         let _backlog = [enqueue(&queue, 1, true), enqueue(&queue, 1, false)];
         let others = Vec::from_iter((2..).map_while(|user| try_acquire(&queue, user)));
         assert_eq!(others.len(), 3);
     }
 
-    #[test]
-    fn a_newcomer_does_not_wait_for_the_backlogs_of_others() {
-        let queue = FairQueue::new(1);
+    #[tokio::test]
+    async fn a_newcomer_does_not_wait_for_the_backlogs_of_others() {
+        let queue = FairQueue::new(1, EXPIRY);
         let (first, second) = (try_acquire(&queue, 1), try_acquire(&queue, 2));
         let mut backlogs =
             Vec::from_iter([1, 1, 1, 2, 2, 2].map(|user| enqueue(&queue, user, false)));
@@ -184,12 +253,29 @@ mod tests {
         assert!(queue.0.state.lock().users.is_empty());
     }
 
-    #[test]
-    fn an_exclusive_request_waits_for_its_own_user_and_lets_those_behind_it_go_when_withdrawn() {
-        let queue = FairQueue::new(3);
+    #[tokio::test]
+    async fn an_exclusive_request_waits_for_its_own_user_and_lets_those_behind_it_go_when_withdrawn()
+     {
+        let queue = FairQueue::new(3, EXPIRY);
         let _running = try_acquire(&queue, 1);
         let (exclusive, behind) = (enqueue(&queue, 1, true), enqueue(&queue, 1, false));
         drop(exclusive);
         assert!(behind.now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endless_queries_shut_nobody_out_and_yet_pile_up_ever_more_slowly() {
+        let (queue, mut endless) = (FairQueue::new(3, EXPIRY), Vec::new());
+        let admitting = async {
+            loop {
+                endless.push(queue.acquire(UserId(1), Claim::Slots(1)).await);
+            }
+        };
+        _ = timeout(Duration::from_secs(600), admitting).await;
+        // Three at the start, and three more after each of 20, 40, 80 and 160 s.
+        assert_eq!(endless.len(), 15);
+        drop(endless);
+        let state = queue.0.state.lock();
+        assert!(state.users.is_empty() && state.holdings.is_empty() && state.expired == 0);
     }
 }
