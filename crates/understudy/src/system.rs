@@ -219,10 +219,12 @@ impl System {
     }
 
     /// Linux shares processors equally among sessions, and then within each. As one process among
-    /// thousands, a member of the council would miss its heartbeats just when they all need it.
+    /// thousands, a member of the council would miss its heartbeats just when they all need it, and
+    /// every request would wait for a gateway that had a thousandth of the machine.
     pub fn has_own_session(&self, node: NodeId) -> bool {
         const MANY_WORKERS: u32 = 100;
-        matches!(node, NodeId::Council(_)) && self.machine.workers > MANY_WORKERS
+        matches!(node, NodeId::Council(_) | NodeId::Gateway(_))
+            && self.machine.workers > MANY_WORKERS
     }
 
     pub fn log_of(&self, name: &str) -> PathBuf {

@@ -31,9 +31,9 @@ use super::fair_queue::{Claim, FairQueue, Permit};
 use crate::UserId;
 use crate::memory::MemoryMode;
 
-/// This many short queries may run on every worker at once, or two for each of the gateway's threads
-/// if that is more.
-const MIN_SHORT_QUERIES: u64 = 16;
+/// Two short queries for each of the gateway's threads may run on every worker at once, and never
+/// fewer than this.
+const MIN_SHORT_QUERIES: u64 = 8;
 /// A waiting task costs timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
 
@@ -120,8 +120,8 @@ impl Admission {
     /// `memory_bytes` is what each has, and `threads` what the gateway has for each pool.
     pub fn for_workers(workers: u64, memory_bytes: u64, threads: usize) -> Admission {
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
-        let short = (2 * threads as u64).max(MIN_SHORT_QUERIES);
-        let short = short.min(one_for_each(2).min(MAX_SHORT_TASKS / workers).max(8));
+        let short = (2 * threads as u64).min(one_for_each(2)).min(MAX_SHORT_TASKS / workers);
+        let short = short.max(MIN_SHORT_QUERIES);
         let large = [
             (Demand::Scanning, one_for_each(16).clamp(2, 24)),
             (Demand::Steady, one_for_each(32).clamp(2, 24)),
@@ -213,7 +213,7 @@ mod tests {
 
     #[tokio::test]
     async fn short_queries_share_slots_by_the_workers_that_they_visit() {
-        for (visited, admitted) in [(400, 16), (4, 1600)] {
+        for (visited, admitted) in [(400, 8), (4, 800)] {
             let (admission, queueing) =
                 (Admission::for_workers(400, 1 << 30, 1), Queueing::default());
             let enter = || admission.enter(Demand::Short(visited), MemoryMode::InMemory, &queueing);
