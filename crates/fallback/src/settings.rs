@@ -13,6 +13,9 @@ pub struct Settings {
     pub disk_reserve: u64,
     /// A peer that answers nothing for this long is reported to the council.
     pub heartbeat_timeout: Duration,
+    /// Whether so many workers share each core that their timers would take much of it. The worker
+    /// then always wakes as seldom as an idle one does.
+    pub is_crowded: bool,
     /// How fast files are read in the background to look for damage.
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub over all the files.
@@ -29,6 +32,7 @@ impl Default for Settings {
             log_bytes: 128 << 20,
             disk_reserve: 64 << 20,
             heartbeat_timeout: Duration::from_secs(1),
+            is_crowded: false,
             scrub_bytes_per_second: 4 << 20,
             scrub_rest: Duration::from_secs(600),
             machines: Vec::new(),

@@ -27,6 +27,13 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Whether this machine has so many workers that their timers alone would keep its cores busy. A
+/// worker that is being written to spends 0.3% of a core on them, and an idle one half as much.
+pub fn is_crowded(system: &System) -> bool {
+    const CROWDED_WORKERS_PER_CORE: usize = 16;
+    system.machine.workers as usize > CROWDED_WORKERS_PER_CORE * cores()
+}
+
 impl NodeRuntimes {
     pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
         let (mut protocol, mut streams) = (Builder::new_current_thread(), None);

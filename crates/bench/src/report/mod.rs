@@ -44,7 +44,8 @@ pub struct Report {
     never_repeated_share: f64,
     classes: BTreeMap<Class, ClassReport>,
     timeline: Vec<Mark>,
-    /// How many requests of each class succeeded in a second of each phase, if there was an overload.
+    /// How many requests of each class succeeded in a second of each phase, if there was an
+    /// overload.
     rates: BTreeMap<Phase, BTreeMap<Class, f64>>,
     /// From bringing the victims back until every node was serving.
     catch_up_seconds: Option<f64>,

@@ -83,7 +83,7 @@ impl Node {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.timers.is_idle(self.log.next_lsn().number)
+        self.settings.is_crowded || self.timers.is_idle(self.log.next_lsn().number)
     }
 
     /// Sleeps for about `period`, and wakes together with the worker's other periodic tasks.

@@ -14,7 +14,10 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// Heartbeats, replication and commits.
+    /// Above everything else, if the process may do that, and otherwise as `Protocol`. On a machine
+    /// with hundreds of runnable threads, a fair share is too little to answer within a second.
+    Heartbeats,
+    /// Replication and commits.
     Protocol,
     /// Queries, for their first few milliseconds, and their messages. Each such thread gets a
     /// fifth of the share of one that carries commits.
@@ -27,13 +30,14 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// Applies to the calling thread, and to any that it starts. A thread can never raise its
-    /// priority again.
+    /// Applies to the calling thread, and to any that it starts. Without privileges, a thread
+    /// can never raise its priority again.
     #[allow(unsafe_code)]
     pub fn adopt(self) {
         super::bulk_cpus::leave();
         let default_slice = Duration::ZERO;
         let (policy, niceness, slice) = match self {
+            Priority::Heartbeats => (libc::SCHED_OTHER, -10, Duration::from_micros(100)),
             Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
             Priority::Quick => (libc::SCHED_OTHER, 7, Duration::from_micros(700)),
             Priority::Compute => (libc::SCHED_BATCH, 15, default_slice),

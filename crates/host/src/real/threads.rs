@@ -71,6 +71,7 @@ impl Threads {
             Builder::new_multi_thread()
                 .worker_threads(1)
                 .thread_name("heartbeats")
+                .on_thread_start(|| Priority::Heartbeats.adopt())
                 .enable_all()
                 .build()
         };
