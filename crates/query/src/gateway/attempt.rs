@@ -164,7 +164,7 @@ impl Attempt {
             return Ok(futures::stream::empty().boxed());
         }
         let demand = self.demand_of(plan);
-        if demand > Demand::Short {
+        if demand >= Demand::Scanning {
             leave_caller().await;
         }
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
