@@ -11,11 +11,14 @@ use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use tokio::runtime::Builder;
-use understudy_council::{Client, CommitDecision, Config, Proposal, Settled, When, serve};
+use understudy_council::{
+    Client, CommitDecision, Config, Positions, Proposal, Settled, When, serve,
+};
 use understudy_host::Host;
 use understudy_host::real::{self, Peers};
 use understudy_placement::{
-    CouncilId, GatewayId, Incarnation, Layout, NodeId, SliceId, TransactionId, Watermark,
+    CouncilId, Epoch, GatewayId, Incarnation, Layout, NodeId, Position, SliceId, TransactionId,
+    Watermark,
 };
 use understudy_rows::TableId;
 
@@ -160,16 +163,26 @@ impl Gateway {
         let transaction =
             TransactionId { gateway: self.id, incarnation: self.incarnation, sequence };
         let participants = (0..PARTICIPANTS).map(SliceId).collect();
+        let mut positions = Positions::default();
+        let position = Position { epoch: Epoch(1), index: sequence };
+        (0..PARTICIPANTS).for_each(|slice| positions.note(SliceId(slice), position));
         let decision = self
             .client
-            .commit(Proposal { transaction, participants, used: Vec::new(), when })
+            .commit(Proposal {
+                transaction,
+                participants,
+                positions: positions.clone(),
+                used: Vec::new(),
+                when,
+            })
             .await?;
         anyhow::ensure!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
-        self.client.report_settled(Settled {
+        drop(self.client.report_settled(Settled {
+            positions,
             by: (self.id, self.incarnation),
             transactions: vec![transaction],
             watermark: Watermark::new(sequence.saturating_sub(MAX_OPEN), []),
-        });
+        }));
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Why a call to the council failed.
 
-use understudy_placement::{CouncilId, NodeId, Timestamp, TransactionId};
+use understudy_placement::{CouncilId, NodeId, SliceId, Timestamp, TransactionId};
 
 use crate::limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
 
@@ -23,6 +23,10 @@ pub enum CouncilError {
     /// The transaction was given up for dead before it had committed (40001).
     #[error("transaction {0} was aborted while its gateway was silent")]
     Aborted(TransactionId),
+    /// A slice came back without writes that it had acknowledged, and that no commit relied on yet
+    /// (40001).
+    #[error("the transaction was rolled back, because {0} recovered without some of its writes")]
+    WritesLost(SliceId),
     /// The transaction's reads have been overwritten, and it cannot commit at its snapshot (40001).
     #[error(
         "could not serialize access: rows that this transaction read have changed, and another \

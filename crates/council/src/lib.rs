@@ -16,6 +16,7 @@
 //! - the timestamp oracle, in `member/leader_state.rs`;
 //! - the record of commit decisions, in `state/decisions.rs`;
 //! - the list of unsettled transactions that snapshots carry, in `state/unsettled.rs`;
+//! - the positions by which an old disk is refused, in `state/positions.rs`;
 //! - Raft's recovery from an untrusted disk, in `member/recovery.rs`;
 //! - the failure detector, in `member/detector.rs`.
 //!
@@ -43,6 +44,6 @@ pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
-    Change, ChangeResult, CommitDecision, Counter, Decision, GatewayProcess, Outcomes, Proposal,
-    Refusal, Resource, Settled, Stamp, When,
+    Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Outcomes,
+    Positions, Proposal, Refusal, Resource, Settled, Stamp, When,
 };

@@ -69,7 +69,7 @@ pub(crate) enum Question {
     /// Gives each slice with its `Roles`.
     Roles(Vec<SliceId>),
     /// Gives a `Position`.
-    Witnessed(SliceId),
+    Recorded(SliceId),
     /// Gives a [`Decision`](crate::Decision).
     Outcome(TransactionId),
     /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after

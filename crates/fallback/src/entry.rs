@@ -3,7 +3,7 @@
 //! The logs have Raft's log matching property. One primary writes each epoch, and each entry names
 //! the position before it, so two logs that hold the same position are equal up to there. A copy
 //! takes only an entry that follows its last one. It can therefore be given entries from anywhere
-//! (a peer, a witness, a damaged log) without ever holding a mixture of two histories.
+//! (a peer, a third worker, a damaged log) without ever holding a mixture of two histories.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -8,10 +8,10 @@ use crate::log::{self, Batch, FileName};
 use crate::machine::Machine;
 use crate::messages::{
     Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, ReplicationRequest, Request,
-    Retained, WitnessLogReport,
+    Retained,
 };
 use crate::recovery::checkpoint::Checkpoint;
-use crate::witness::third_copy::Span;
+use crate::third_copy::Span;
 
 /// Decodes the bytes as every kind of message that a worker accepts.
 pub fn messages(bytes: &[u8]) {
@@ -21,7 +21,6 @@ pub fn messages(bytes: &[u8]) {
     exercise::<Vec<Ack>>(bytes);
     exercise::<(SliceId, Request)>(bytes);
     exercise::<PeerLogReport>(bytes);
-    exercise::<WitnessLogReport>(bytes);
     exercise::<Option<Admission>>(bytes);
     exercise::<Option<Retained>>(bytes);
     exercise::<Option<Span>>(bytes);

@@ -3,24 +3,25 @@
 //!
 //! A slice is a deterministic [`Machine`] driven by one ordered log. This crate knows nothing of
 //! rows or transactions. The council, which is a Raft group, gives out each slice's *roles*: an
-//! acting primary, usually a standby, and a witness. Every change of roles starts a new *epoch*.
-//! The acting primary appends to the log through its [`SliceCopy`], and each entry goes through
-//! three stages:
+//! acting primary, and either a standby or a third worker. Every change of roles starts a new
+//! *epoch*. The acting primary appends to the log through its [`SliceCopy`], and each entry goes
+//! through three stages:
 //!
 //! | the entry is | once |
 //! | --- | --- |
 //! | *received* | the standby holds it in memory |
 //! | *replicated* | it is durable on every current copy |
-//! | *committed* | it is replicated, and durable on the witness too |
+//! | *committed* | it is replicated and, if there is no standby, durable on the third worker too |
 //!
 //! "Committed" always describes a log entry here, and never a transaction. A copy is *current* if
 //! the roles name its process as the acting primary or the standby, and otherwise it is *stale*. A
 //! process is known by its worker and its *incarnation*, a number that rises with each start, so a
-//! copy is always stale after a restart. The roles also carry a *floor*, which is a log position
-//! that a copy must have reached before it can be made current.
+//! copy is always stale after a restart.
 //!
-//! The crate promises that a committed entry is never lost, and that a stale copy answers nothing.
-//! Neither promise depends on a clock or on failures being detected correctly.
+//! The crate promises that a committed entry outlives the loss of any one worker, and that a stale
+//! copy answers nothing. If the caller then has the council *record* the entry's position, no copy
+//! that lacks the entry is ever made current, whatever disks come back. None of this depends on a
+//! clock or on failures being detected correctly.
 //!
 //! # Layers
 //!
@@ -36,11 +37,11 @@
 //! | `third_worker`, `files` | store another worker's missed-change record; move and delete files |
 //! | `copy` | one copy of one slice: its lock, and the state under that lock |
 //! | `node` | what a worker's copies share, including its failure detector |
-//! | `messages`, `log`, `witness` | the wire format, the write-ahead log, and a witness's state |
+//! | `messages`, `log`, `third_copy` | the wire format, the write-ahead log, and what a third worker stores |
 //! | `missed_changes`, `entry` and the rest | plain types |
 //!
-//! To follow one entry until it is committed, read `copy::access`, `copy::primary_state`,
-//! `replication` and `witness`, in that order.
+//! To follow one entry until it is committed, read `copy::access`, `copy::primary_state` and
+//! `replication`, in that order.
 
 #![warn(missing_docs)]
 
@@ -63,8 +64,8 @@ mod recovery;
 mod replication;
 mod service;
 mod settings;
+mod third_copy;
 mod third_worker;
-mod witness;
 
 pub use copy::SliceCopy;
 pub use copy::access::{Locked, Primary, Ticket};

@@ -9,7 +9,6 @@ use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId}
 
 use crate::entry::Entry;
 use crate::machine::FilePath;
-use crate::witness::{Note, RecordRequest, WitnessedLog};
 
 /// A request to the `Ping` service. The answer is a [`HeartbeatReply`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,7 +39,7 @@ pub type ReplicationRequest = Vec<Item>;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Item {
     Append(Append),
-    Note { to: Incarnation, note: Note, record: Option<RecordRequest> },
+    Missed(Missed),
 }
 
 /// Entries for the other copy.
@@ -57,6 +56,22 @@ pub struct Append {
     pub replicated: Position,
     /// Whether the ack stands for durability, or only for memory.
     pub sync: bool,
+}
+
+/// Entries for the third worker, which the evicted copy is missing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Missed {
+    pub to: Incarnation,
+    pub slice: SliceId,
+    pub epoch: Epoch,
+    pub survivor: Member,
+    /// The last position that both copies are known to have synced.
+    pub base: Position,
+    /// The survivor can replay its log up to here.
+    pub replicated: Position,
+    pub entries: Vec<Entry>,
+    /// The message is to be refused until the record reaches this, its last position.
+    pub upto: Position,
 }
 
 /// The answer to one item of a [`ReplicationRequest`].
@@ -90,13 +105,11 @@ pub enum Request {
     /// To a restarted peer that is behind: it takes the sender's log up to there. The answer is
     /// [`PeerLogReport`].
     Equalize { from: Member, roles: Roles, upto: Position },
-    /// To the witness. The answer is [`WitnessLogReport`].
-    AskWitness { epoch: Epoch, appointed: Incarnation },
-    /// To the witness, from the evicted copy. The answer is [`WitnessLogReport`], but only if the
-    /// witness has lost the survivor too.
+    /// To the third worker, from the evicted copy: it is to refuse the survivor for the rest of the
+    /// epoch. The answer is whether it does, which it will only if it has lost the survivor too.
     Fence(Roles),
     /// To a third worker. The answer is the `Span` of the missed-change record that it stores, if
-    /// any, once that is durable, and the last position that it has witnessed.
+    /// any, once that is durable.
     ThirdCopy,
     /// To a third worker. Asks which of the files it stores.
     Stored(Vec<FilePath>),
@@ -144,17 +157,6 @@ pub struct CopyReport {
     pub member: Member,
     pub last: Position,
     pub has_all_files: bool,
-    /// Its disk holds an intact log of the incarnation that the roles name.
-    pub vouched: bool,
-}
-
-/// A witness's answer to a copy that is attempting last-copy recovery.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct WitnessLogReport {
-    pub log: WitnessedLog,
-    pub vouched: bool,
-    /// It has restarted since it was appointed, and so may be answering from an old disk.
-    pub has_restarted: bool,
 }
 
 /// The acting primary keeps the live log after `joined_at` for this session.

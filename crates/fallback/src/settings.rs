@@ -20,8 +20,8 @@ pub struct Settings {
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub over all the files.
     pub scrub_rest: Duration,
-    /// The machine of each worker, by any numbering. A witness from outside the cluster is sought
-    /// on a third machine. Empty if all share one.
+    /// The machine of each worker, by any numbering. A third worker from outside the cluster is
+    /// sought on a third machine. Empty if all share one.
     pub machines: Vec<u32>,
 }
 

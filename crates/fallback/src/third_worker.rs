@@ -1,11 +1,11 @@
 //! The third worker's side of a slice that has one current copy: keeping the missed-change record
 //! complete.
 //!
-//! The slice's witness does this work, and the entries arrive with its notes. It refuses a note
-//! until the record holds all of the note's entries and their files, so every committed entry is in
-//! the record. Usually the entries continue the record, and their files were shipped ahead.
-//! Otherwise, as when the worker is newly appointed, it *backfills*: it fetches what it lacks from
-//! the survivor, while the survivor sends the note again.
+//! The survivor sends it entries as it would send them to a standby. It refuses a message until the
+//! record holds all of the message's entries and their files, so every committed entry is in the
+//! record. Usually the entries continue the record, and their files were shipped ahead. Otherwise,
+//! as when the worker is newly appointed, it *backfills*: it fetches what it lacks from the
+//! survivor, while the survivor sends the message again.
 //!
 //! A record that does not fit the budget, or that the survivor can no longer supply, is abandoned.
 //! That fails no write.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, Member, Position, SliceId};
 
 use crate::copy::local::LocalCopies;
@@ -23,10 +23,9 @@ use crate::error::FileError;
 use crate::files::transfer::{self, RETRY_DELAY, partial_path};
 use crate::log::Record;
 use crate::machine::{FilePath, Machine, directory_of};
-use crate::messages::{Refusal, Request, Retained};
+use crate::messages::{Missed, Refusal, Request, Retained};
 use crate::node::Node;
-use crate::witness::third_copy::{Span, ThirdCopies, stored_path};
-use crate::witness::{Note, RecordRequest};
+use crate::third_copy::{Span, ThirdCopies, stored_path};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
 
@@ -58,45 +57,52 @@ impl Drop for Reservation<'_> {
     }
 }
 
-/// Logs the note and adds its entries to the slice's record, if the record then holds all that the
-/// note reaches. Returns the number of the log record, which the caller syncs.
+/// Adds the entries to the slice's record, if the record then holds all that the message reaches.
+/// Returns the number of the log record, which the caller syncs.
 pub(crate) fn store_missed_changes<M: Machine>(
     local: &LocalCopies<M>,
-    note: &Note,
-    request: RecordRequest,
+    missed: Missed,
 ) -> Result<u64, Refusal> {
-    let (node, slice) = (&local.node, note.slice);
-    let source = Source { slice, survivor: request.survivor, epoch: note.epoch };
+    let (node, &Missed { slice, survivor, epoch, base, .. }) = (&local.node, &missed);
+    // An evicted copy may ask whether this worker still hears the survivor.
+    node.watch(survivor.worker);
+    node.heard_of(survivor);
+    let source = Source { slice, survivor, epoch };
     let copies = &mut *node.third_copies.lock();
-    if copies.abandoned.get(&slice).is_some_and(|epoch| *epoch >= note.epoch) {
+    if missed.to != node.me.incarnation || !copies.is_open(slice, epoch) {
+        probe!("a third worker refuses an old epoch");
+        let planted = node.host.planted(Bug::AcceptOldEpoch);
+        return if planted { Ok(0) } else { Err(Refusal::Unwilling) };
+    }
+    if copies.abandoned.get(&slice).is_some_and(|abandoned| *abandoned >= epoch) {
         return Err(Refusal::RecordAbandoned);
     }
-    let covers_base =
-        |span: &Span| (span.after.index..=span.last().index).contains(&request.base.index);
+    let covers_base = |span: &Span| (span.after.index..=span.last().index).contains(&base.index);
     if !copies.span(slice).is_some_and(covers_base) {
-        reset_record(node, copies, slice, Some(request.base));
+        reset_record(node, copies, slice, Some(base));
     }
     let record = copies.records.get_mut(&slice).expect("it has just been begun");
-    record.epoch = record.epoch.max(note.epoch);
+    record.epoch = record.epoch.max(epoch);
 
     let last = record.span.last();
-    let new = &note.entries[note.entries.iter().take_while(|entry| !entry.follows(last)).count()..];
+    let new =
+        &missed.entries[missed.entries.iter().take_while(|entry| !entry.follows(last)).count()..];
     if exceeds_budget(node, copies, new.iter().map(Entry::bytes).sum()) {
         give_up(node, copies, source, OVER_BUDGET);
         return Err(Refusal::RecordAbandoned);
     }
     let has_files =
         new.iter().flat_map(Entry::files::<M>).all(|file| copies.files.contains_key(&file));
-    if has_files && (!new.is_empty() || reaches(copies, slice, request.upto)) {
+    if has_files && (!new.is_empty() || reaches(copies, slice, missed.upto)) {
         copies.extend(slice, new);
-        return Ok(node.log.append(&Record::ThirdCopyNote(note.clone())));
+        return Ok(node.log.append(&Record::ThirdCopyEntries { slice, entries: new.to_vec() }));
     }
-    if copies.backfilling.insert(note.slice) {
-        let (node, note) = (node.clone(), note.clone());
+    if copies.backfilling.insert(slice) {
+        let node = node.clone();
         local.node.host.spawn(async move {
-            let outcome = backfill::<M>(&node, source, &note, request).await;
+            let outcome = backfill::<M>(&node, source, &missed).await;
             let copies = &mut *node.third_copies.lock();
-            copies.backfilling.remove(&note.slice);
+            copies.backfilling.remove(&slice);
             outcome.unwrap_or_else(|failure| give_up(&node, copies, source, failure));
         });
     }
@@ -127,7 +133,7 @@ pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
     loop {
         local.node.sleep_aligned(node.settings.heartbeat_timeout * 2).await;
         let slices: Vec<_> = node.third_copies.lock().records.keys().copied().collect();
-        // A worker hears no news of a slice once it is no longer the witness.
+        // A worker hears no news of a slice of which it holds no copy.
         if !slices.is_empty() && node.council.refresh_slices(slices.clone()).await.is_ok() {
             futures::future::join_all(slices.into_iter().map(|slice| review_record(node, slice)))
                 .await;
@@ -183,31 +189,30 @@ pub(crate) fn abandon_record(node: &Node, copies: &mut ThirdCopies, slice: Slice
     reset_record(node, copies, slice, None);
 }
 
-/// Brings the record up to the end of `note`.
+/// Brings the record up to the end of the message.
 async fn backfill<M: Machine>(
     node: &Arc<Node>,
     source: Source,
-    note: &Note,
-    request: RecordRequest,
+    missed: &Missed,
 ) -> Result<(), Failure> {
     let Source { slice, survivor, epoch } = source;
-    let first_in_note =
-        note.entries.first().map_or(request.upto.index + 1, |entry| entry.position.index);
+    let first_sent =
+        missed.entries.first().map_or(missed.upto.index + 1, |entry| entry.position.index);
     let mut has_restarted = false;
     loop {
         let last = {
             let copies = node.third_copies.lock();
-            if reaches(&copies, slice, request.upto) {
+            if reaches(&copies, slice, missed.upto) {
                 return Ok(());
             }
             let record = copies.records.get(&slice).filter(|record| record.epoch == epoch);
             record.ok_or(Failure::Transient)?.span.last()
         };
-        let entries: Vec<Entry> = if last.index + 1 >= first_in_note {
-            note.entries.iter().skip_while(|entry| !entry.follows(last)).cloned().collect()
-        } else if last.index < note.replicated.index {
+        let entries: Vec<Entry> = if last.index + 1 >= first_sent {
+            missed.entries.iter().skip_while(|entry| !entry.follows(last)).cloned().collect()
+        } else if last.index < missed.replicated.index {
             probe!("a third worker backfills a missed-change record");
-            let replay = Request::Replay { after: last, upto: note.replicated.index };
+            let replay = Request::Replay { after: last, upto: missed.replicated.index };
             node.ask(survivor.worker, slice, replay).await.map_err(|_| Failure::Transient)?
         } else {
             // The survivor has yet to sync the missing entries, and will send them again.
@@ -229,7 +234,7 @@ async fn backfill<M: Machine>(
             if std::mem::replace(&mut has_restarted, true) {
                 return Err(Failure::Permanent("the survivor's log no longer holds it"));
             }
-            reset_record(node, copies, slice, Some(request.base));
+            reset_record(node, copies, slice, Some(missed.base));
         }
         copies.fetched_bytes += entries.iter().map(Entry::bytes).sum::<u64>();
         copies.extend(slice, &entries);

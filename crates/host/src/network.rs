@@ -26,7 +26,7 @@ pub enum Service {
     Raft,
     /// From everyone else to the council.
     Council,
-    /// A slice's log, from its acting primary to its standby and witness.
+    /// A slice's log, from its acting primary to its standby or third worker.
     Replication,
     /// Segment files and catch-up.
     Transfer,

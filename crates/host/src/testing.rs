@@ -34,10 +34,16 @@ pub enum Bug {
     UnlistBeforeSettling,
     /// A reader does not wait for a transaction that is validating at an earlier timestamp.
     IgnoreUndecidedStamps,
+    /// A stale copy is made current wherever its log ends.
+    TrustAnyDisk,
+    /// A commit does not name the positions of its writes.
+    CommitWithoutPositions,
+    /// A report of settled commits does not name the positions of the settlements.
+    SettleWithoutPositions,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 17] = [
+    pub const ALL: [Bug; 20] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
@@ -55,6 +61,9 @@ impl Bug {
         Bug::AcknowledgeBeforeThirdCopy,
         Bug::UnlistBeforeSettling,
         Bug::IgnoreUndecidedStamps,
+        Bug::TrustAnyDisk,
+        Bug::CommitWithoutPositions,
+        Bug::SettleWithoutPositions,
     ];
 }
 

@@ -5,9 +5,9 @@
 //! reads, as each of two rivals is, takes its timestamp first, checks them there, and then asks the
 //! council to decide.
 
-use crate::log::Record::{Aborted, Blank, Committed, Prepared};
+use crate::log::Record::{Aborted, Committed, Prepared};
 use crate::log::Writer;
-use crate::state::{Decision, Gate, Phase, Role, Side, SliceCopy, State};
+use crate::state::{Decision, Gate, Listed, Phase, Role, Side, SliceCopy, State};
 use crate::{Design, Rule, Second, Taken, require};
 
 /// The copy, if it believes that it may write the log.
@@ -23,9 +23,60 @@ impl Design {
     }
 
     fn is_prepared(&self, state: &State, writer: Writer) -> bool {
-        let counts =
-            state.commit_index.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
-        self.writes(writer) && state[writer].phase == Phase::Preparing && counts
+        let is_acknowledged =
+            state[writer].acknowledged.is_some() || !self.keeps(Rule::PrepareBeforeTimestamp);
+        self.writes(writer) && state[writer].phase == Phase::Preparing && is_acknowledged
+    }
+
+    /// The gateway passes on the position that it was given. False if the council finds it lost.
+    fn record(&self, state: &mut State, writer: Writer, rule: Rule) -> bool {
+        let Some(log) = state[writer].acknowledged.take().filter(|_| self.keeps(rule)) else {
+            return true;
+        };
+        let end = log.end();
+        if state.gaps.iter().any(|gap| gap.kept < end && end.epoch < gap.resumed)
+            && self.keeps(Rule::RefuseLostPositions)
+        {
+            return false;
+        }
+        if end > state.recorded.end() {
+            state.recorded = log;
+        }
+        self.drop_hopeless_requests(state);
+        true
+    }
+
+    /// What the reader's gateway has after a reply from the council.
+    fn stamped(&self, state: &State, reader: Writer) -> Phase {
+        let writer = reader.other();
+        let other = match (state[writer].phase, state[writer].decision) {
+            _ if state.lower_timestamp != Some(writer) => Listed::No,
+            (_, Decision::Committed) if self.keeps(Rule::SnapshotsBringCommits) => {
+                Listed::Committed
+            }
+            (Phase::Stamped { .. } | Phase::Checked, Decision::Undecided) => Listed::Undecided,
+            _ => Listed::No,
+        };
+        Phase::Stamped { epoch: state.roles.epoch, other }
+    }
+
+    /// The reader takes the very next timestamp. An earlier one has nothing to see, and a later one
+    /// is like this one with a newer list.
+    fn stamp_before_the_reader(&self, state: &mut State) {
+        state[Writer::First].phase = Phase::Proposed;
+        state.lower_timestamp = Some(Writer::First);
+        state[Writer::Second].phase = self.stamped(state, Writer::Second);
+    }
+
+    /// A newer list that says the same is no use to the reader, and its map only lets it ask fewer
+    /// copies.
+    pub(crate) fn refresh_list(&self, state: &mut State, reader: Writer) -> Taken {
+        let Phase::Stamped { epoch: old, other: before } = state[reader].phase else { return None };
+        let Phase::Stamped { epoch, other } = self.stamped(state, reader) else { return None };
+        require(other != before)?;
+        let epoch = if self.keeps(Rule::ListsBringTheMap) { epoch } else { old };
+        state[reader].phase = Phase::Stamped { epoch, other };
+        Some(())
     }
 
     pub(crate) fn prepare(&self, state: &mut State, writer: Writer, side: Side) -> Taken {
@@ -41,18 +92,17 @@ impl Design {
 
     pub(crate) fn take_timestamp(&self, state: &mut State, writer: Writer) -> Taken {
         require(self.is_prepared(state, writer))?;
-        match self.bounds.second {
-            Second::Rival => {
-                let stamped = Phase::Stamped { epoch: state.roles.epoch };
-                state[writer].phase =
-                    if self.keeps(Rule::CheckReads) { stamped } else { Phase::Checked };
-                state.lower_timestamp.get_or_insert(writer);
-            }
-            Second::Reader => {
-                require(!self.keeps(Rule::StampInTheLog))?;
-                state[writer].phase = Phase::Proposed;
-                state.stamp_before_the_reader();
-            }
+        require(self.bounds.second == Second::Rival || !self.keeps(Rule::StampInTheLog))?;
+        require(state[writer].decision == Decision::Undecided)?;
+        if !self.record(state, writer, Rule::RecordPrepares) {
+            state[writer].decision = Decision::Aborted;
+        } else if self.bounds.second == Second::Reader {
+            self.stamp_before_the_reader(state);
+        } else {
+            state.lower_timestamp.get_or_insert(writer);
+            let stamped = self.stamped(state, writer);
+            state[writer].phase =
+                if self.keeps(Rule::CheckReads) { stamped } else { Phase::Checked };
         }
         Some(())
     }
@@ -66,17 +116,20 @@ impl Design {
             Decision::Aborted if !self.keeps(Rule::FirstOutcomeStands) => {}
             _ => return None,
         }
+        if is_unstamped && !self.record(state, writer, Rule::RecordPrepares) {
+            state[writer].decision = Decision::Aborted;
+            return Some(());
+        }
         (state[writer].decision, state[writer].seen_committed) = (Decision::Committed, true);
         if is_unstamped {
-            state[writer].phase = Phase::Proposed;
-            state.stamp_before_the_reader();
+            self.stamp_before_the_reader(state);
         }
         Some(())
     }
 
     /// Did the other transaction commit below this one's timestamp?
     pub(crate) fn read(&self, state: &mut State, reader: Writer, side: Side) -> Taken {
-        let Phase::Stamped { epoch } = state[reader].phase else { return None };
+        let Phase::Stamped { epoch, other } = state[reader].phase else { return None };
         let (copy, writer) = (state[side], reader.other());
         require(
             copy.is_current()
@@ -86,7 +139,8 @@ impl Design {
         if state.lower_timestamp == Some(writer) {
             let is_in_doubt = copy.log.holds(Prepared(writer)) && !copy.log.has_resolved(writer);
             seen = if is_in_doubt {
-                self.ask_gateway(state, writer)?
+                require(other != Listed::Undecided || !self.keeps(Rule::WaitForUndecidedStamps))?;
+                other == Listed::Committed
             } else {
                 copy.log.holds(Committed(writer))
             };
@@ -99,21 +153,6 @@ impl Design {
         Some(())
     }
 
-    /// Whether the writer committed, or `None` if the reader must wait, or have it settled. Of a
-    /// proposal, its gateway knows what came with its latest timestamp, and what is not listed
-    /// there lies after that timestamp.
-    fn ask_gateway(&self, state: &State, writer: Writer) -> Option<bool> {
-        match (state[writer].phase, state[writer].decision) {
-            (_, Decision::Forgotten) => None,
-            (Phase::Proposed, decision) => {
-                Some(decision == Decision::Committed && self.keeps(Rule::TimestampsBringCommits))
-            }
-            (Phase::Failed, _) | (_, Decision::Aborted) => Some(false),
-            (_, Decision::Committed) => Some(true),
-            (_, Decision::Undecided) => None,
-        }
-    }
-
     /// A copy logs the first transaction's outcome, because the gateway told it or because it asked
     /// the council.
     pub(crate) fn resolve(&self, state: &mut State, side: Side) -> Taken {
@@ -121,7 +160,7 @@ impl Design {
         let log = acting(state, side)?.log;
         require(!log.has_resolved(writer))?;
         let outcome = match state[writer].decision {
-            // It can now never be prepared here, and so never be proposed.
+            // It can now never be prepared on this copy.
             _ if !log.holds(Prepared(writer)) => Aborted,
             Decision::Undecided => {
                 if self.keeps(Rule::LogEveryAbort) {
@@ -132,21 +171,13 @@ impl Design {
             Decision::Aborted => Aborted,
             Decision::Committed => Committed,
             Decision::Forgotten => {
-                require(self.still_acts(*state, side) || !self.keeps(Rule::ConfirmBeforeAborting))?;
+                let still_acts = state[side].roles.epoch == state.roles.epoch;
+                require(still_acts || !self.keeps(Rule::ConfirmBeforeAborting))?;
                 Aborted
             }
         };
         state[side].append(outcome(writer));
         Some(())
-    }
-
-    /// Whether a no-op entry that the copy appended now would come to be committed.
-    fn still_acts(&self, mut state: State, side: Side) -> bool {
-        state[side].append(Blank);
-        while self.ship(&mut state, side).is_some() {}
-        self.collect_acknowledgement(&mut state, side);
-        self.count(&mut state, side);
-        state.commit_index == state[side].log
     }
 
     /// A rival adds nothing to the races of forgetting a commit, so they are searched without one.
@@ -157,19 +188,13 @@ impl Design {
         )?;
         let is_logged = |copy: &SliceCopy| copy.log.holds(Committed(writer));
         require(match self.keeps(Rule::ForgetLast) {
-            true => state.commit_index.holds(Committed(writer)),
+            true => state[writer].acknowledged.is_some(),
             false => state.copies.iter().any(is_logged),
         })?;
-        state[writer].decision = Decision::Forgotten;
+        // If the settlement is lost, the gateway must have it acknowledged again.
+        if self.record(state, writer, Rule::RecordSettlements) {
+            state[writer].decision = Decision::Forgotten;
+        }
         Some(())
-    }
-}
-
-impl State {
-    /// The reader takes the very next timestamp. An earlier one has nothing to see, and a later one
-    /// comes with a newer map, so it may only ask fewer copies.
-    fn stamp_before_the_reader(&mut self) {
-        self.lower_timestamp = Some(Writer::First);
-        self[Writer::Second].phase = Phase::Stamped { epoch: self.roles.epoch };
     }
 }

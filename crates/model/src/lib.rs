@@ -1,6 +1,6 @@
 //! A model of commit, failover and rejoin together, small enough to check exhaustively.
 //!
-//! There is one slice with two copies, its witness, the council, and two transactions. The first
+//! There is one slice with two copies, a third worker, the council, and two transactions. The first
 //! writes to the slice, and the council decides it. The other either reads the first one's row at a
 //! snapshot, or is its rival in a write skew. [`Bounds`] limit the faults. Within them every order
 //! of every [`Step`] is tried, and the four promises are checked in every state. Each [`Rule`] can
@@ -13,7 +13,7 @@
 //! its process. Nothing here knows who is alive: any copy may report its peer as failed whenever it
 //! likes.
 //!
-//! Left out: locks and loans, the horizon, files and compaction, and the council's own replication.
+//! Left out: locks, the horizon, files and compaction, and the council's own replication.
 //! The simulator has them. Locks, a second slice and the catalog have a model of their own, in
 //! [`isolation`].
 
@@ -45,11 +45,11 @@ pub enum Second {
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
     pub second: Second,
-    /// Changes of roles: removals, promotions, handbacks and new witnesses.
+    /// Changes of roles: removals, promotions, handbacks and new third workers.
     pub epochs: u8,
     /// Restarts of either copy. One of them may be on an old or empty disk.
     pub crashes: u8,
-    pub witness_losses: u8,
+    pub third_worker_losses: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,20 +64,23 @@ pub enum Step {
     TakeTimestamp(Writer),
     /// A snapshot read, or the check of a read at commit: they ask the same question.
     Read(Writer, Side),
+    /// The reader's gateway gets a newer list of unsettled transactions.
+    RefreshList(Writer),
     /// At the council.
     Decide(Writer),
     /// For the first transaction's gateway, or for anyone who takes that transaction for an orphan.
     Resolve(Side),
+    /// The gateway reports the first transaction as settled.
     Forget,
 
     Ship(Side),
     CollectAcknowledgement(Side),
-    TellWitnessEarly(Side),
+    TellThirdWorkerEarly(Side),
     Count(Side),
 
     AskToServeAlone(Side),
     AskToHandBack(Side),
-    AskForNewWitness(Side),
+    AskForNewThirdWorker(Side),
     /// The council gets to the nth waiting request.
     Swap(usize),
     HearFromCouncil(Side),
@@ -86,11 +89,11 @@ pub enum Step {
     Crash(Side, usize),
     /// The copy restarts with the log that it gave up when it last rejoined.
     RestoreDivergedDisk(Side),
-    LoseWitness,
-    /// The witness restarts on the disk that it had when it was appointed.
-    RestoreWitnessDisk,
-    ReclaimByWitness(Side),
-    ReclaimByPeer(Side),
+    LoseThirdWorker,
+    /// The third worker restarts on the disk that it had before it was appointed.
+    RestoreThirdWorkersDisk,
+    ClaimAlone(Side),
+    ClaimWithPeer(Side),
     /// An evicted copy replays the third worker's record, and asks to replace the survivor.
     TakeOver(Side),
     Join(Side),
@@ -114,24 +117,25 @@ impl Design {
             Step::Prepare(writer, side) => self.prepare(state, writer, side),
             Step::TakeTimestamp(writer) => self.take_timestamp(state, writer),
             Step::Read(writer, side) => self.read(state, writer, side),
+            Step::RefreshList(reader) => self.refresh_list(state, reader),
             Step::Decide(writer) => self.decide(state, writer),
             Step::Resolve(side) => self.resolve(state, side),
             Step::Forget => self.forget(state),
             Step::Ship(side) => self.ship(state, side),
             Step::CollectAcknowledgement(side) => self.collect_acknowledgement(state, side),
-            Step::TellWitnessEarly(side) => self.tell_witness_early(state, side),
+            Step::TellThirdWorkerEarly(side) => self.tell_third_worker_early(state, side),
             Step::Count(side) => self.count(state, side),
             Step::AskToServeAlone(side) => self.ask_to_serve_alone(state, side),
             Step::AskToHandBack(side) => self.ask_to_hand_back(state, side),
-            Step::AskForNewWitness(side) => self.ask_for_new_witness(state, side),
+            Step::AskForNewThirdWorker(side) => self.ask_for_new_third_worker(state, side),
             Step::Swap(nth) => self.swap(state, nth),
             Step::HearFromCouncil(side) => self.hear_from_council(state, side),
             Step::Crash(side, kept) => self.crash(state, side, kept),
             Step::RestoreDivergedDisk(side) => self.restore_diverged_disk(state, side),
-            Step::LoseWitness => self.lose_witness(state),
-            Step::RestoreWitnessDisk => self.restore_witness_disk(state),
-            Step::ReclaimByWitness(side) => self.reclaim_by_witness(state, side),
-            Step::ReclaimByPeer(side) => self.reclaim_by_peer(state, side),
+            Step::LoseThirdWorker => self.lose_third_worker(state),
+            Step::RestoreThirdWorkersDisk => self.restore_third_workers_disk(state),
+            Step::ClaimAlone(side) => self.claim_alone(state, side),
+            Step::ClaimWithPeer(side) => self.claim_with_peer(state, side),
             Step::TakeOver(side) => self.take_over(state, side),
             Step::Join(side) => self.join(state, side),
             Step::AskToPromote(side) => self.ask_to_promote(state, side),
@@ -154,24 +158,24 @@ impl Model for Design {
                 steps.extend([Prepare, Read].map(|step| step(writer, side)));
             }
             steps.extend(
-                [Resolve, Ship, CollectAcknowledgement, TellWitnessEarly, Count]
+                [Resolve, Ship, CollectAcknowledgement, TellThirdWorkerEarly, Count]
                     .map(|step| step(side)),
             );
             steps.extend(
-                [AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil]
+                [AskToServeAlone, AskToHandBack, AskForNewThirdWorker, HearFromCouncil]
                     .map(|step| step(side)),
             );
             steps.extend(
-                [ReclaimByWitness, ReclaimByPeer, TakeOver, Join, AskToPromote]
-                    .map(|step| step(side)),
+                [ClaimAlone, ClaimWithPeer, TakeOver, Join, AskToPromote].map(|step| step(side)),
             );
             steps.extend((0..=state[side].log.len()).map(|kept| Crash(side, kept)));
             steps.push(RestoreDivergedDisk(side));
         }
         steps.extend(Writer::BOTH.map(TakeTimestamp));
+        steps.extend(Writer::BOTH.map(RefreshList));
         steps.extend(Writer::BOTH.map(Decide));
         steps.extend((0..state.requests.len()).map(Swap));
-        steps.extend([Forget, LoseWitness, RestoreWitnessDisk]);
+        steps.extend([Forget, LoseThirdWorker, RestoreThirdWorkersDisk]);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {

@@ -26,7 +26,7 @@ impl Promise {
                 "transactions are atomic, and reads see exactly the commits below them"
             }
             Promise::Available => "either copy can carry on without the other",
-            Promise::CaughtUp => "a copy serves only once it holds all that has commit_index",
+            Promise::CaughtUp => "a copy serves only once it holds all that it must",
         }
     }
 }
@@ -66,42 +66,45 @@ fn is_serializable(state: &State) -> bool {
     atomic && !write_skew
 }
 
+/// A copy always has what the council has recorded. Unless a disk or a third worker has been lost,
+/// it has every committed entry, so that no open transaction fails.
 fn is_caught_up(state: &State) -> bool {
+    let third = state.third_worker;
+    let may_lose = state.bad_disk.is_some() || third.number > 0 || third.has_old_disk;
+    let needed = if may_lose { state.recorded } else { state.commit_index };
     let serving =
         |side: &Side| state[*side].is_current() && state[*side].roles.epoch == state.roles.epoch;
-    Side::BOTH
-        .into_iter()
-        .filter(serving)
-        .all(|side| state[side].log.starts_with(&state.commit_index))
+    Side::BOTH.into_iter().filter(serving).all(|side| state[side].log.starts_with(&needed))
 }
 
 /// Whichever worker dies now, if the other holds a current copy then that one can settle the first
-/// transaction. A copy that has restarted is excused if its disk is bad, or if there is no witness
-/// left to vouch for it. So can a copy that was evicted, unless a new witness has yet to be given
-/// the record.
+/// transaction. A copy that has restarted is excused only if its disk is bad. So can a copy that
+/// was evicted, unless the third worker has been lost, and its successor has yet to be given the
+/// record.
 fn is_available(design: &Design, state: &State) -> bool {
-    let vouched_for =
-        |side| state.bad_disk != Some(side) && state.witness.number == state.roles.witness;
-    let has_record =
-        !state.witness.has_old_disk && (state.witness.number == 0 || !state.witness.log.is_empty());
+    let third = state.third_worker;
+    let has_record = !third.has_old_disk
+        && third.number == state.roles.third_worker
+        && (third.number == 0 || !third.log.is_empty());
     let must_survive = |&side: &Side| {
-        state.is_named(side) || (vouched_for(side) && (state.roles.names(side) || has_record))
+        state.is_named(side)
+            || (state.bad_disk != Some(side) && (state.roles.names(side) || has_record))
     };
     Side::BOTH.into_iter().filter(must_survive).all(|side| carries_on_alone(design, *state, side))
 }
 
 fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
     use Step::*;
-    if state.witness.has_old_disk {
-        state.replace_witness();
+    if state.third_worker.has_old_disk {
+        state.replace_third_worker();
     }
     let design = Design {
-        bounds: Bounds { witness_losses: state.witness.number, ..design.bounds },
+        bounds: Bounds { third_worker_losses: state.third_worker.number, ..design.bounds },
         ..*design
     };
     let round = [HearFromCouncil(side), Resolve(side), Count(side)];
     let appeals =
-        [AskToServeAlone(side), ReclaimByWitness(side), TakeOver(side), AskForNewWitness(side)];
+        [AskToServeAlone(side), ClaimAlone(side), TakeOver(side), AskForNewThirdWorker(side)];
     for _ in 0..4 {
         round.into_iter().for_each(|step| _ = design.take(&mut state, step));
         let copy = state[side];

@@ -1,13 +1,14 @@
-//! Crashes, and the ways back from one: catching up with a survivor, proving that one's disk is
-//! current, or taking over from a survivor with the record that a third worker keeps.
+//! Crashes, and the ways back from one: catching up with a survivor, claiming the slice on one's
+//! own disk, or taking over from a survivor with the record that a third worker keeps.
 
 use crate::log::{Entry, Log, Record};
-use crate::state::{Gate, Member, Role, Roles, Side, SliceCopy, State, Witness};
+use crate::state::{Gate, Member, Role, Roles, Side, SliceCopy, State, ThirdWorker};
 use crate::{Design, Rule, Taken, require};
 
 impl State {
-    pub(crate) fn replace_witness(&mut self) {
-        self.witness = Witness { number: self.witness.number + 1, ..Witness::default() };
+    pub(crate) fn replace_third_worker(&mut self) {
+        let number = self.third_worker.number + 1;
+        self.third_worker = ThirdWorker { number, ..ThirdWorker::default() };
     }
 }
 
@@ -45,100 +46,58 @@ impl Design {
         Some(())
     }
 
-    pub(crate) fn lose_witness(&self, state: &mut State) -> Taken {
-        require(state.witness.number < self.bounds.witness_losses)?;
-        state.replace_witness();
+    pub(crate) fn lose_third_worker(&self, state: &mut State) -> Taken {
+        require(state.third_worker.number < self.bounds.third_worker_losses)?;
+        state.replace_third_worker();
         Some(())
     }
 
-    /// This uses up the crashes, since at most one disk is ever bad. A restarted witness takes no
-    /// more notes.
-    pub(crate) fn restore_witness_disk(&self, state: &mut State) -> Taken {
-        require(self.bounds.witness_losses > 0 && state.crashes == 0)?;
-        state.crashes = self.bounds.crashes;
-        let number = state.witness.number;
-        state.witness =
-            Witness { number, sealed_below: u8::MAX, has_old_disk: true, ..Witness::default() };
+    /// A restarted third worker takes no more entries. A copy's disk may be bad as well.
+    pub(crate) fn restore_third_workers_disk(&self, state: &mut State) -> Taken {
+        let ThirdWorker { number, log, .. } = state.third_worker;
+        require(self.bounds.third_worker_losses > 0 && !log.is_empty())?;
+        state.third_worker =
+            ThirdWorker { number, fenced_below: u8::MAX, has_old_disk: true, ..Default::default() };
         Some(())
     }
 
-    /// A copy that was current before it restarted asks the witness whether its disk is.
-    pub(crate) fn reclaim_by_witness(&self, state: &mut State, side: Side) -> Taken {
+    /// A copy that was current before it restarted asks for the slice, and the council judges its
+    /// disk. Its peer may be alive and writing.
+    pub(crate) fn claim_alone(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
-        require(
-            copy.role == Role::Stale
-                && copy.roles.names(side)
-                && copy.roles.witness == state.witness.number,
-        )?;
-        if self.keeps(Rule::SealTheWitness) {
-            state.witness.sealed_below = state.witness.sealed_below.max(copy.roles.epoch + 1);
-        }
-        let witness = state.witness;
-        let lacks_only_the_tail =
-            copy.log.end() >= witness.replicated && witness.log.continues(&copy.log);
-        if lacks_only_the_tail && self.keeps(Rule::CompleteFromTheWitness) {
-            state[side].log = witness.log;
-            state[side].sync();
-        }
-        if state[side].log.end() >= witness.log.end() || !self.keeps(Rule::AskTheWitness) {
-            self.reclaim(state, side, None);
-        }
-        Some(())
+        require(copy.role == Role::Stale && copy.roles.names(side))?;
+        self.ask(state, side, Roles { acting: copy.member, standby: None, ..copy.roles })
     }
 
-    /// Both were current, and both restarted. At most one disk is bad, so the longer log holds all
-    /// that committed.
-    pub(crate) fn reclaim_by_peer(&self, state: &mut State, side: Side) -> Taken {
+    /// Both were current, both restarted, and their logs are equal.
+    pub(crate) fn claim_with_peer(&self, state: &mut State, side: Side) -> Taken {
         let (copy, peer) = (state[side], state[side.peer()]);
-        require(copy.role == Role::Stale && peer.role == Role::Stale && copy.roles == peer.roles)?;
-        require(copy.roles.standby.is_some() && copy.log.end() >= peer.log.end())?;
-        self.reclaim(state, side, (copy.log.end() == peer.log.end()).then_some(peer.member))
-    }
-
-    /// With an equal peer, both become current at once.
-    fn reclaim(&self, state: &mut State, side: Side, equal: Option<Member>) -> Taken {
-        let copy = state[side];
-        require(copy.log.end() >= copy.roles.floor)?;
-        let (acting, standby) = match equal {
-            Some(peer) if peer.side == Side::Primary => (peer, Some(copy.member)),
-            _ => (copy.member, equal),
-        };
-        let is_witnessed = copy.roles.witness == state.witness.number;
-        let floor = match equal.is_none() && is_witnessed && self.keeps(Rule::FloorIsWhatCounted) {
-            true => copy.roles.floor.max(state.witness.log.end()).min(copy.log.end()),
-            false => copy.log.end(),
-        };
-        self.ask(state, side, Roles { acting, standby, floor, ..copy.roles })
+        require(side == Side::Primary && copy.roles == peer.roles && copy.roles.standby.is_some())?;
+        require(copy.role == Role::Stale && peer.role == Role::Stale)?;
+        require(copy.log.end() == peer.log.end())?;
+        self.ask(
+            state,
+            side,
+            Roles { acting: copy.member, standby: Some(peer.member), ..copy.roles },
+        )
     }
 
     /// The survivor may be alive and writing. The record is taken to lead on from any log, even an
     /// old disk's, which allows more takeovers than can really happen.
     pub(crate) fn take_over(&self, state: &mut State, side: Side) -> Taken {
-        let (copy, witness) = (state[side], state.witness);
-        require(
-            !copy.is_current() && !copy.roles.names(side) && copy.roles.witness == witness.number,
-        )?;
-        require(!witness.has_old_disk || !self.keeps(Rule::DistrustRestartedWitness))?;
+        let (copy, third) = (state[side], state.third_worker);
+        require(!copy.is_current() && !copy.roles.names(side))?;
+        require(copy.roles.third_worker == third.number)?;
         if self.keeps(Rule::FenceTheSurvivor) {
-            state.witness.sealed_below = witness.sealed_below.max(copy.roles.epoch + 1);
+            state.third_worker.fenced_below = third.fenced_below.max(copy.roles.epoch + 1);
         }
-        let is_kept =
-            copy.log.end() >= witness.replicated || self.keeps(Rule::ThirdWorkerKeepsTheRecord);
-        let leads_on = witness.log.continues(&copy.log) || self.keeps(Rule::TruncateBeforeTakeover);
-        if copy.log.end() < witness.log.end() && is_kept && leads_on {
-            state[side].log = witness.log;
+        let leads_on = third.log.continues(&copy.log) || self.keeps(Rule::TruncateBeforeTakeover);
+        if copy.log.end() < third.log.end() && leads_on {
+            state[side].log = third.log;
         }
         state[side].role = Role::Stale;
         state[side].sync();
-        let floor = copy.roles.floor.max(witness.log.end());
-        if state[side].log.end() >= floor {
-            self.ask(
-                state,
-                side,
-                Roles { acting: copy.member, standby: None, floor, ..copy.roles },
-            );
-        }
-        Some(())
+        self.ask(state, side, Roles { acting: copy.member, standby: None, ..copy.roles })
     }
 
     /// A returner whose log is a prefix of the survivor's is shipped the rest, from the
@@ -191,14 +150,6 @@ impl Design {
         if self.keeps(Rule::WaitOnceAsked) {
             state[side].primary_state.gate = Gate::Asked;
         }
-        self.ask(
-            state,
-            side,
-            Roles {
-                standby: Some(copy.primary_state.follower?),
-                floor: copy.replicated(),
-                ..copy.roles
-            },
-        )
+        self.ask(state, side, Roles { standby: Some(copy.primary_state.follower?), ..copy.roles })
     }
 }

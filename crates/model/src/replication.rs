@@ -1,9 +1,9 @@
-//! The log's way from the acting primary to counting: shipped, synced on both copies, and
-//! witnessed.
+//! The log's way from the acting primary to its commit: shipped, and synced on both copies or on
+//! the survivor and its third worker.
 
 use crate::log::Writer;
 use crate::log::{Log, Record};
-use crate::state::{Gate, Role, Side, SliceCopy, State};
+use crate::state::{Decision, Gate, Phase, Role, Side, SliceCopy, State};
 use crate::{Design, Rule, Taken, require};
 
 impl Design {
@@ -32,15 +32,15 @@ impl Design {
         Some(())
     }
 
-    /// Entries go to the witness at the same moment as to the standby, so it may be ahead of both
-    /// disks.
-    pub(crate) fn tell_witness_early(&self, state: &mut State, side: Side) -> Taken {
+    /// Entries go to the third worker before the survivor has synced them, so it may be ahead.
+    pub(crate) fn tell_third_worker_early(&self, state: &mut State, side: Side) -> Taken {
+        require(self.keeps(Rule::ThirdWorkerKeepsTheRecord))?;
         let log = state[side].log;
-        tell_witness(state, side, log)
+        tell_third_worker(state, side, log)
     }
 
-    /// The primary syncs, and what is then durable on every current copy is committed if the
-    /// witness takes it.
+    /// The primary syncs, and what is then durable on every current copy is committed, provided
+    /// that a survivor's third worker takes it.
     pub(crate) fn count(&self, state: &mut State, side: Side) -> Taken {
         let accusing = state
             .requests
@@ -55,30 +55,49 @@ impl Design {
         copy.sync();
         copy.primary_state.replicated = replicated;
         let log = copy.log.first(replicated);
-        if tell_witness(state, side, log).is_some() {
-            for writer in Writer::BOTH {
-                state[writer].seen_committed |= log.holds(Record::Committed(writer));
-                state[writer].seen_aborted |= log.holds(Record::Aborted(writer));
-            }
-            state.commit_index =
-                if log.len() > state.commit_index.len() { log } else { state.commit_index };
+        let needs_third_worker =
+            copy.roles.standby.is_none() && self.keeps(Rule::ThirdWorkerKeepsTheRecord);
+        if !needs_third_worker || tell_third_worker(state, side, log).is_some() {
+            state.acknowledge(log);
         }
         Some(())
     }
 }
 
-fn tell_witness(state: &mut State, side: Side, log: Log) -> Taken {
-    let (copy, witness) = (state[side], &mut state.witness);
-    require(
-        copy.role == Role::Acting && copy.primary_state.replicated >= copy.primary_state.opening,
-    )?;
-    require(
-        witness.number == copy.roles.witness
-            && copy.roles.epoch >= witness.sealed_below.max(witness.epoch),
-    )?;
-    if copy.roles.epoch > witness.epoch || log.len() > witness.log.len() {
-        witness.log = log;
+impl State {
+    /// A gateway keeps the first acknowledgement that it gets, and may use it at any later time.
+    fn acknowledge(&mut self, log: Log) {
+        for writer in Writer::BOTH {
+            let transaction = &mut self[writer];
+            let is_awaited = match (transaction.phase, transaction.decision) {
+                (Phase::Preparing, Decision::Undecided) => {
+                    log.holds(Record::Prepared(writer)) && !log.has_resolved(writer)
+                }
+                (Phase::Proposed, Decision::Committed) => log.holds(Record::Committed(writer)),
+                _ => false,
+            };
+            if is_awaited {
+                transaction.acknowledged.get_or_insert(log);
+            }
+            transaction.seen_committed |= log.holds(Record::Committed(writer));
+        }
+        if log.end() > self.commit_index.end() {
+            self.commit_index = log;
+        }
     }
-    (witness.epoch, witness.replicated) = (copy.roles.epoch, copy.replicated());
+}
+
+fn tell_third_worker(state: &mut State, side: Side, log: Log) -> Taken {
+    let (copy, third) = (state[side], &mut state.third_worker);
+    require(copy.role == Role::Acting && copy.roles.standby.is_none())?;
+    require(copy.primary_state.replicated >= copy.primary_state.opening)?;
+    require(
+        third.number == copy.roles.third_worker
+            && copy.roles.epoch >= third.fenced_below.max(third.epoch),
+    )?;
+    if copy.roles.epoch > third.epoch || log.len() > third.log.len() {
+        third.log = log;
+    }
+    third.epoch = copy.roles.epoch;
     Some(())
 }

@@ -17,40 +17,37 @@ pub enum Rule {
     ReadInTheStampsEpoch,
     /// A proposal is stamped when the council's log applies it, and not when it arrives.
     StampInTheLog,
-    /// A gateway that says that a proposal lies after a snapshot has heard of all its commits below
-    /// it.
-    TimestampsBringCommits,
+    /// A snapshot comes with every commit below it that is not settled.
+    SnapshotsBringCommits,
+    /// A reader waits for a transaction that is listed as undecided.
+    WaitForUndecidedStamps,
+    /// A newer list comes with a newer map.
+    ListsBringTheMap,
     /// The council does not commit what it has aborted.
     FirstOutcomeStands,
     /// The council records an abort before it tells anybody of it.
     LogEveryAbort,
-    /// A commit is kept on record until its entry is committed on every participant.
+    /// A commit is kept on record, and on the list, until its entry is committed on every
+    /// participant.
     ForgetLast,
     /// A copy takes "no commit on record" for an abort only once it has proved that it still acts.
     ConfirmBeforeAborting,
     /// Being current belongs to an incarnation, so a restarted copy has no role.
     RestartsAreStale,
-    /// A restarted copy with no peer to ask is compared with the witness.
-    AskTheWitness,
-    /// Asking the witness ends that epoch there.
-    SealTheWitness,
-    /// A copy that lacks only entries which were on their way takes them from the witness.
-    CompleteFromTheWitness,
-    /// While a slice has one copy, the witness keeps every entry that the evicted copy may lack.
+    /// The council refuses a claim whose log ends before the recorded position.
+    ClaimsReachTheRecord,
+    /// A transaction's timestamp is given together with the recording of its prepare.
+    RecordPrepares,
+    /// A commit is forgotten together with the recording of its settlement.
+    RecordSettlements,
+    /// The council refuses a position that an earlier claim has lost.
+    RefuseLostPositions,
+    /// While a slice has one copy, no entry is committed before the third worker has it.
     ThirdWorkerKeepsTheRecord,
-    /// An evicted copy that takes over first ends the survivor's epoch at the witness.
+    /// An evicted copy that takes over first ends the survivor's epoch at the third worker.
     FenceTheSurvivor,
-    /// It does not go by the word of a witness that has restarted.
-    DistrustRestartedWitness,
     /// It gives up a tail that the survivor overwrote, so that the record leads on from its log.
     TruncateBeforeTakeover,
-    /// A copy that starts to serve alone raises the floor only to what may have committed, which
-    /// its peer can reach.
-    FloorIsWhatCounted,
-    /// A floor is durable on every copy that the new roles name.
-    FloorsAreDurable,
-    /// No entry is committed between asking for a new witness and the change of epoch.
-    PauseForNewWitness,
     /// A returner whose log is no prefix of the survivor's gives it up.
     DropDivergedTails,
     /// Catch-up carries prepared transactions, and not only committed rows.

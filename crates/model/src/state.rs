@@ -31,9 +31,9 @@ pub struct Roles {
     pub epoch: u8,
     pub acting: Member,
     pub standby: Option<Member>,
-    /// Which witness: each one that is lost is followed by another.
-    pub witness: u8,
-    pub floor: Position,
+    /// Which third worker: each one that is lost is followed by another. It has nothing to do while
+    /// there is a standby.
+    pub third_worker: u8,
 }
 
 impl Roles {
@@ -51,6 +51,15 @@ impl Roles {
 pub struct Request {
     pub from: Side,
     pub roles: Roles,
+    /// Where the sender's log ends, if it is not a current copy.
+    pub claim: Option<Position>,
+}
+
+/// The entries that a claim lost: those after `kept`, and before the epoch `resumed`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Gap {
+    pub kept: Position,
+    pub resumed: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -123,14 +132,13 @@ impl SliceCopy {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Witness {
+pub struct ThirdWorker {
     pub number: u8,
     pub epoch: u8,
-    /// It can give a copy the entries of `log` that come after `replicated`, and no others.
-    pub replicated: Position,
+    /// The missed-change record, taken to reach back to the start.
     pub log: Log,
     /// It hears nothing more from the epochs below this.
-    pub sealed_below: u8,
+    pub fenced_below: u8,
     /// It has restarted on an old disk, and cannot tell.
     pub has_old_disk: bool,
 }
@@ -139,14 +147,23 @@ pub struct Witness {
 pub enum Phase {
     #[default]
     Preparing,
-    /// It has its timestamp, which came with the map of this epoch.
+    /// It has its timestamp, and has a map of this epoch, and a list that says this of the other.
     Stamped {
         epoch: u8,
+        other: Listed,
     },
     Checked,
     Failed,
     /// It had nothing to check, and asked the council for a timestamp and a decision at once.
     Proposed,
+}
+
+/// How a transaction appears in the council's list of unsettled ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Listed {
+    No,
+    Undecided,
+    Committed,
 }
 
 /// What the council has on record.
@@ -164,6 +181,9 @@ pub enum Decision {
 pub struct Transaction {
     pub phase: Phase,
     pub decision: Decision,
+    /// The log as of the acknowledgement that its gateway has yet to pass on to the council: that
+    /// of its prepare, and later that of its settlement.
+    pub acknowledged: Option<Log>,
     /// Whether anyone has acted on its being committed, or aborted. Never both.
     pub seen_committed: bool,
     pub seen_aborted: bool,
@@ -172,14 +192,17 @@ pub struct Transaction {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     pub copies: [SliceCopy; 2],
-    pub witness: Witness,
+    pub third_worker: ThirdWorker,
     /// The council's word.
     pub roles: Roles,
+    /// The log up to the highest position that the council has recorded.
+    pub recorded: Log,
+    pub gaps: Few<Gap, 8>,
     pub requests: Few<Request, 8>,
     pub transactions: [Transaction; 2],
     /// Only the order of the timestamps matters.
     pub lower_timestamp: Option<Writer>,
-    /// The longest log that has committed. Replies that say so may arrive at any later time.
+    /// The latest log that has committed.
     pub commit_index: Log,
     pub crashes: u8,
     pub bad_disk: Option<Side>,

@@ -10,11 +10,14 @@ use understudy_model::{Bounds, Design, Promise, Rule, Second};
 
 const THREADS: usize = 4;
 
-const REJOIN: Bounds = Bounds { second: Second::Reader, epochs: 3, crashes: 1, witness_losses: 0 };
+const REJOIN: Bounds =
+    Bounds { second: Second::Reader, epochs: 3, crashes: 1, third_worker_losses: 0 };
 const COLD_START: Bounds =
-    Bounds { second: Second::Reader, epochs: 2, crashes: 2, witness_losses: 0 };
-const WITNESS: Bounds = Bounds { second: Second::Reader, epochs: 2, crashes: 1, witness_losses: 1 };
-const RIVALS: Bounds = Bounds { second: Second::Rival, epochs: 1, crashes: 1, witness_losses: 0 };
+    Bounds { second: Second::Reader, epochs: 2, crashes: 2, third_worker_losses: 0 };
+const THIRD_WORKER: Bounds =
+    Bounds { second: Second::Reader, epochs: 2, crashes: 1, third_worker_losses: 1 };
+const RIVALS: Bounds =
+    Bounds { second: Second::Rival, epochs: 1, crashes: 1, third_worker_losses: 0 };
 
 fn keeps_every_promise(bounds: Bounds) {
     let checker = Design { bounds, without: None }.checker().threads(THREADS);
@@ -41,8 +44,8 @@ fn both_copies_restart() {
 }
 
 #[test]
-fn a_copy_restarts_and_the_witness_changes() {
-    keeps_every_promise(WITNESS);
+fn a_copy_restarts_and_the_third_worker_changes() {
+    keeps_every_promise(THIRD_WORKER);
 }
 
 #[test]
@@ -55,8 +58,8 @@ fn two_rivals_race_through_a_failover() {
 fn wider_bounds() {
     keeps_every_promise(Bounds { crashes: 2, ..REJOIN });
     keeps_every_promise(Bounds { epochs: 4, ..REJOIN });
-    keeps_every_promise(Bounds { epochs: 3, ..WITNESS });
-    keeps_every_promise(Bounds { crashes: 2, ..WITNESS });
+    keeps_every_promise(Bounds { epochs: 3, ..THIRD_WORKER });
+    keeps_every_promise(Bounds { crashes: 2, ..THIRD_WORKER });
     keeps_every_promise(Bounds { epochs: 2, ..RIVALS });
 }
 
@@ -72,22 +75,21 @@ fn every_rule_is_needed() {
         (CheckReads, RIVALS, Serializable),
         (ReadInTheStampsEpoch, RIVALS, Serializable),
         (StampInTheLog, REJOIN, Serializable),
-        (TimestampsBringCommits, REJOIN, Serializable),
+        (SnapshotsBringCommits, REJOIN, Serializable),
+        (WaitForUndecidedStamps, RIVALS, Serializable),
+        (ListsBringTheMap, REJOIN, Serializable),
         (FirstOutcomeStands, REJOIN, Serializable),
         (LogEveryAbort, REJOIN, Serializable),
         (ForgetLast, REJOIN, Serializable),
         (ConfirmBeforeAborting, REJOIN, Serializable),
         (RestartsAreStale, REJOIN, CaughtUp),
-        (AskTheWitness, REJOIN, CaughtUp),
-        (SealTheWitness, REJOIN, CaughtUp),
-        (CompleteFromTheWitness, REJOIN, Available),
+        (ClaimsReachTheRecord, REJOIN, Durable),
+        (RecordPrepares, REJOIN, Durable),
+        (RecordSettlements, REJOIN, Serializable),
+        (RefuseLostPositions, REJOIN, Durable),
         (ThirdWorkerKeepsTheRecord, REJOIN, Available),
         (FenceTheSurvivor, REJOIN, CaughtUp),
-        (DistrustRestartedWitness, WITNESS, CaughtUp),
         (TruncateBeforeTakeover, REJOIN, Available),
-        (FloorIsWhatCounted, REJOIN, Available),
-        (FloorsAreDurable, WITNESS, Available),
-        (PauseForNewWitness, WITNESS, CaughtUp),
         (DropDivergedTails, REJOIN, CaughtUp),
         (CatchUpCarriesPrepares, REJOIN, Serializable),
         (CatchUpBeforePromotion, REJOIN, CaughtUp),

@@ -21,6 +21,6 @@ mod watermark;
 pub use hash::{BUCKETS, Bucket, hash_alike};
 pub use ids::*;
 pub use layout::{Layout, LayoutError, MAX_CLUSTER_SIZE, Slice, even_clusters};
-pub use map::{Map, Member, Position, Roles, Witness};
+pub use map::{Map, Member, Position, Roles};
 pub use partitioning::Hashing;
 pub use watermark::Watermark;

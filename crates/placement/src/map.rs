@@ -28,14 +28,6 @@ pub struct Position {
     pub index: u64,
 }
 
-/// A third party that remembers how far a slice's log has got. A restarted copy that cannot reach
-/// its peer asks the witness, in order to learn whether its own disk is out of date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Witness {
-    Worker(Member),
-    Council,
-}
-
 /// The configuration of one slice in one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
@@ -45,9 +37,9 @@ pub struct Roles {
     pub acting: Member,
     /// The other copy, or `None` while that is down or catching up.
     pub standby: Option<Member>,
-    pub witness: Witness,
-    /// Every log entry that was committed before this epoch is at or below this position.
-    pub floor: Position,
+    /// While there is no standby: the worker that stores the missed-change record too, so that the
+    /// evicted copy can take over if the acting primary is lost.
+    pub third_worker: Option<Member>,
 }
 
 impl Roles {
@@ -58,8 +50,7 @@ impl Roles {
             epoch: Epoch::default(),
             acting: unstarted(slice.primary),
             standby: Some(unstarted(slice.fallback)),
-            witness: Witness::Council,
-            floor: Position::default(),
+            third_worker: None,
         }
     }
 

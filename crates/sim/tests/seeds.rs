@@ -145,6 +145,21 @@ fn catches_committing_an_addition_out_of_turn() {
 }
 
 #[test]
+fn catches_trusting_any_disk() {
+    catches(Bug::TrustAnyDisk);
+}
+
+#[test]
+fn catches_a_commit_that_names_no_positions() {
+    catches(Bug::CommitWithoutPositions);
+}
+
+#[test]
+fn catches_a_settlement_whose_position_is_not_recorded() {
+    catches(Bug::SettleWithoutPositions);
+}
+
+#[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
 }

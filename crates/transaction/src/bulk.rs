@@ -3,7 +3,8 @@
 //! A writer buffers rows until it has enough for large batches, and sends one buffer while it fills
 //! the next. It registers the slices with the coordinator *before* it sends to them. A rollback
 //! therefore finds every row even if the writer dies, and a writer that outlives its statement is
-//! stopped.
+//! stopped. Afterwards it tells the coordinator where the rows are in the slices' logs, so that the
+//! commit can name those positions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
-use understudy_council::Client;
+use understudy_council::{Client, Positions};
 use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{
     Hashing, MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId,
@@ -100,6 +101,8 @@ struct BatchSender {
     here: Option<Participant>,
     /// The slices whose roles it has asked for since the grant was made.
     located: Mutex<BTreeSet<SliceId>>,
+    /// Where the batches are durable that the coordinator has yet to be told of.
+    delivered: Mutex<Positions>,
 }
 
 impl BulkWriter {
@@ -131,6 +134,7 @@ impl BulkWriter {
             grant,
             here,
             located: Mutex::default(),
+            delivered: Mutex::default(),
         };
         BulkWriter {
             batch_sender: Arc::new(batch_sender),
@@ -199,7 +203,8 @@ impl BulkWriter {
     /// Returns once every row given so far is durable on its slice.
     pub async fn flush(&mut self) -> Result<()> {
         self.dispatch().await?;
-        self.await_delivery().await
+        self.await_delivery().await?;
+        self.batch_sender.report_delivery().await
     }
 
     /// Flushes, and gives the number of rows written.
@@ -299,6 +304,19 @@ impl BatchSender {
         Ok(written)
     }
 
+    async fn report_delivery(&self) -> Result<()> {
+        let BulkGrant { transaction, statement, .. } = self.grant;
+        let positions = self.delivered.lock().clone();
+        if !positions.is_empty() {
+            let report = GatewayRequest::Delivered { transaction, statement, positions };
+            if !self.ask_gateway::<bool>(&report).await? {
+                return Err(TransactionError::Cancelled);
+            }
+            *self.delivered.lock() = Positions::default();
+        }
+        Ok(())
+    }
+
     async fn send(
         &self,
         slice: SliceId,
@@ -330,7 +348,8 @@ impl BatchSender {
                 rows,
             };
             match self.ask(slice, request).await? {
-                Answer::Written(count) => {
+                Answer::Written(count, position) => {
+                    self.delivered.lock().note(slice, position);
                     if waited {
                         self.ask_gateway::<Advice>(&blocked(Vec::new())).await?;
                     }

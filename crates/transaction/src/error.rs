@@ -138,6 +138,7 @@ impl TransactionError {
             Self::Council(
                 CouncilError::Conflict { .. }
                 | CouncilError::Aborted(_)
+                | CouncilError::WritesLost(_)
                 | CouncilError::TargetUsed
                 | CouncilError::Overtaken,
             ) => "40001",

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_council::{GatewayProcess, Outcomes, Resource};
+use understudy_council::{GatewayProcess, Outcomes, Positions, Resource};
 use understudy_host::Service;
 use understudy_placement::{
-    Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
+    Epoch, Incarnation, Member, Outcome, Position, SliceId, Statement, Timestamp, TransactionId,
+    Watermark,
 };
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use understudy_storage::{Applied, BulkAction, Edit, Operations};
@@ -276,6 +277,8 @@ pub(crate) fn columns_of(table: &TableShape, action: BulkAction) -> Vec<usize> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Done,
+    /// The request is durable in the slice's log, at or before this position.
+    Durable(Position),
     /// If any of the rows is newer than the snapshot, none is newer than `changed_by`.
     Locked {
         rows: Vec<Option<Row>>,
@@ -288,14 +291,14 @@ pub enum Answer {
     /// The keys lie under a range lock or an uncommitted row, which may last long. For operations,
     /// any lock is an obstruction.
     Obstructed,
-    Applied(Applied),
+    Applied(Applied, Position),
     /// The operations might fail, or cannot be applied without seeing the rows.
     Refused,
     Found(Vec<Option<Row>>),
     /// `None` if there are more than the limit.
     Scanned(Option<Vec<Row>>),
-    /// How many rows a batch changed.
-    Written(u64),
+    /// How many rows a batch changed, and the position at which it is durable.
+    Written(u64, Position),
 }
 
 impl Answer {
@@ -334,6 +337,9 @@ pub enum GatewayRequest {
         slices: Vec<(SliceId, u64)>,
         rows: u64,
     },
+    /// A bulk writer's rows so far are durable at these positions. Answered with whether the
+    /// statement is still running.
+    Delivered { transaction: TransactionId, statement: Statement, positions: Positions },
     /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
 }

@@ -37,7 +37,6 @@ pub enum Request {
     Adopt(Vec<Machine>),
 
     CompareCopies,
-    VouchForDisk,
     CurrentCopies,
     /// Only for a slice that has no current copy.
     Assess(SliceId),
@@ -198,10 +197,6 @@ pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
             match request {
                 Request::Status => Reply::Worker(worker.status_aside().await),
                 Request::Depart(_) => Reply::Done(worker.drain().await.map_err(words)),
-                Request::VouchForDisk => {
-                    worker.vouch_for_disk();
-                    Reply::Worker(worker.status())
-                }
                 Request::CurrentCopies => Reply::CurrentCopies(worker.current_copies()),
                 Request::Assess(slice) => {
                     Reply::Assessed(worker.assess(slice).await.map_err(words))

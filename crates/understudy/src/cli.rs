@@ -98,13 +98,10 @@ enum Command {
         #[arg(requires = "table")]
         new_name: Option<(String, String)>,
     },
-    /// Let a bare majority of the council start, or a worker's last copies serve, on your word that
-    /// their disks are current
+    /// Let a bare majority of the council start, on your word that their disks are current
     Vouch {
         #[command(flatten)]
         directory: Directory,
-        /// A name such as worker-3; without one, the council
-        worker: Option<NodeId>,
     },
     /// Say what would be lost by serving slices that have no current copy from their newest copies,
     /// and on confirmation do so
@@ -176,9 +173,7 @@ impl Cli {
                     .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
                 block_on(backup::run(&directory.open()?, Job::Restore(from, choice)))
             }
-            Command::Vouch { directory, worker } => {
-                block_on(vouch::run(&directory.open()?, worker))
-            }
+            Command::Vouch { directory } => block_on(vouch::run(&directory.open()?)),
             Command::Salvage { directory, yes } => block_on(salvage::run(&directory.open()?, yes)),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),

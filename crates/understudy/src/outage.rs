@@ -5,7 +5,7 @@ use std::fmt;
 
 use futures::future::join_all;
 use understudy_host::Host;
-use understudy_placement::{Map, NodeId, Slice, Witness, WorkerId};
+use understudy_placement::{Map, NodeId, Slice, WorkerId};
 
 use crate::admin::{self, Reply, Request};
 use crate::polling::{ANSWER_LIMIT, Node, State};
@@ -64,15 +64,12 @@ async fn refused_rows(host: &Host, map: &Map, state: impl Fn(WorkerId) -> State)
 
     let mut by_pair = BTreeMap::new();
     for slice in doubtful.into_iter().filter(|slice| !served.contains(&slice.id)) {
-        // The map names the worker that died last, which has every commit. Once that is back, it
-        // needs its witness or its peer to confirm that its disk is not an old one.
-        let witness = match map.roles(slice.id).witness {
-            Witness::Worker(member) => Some(member.worker),
-            Witness::Council => None,
-        };
+        // The map names the worker that died last, which has every commit. If its disk is gone, the
+        // evicted copy needs the third worker.
+        let third = map.roles(slice.id).third_worker.map(|member| member.worker);
         let mut workers = [slice.primary, slice.fallback];
         workers.sort();
-        let mut by_usefulness = copies(slice).into_iter().chain(witness).chain(workers);
+        let mut by_usefulness = copies(slice).into_iter().chain(third).chain(workers);
         by_pair.entry(workers).or_insert(by_usefulness.find(|&it| state(it) == State::Down));
     }
     by_pair

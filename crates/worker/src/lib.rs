@@ -130,11 +130,6 @@ impl Worker {
         BulkWriter::beside(&self.participant, grant, memory_bytes)
     }
 
-    /// See [`Fallback::vouch_for_disk`].
-    pub fn vouch_for_disk(&self) {
-        self.fallback.vouch_for_disk();
-    }
-
     /// See [`Fallback::drain`].
     pub async fn drain(&self) -> Result<(), DrainError> {
         self.fallback.drain().await

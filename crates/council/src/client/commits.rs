@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use understudy_host::{Host, codec};
 use understudy_placement::{GatewayId, SliceId, Timestamp, TransactionId};
 
@@ -17,10 +18,13 @@ use crate::state::updates::Subscription;
 use crate::state::{Command, Settled, SliceMask};
 use crate::{CommitDecision, CouncilError, Outcomes, Proposal};
 
+/// A report, and who is to hear whether it was accepted.
+type Report = (Settled, oneshot::Sender<bool>);
+
 pub(super) struct Commits {
     proposals: Batcher<Proposal, CommitDecision>,
     /// These wait to travel with the next batch of proposals.
-    settled: Arc<Mutex<Vec<Settled>>>,
+    settled: Arc<Mutex<Vec<Report>>>,
 }
 
 impl Commits {
@@ -42,14 +46,17 @@ async fn propose(
     link: &Link,
     cache: &StateCache,
     proposals: Vec<Proposal>,
-    settled: Vec<Settled>,
+    reports: Vec<Report>,
 ) -> Vec<CommitDecision> {
+    let (settled, reporters): (Vec<_>, Vec<_>) = reports.into_iter().unzip();
     let command = Command::Commit { proposals, settled };
     let known = cache.cursor(Subscription::MapAndCatalog);
-    let (decisions, update): (Bytes, _) =
+    let (answer, update): (Bytes, _) =
         link.ask(Question::ProposeAndUpdate { command, known }).await;
     cache.learn(Subscription::MapAndCatalog, update);
-    codec::decode(&decisions).unwrap_or_default()
+    let (decisions, accepted): (_, Vec<bool>) = codec::decode(&answer).unwrap_or_default();
+    reporters.into_iter().zip(accepted).for_each(|(reporter, it)| _ = reporter.send(it));
+    decisions
 }
 
 impl Client {
@@ -77,7 +84,8 @@ impl Client {
     }
 
     /// The unsettled commits of gateways that have gone, if it falls to `gateway` to settle them,
-    /// each with its timestamp and a superset of its slices. It falls to the first gateway that has not expired.
+    /// each with its timestamp and a superset of its slices. It falls to the first gateway that has
+    /// not expired.
     pub fn commits_to_adopt(
         &self,
         gateway: GatewayId,
@@ -101,9 +109,11 @@ impl Client {
     }
 
     /// Lets the council take transactions off its list. The report waits for the next proposal, or
-    /// for half a second.
-    pub fn report_settled(&self, settled: Settled) {
-        self.commits.settled.lock().push(settled);
+    /// for half a second. The future gives false if the outcomes must be sent to the slices again.
+    pub fn report_settled(&self, settled: Settled) -> impl Future<Output = bool> + use<> {
+        let (reporter, accepted) = oneshot::channel();
+        self.commits.settled.lock().push((settled, reporter));
+        async { accepted.await == Ok(true) }
     }
 
     /// Sends the reports that are waiting for a proposal to travel with.

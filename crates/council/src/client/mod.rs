@@ -20,10 +20,10 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use understudy_host::Host;
+use understudy_host::{Host, codec};
 use understudy_placement::{
-    CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId,
-    Timestamp, TransactionId, WorkerId,
+    CouncilId, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
+    TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -42,7 +42,7 @@ use crate::state::updates::Subscription;
 use crate::state::{Command, GatewayProcess, Registration, fingerprint};
 use crate::{
     CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Counter, Decision,
-    IssuedTimestamp, MemberStatus, Suspicion,
+    IssuedTimestamp, MemberStatus, Positions, Suspicion,
 };
 
 /// A node's connection to the council. Clones share everything.
@@ -60,7 +60,6 @@ pub struct Client {
     gateway: Arc<OnceLock<GatewayProcess>>,
     stamps: Arc<Batcher<(), IssuedTimestamp>>,
     commits: Arc<Commits>,
-    positions: Arc<Batcher<(SliceId, Epoch, Position), bool>>,
 }
 
 impl Client {
@@ -83,13 +82,6 @@ impl Client {
                 )
             }
         });
-        let positions = Batcher::start(host, {
-            let link = link.clone();
-            move |positions| {
-                let link = link.clone();
-                async move { link.ask(Question::Propose(Command::Witness(positions))).await }
-            }
-        });
         Client {
             link,
             cache,
@@ -98,13 +90,12 @@ impl Client {
             gateway,
             stamps: Arc::new(stamps),
             commits,
-            positions: Arc::new(positions),
         }
     }
 
     /// Gets this process its incarnation. Call it once, at each start. From then on the client
     /// follows the council's updates: a gateway all of them, and a worker those for the slices that
-    /// it holds or witnesses. Those parts of the cache are fresh when this returns.
+    /// it holds. Those parts of the cache are fresh when this returns.
     pub async fn register(&self) -> Result<Incarnation, CouncilError> {
         let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
         let mut previous = Incarnation::default();
@@ -188,13 +179,13 @@ impl Client {
         Ok(())
     }
 
-    /// Like [`Client::refresh_map`], but a worker gets only the slices that it holds or witnesses.
+    /// Like [`Client::refresh_map`], but a worker gets only the slices that it holds.
     pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> {
         self.refresh(self.subscription()).await
     }
 
     /// Changes each slice's roles by compare-and-swap, and gives a result for each, which `map`
-    /// also learns. Pass a `suspicion` when dropping a copy or a witness that has not agreed to it,
+    /// also learns. Pass a `suspicion` when dropping a copy that has not agreed to it,
     /// so that the leader checks for itself. After an error the changes may still be made, at any
     /// later time.
     pub async fn reconfigure(
@@ -219,21 +210,21 @@ impl Client {
         self.propose(Command::AdvanceMapVersion).await
     }
 
-    /// Durably notes how far a slice's log has got. False if the slice has left `epoch`.
-    pub async fn witness(
-        &self,
-        slice: SliceId,
-        epoch: Epoch,
-        position: Position,
-    ) -> Result<bool, CouncilError> {
-        self.link.bounded(self.positions.call((slice, epoch, position))).await
+    /// Makes sure that the log entries at these positions outlive any recovery of their slices, or
+    /// fails if one is lost already. On success the map is at least as new as the entries.
+    pub async fn record(&self, positions: Positions) -> Result<(), CouncilError> {
+        let (subscription, command) = (Subscription::MapAndCatalog, Command::Record(positions));
+        let known = self.cache.cursor(subscription);
+        let (recorded, update): (Bytes, _) =
+            self.ask(Question::ProposeAndUpdate { command, known }).await?;
+        self.cache.learn(subscription, update);
+        codec::decode(&recorded).map_err(|_| CouncilError::Unavailable { down: Vec::new() })?
     }
 
-    /// The highest of the slice's floor and the positions that the council has witnessed.
-    /// `reconfigure` checks a restarted sender's floor against it again, so a witness that lands in
-    /// between is not missed.
-    pub async fn witnessed(&self, slice: SliceId) -> Result<Position, CouncilError> {
-        self.ask(Question::Witnessed(slice)).await
+    /// The highest position that has been recorded for the slice. A claim is tested again when it
+    /// is made, so one that is recorded in between is not missed.
+    pub async fn recorded(&self, slice: SliceId) -> Result<Position, CouncilError> {
+        self.ask(Question::Recorded(slice)).await
     }
 
     /// Whether the gateway process that began this transaction has died, been replaced, or been

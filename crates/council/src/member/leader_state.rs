@@ -159,9 +159,9 @@ impl LeaderState {
                 let roles = |&slice| Some((slice, state.slices.roles(slice)?));
                 Some(encode(&slices.iter().filter_map(roles).collect::<Vec<_>>()))
             }
-            Question::Witnessed(slice) => {
+            Question::Recorded(slice) => {
                 self.confirmations.call(()).await?;
-                Some(encode(&machine.state().slices.witnessed(slice)))
+                Some(encode(&machine.state().slices.positions.of(slice)))
             }
             Question::Outcome(transaction) => {
                 self.confirmations.call(()).await?;
@@ -281,8 +281,8 @@ impl LeaderState {
     }
 
     /// Whether a change removes a copy held by the suspect's newest incarnation. An older
-    /// incarnation is dead for certain, and replacing a witness costs no redundancy, so neither
-    /// needs to be corroborated.
+    /// incarnation is dead for certain, and replacing a third worker costs no redundancy, so
+    /// neither needs to be corroborated.
     fn evicts_newest(&self, changes: &[Change], suspect: WorkerId) -> bool {
         let state = self.context.machine.state();
         changes.iter().any(|change| {

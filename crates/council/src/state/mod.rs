@@ -8,6 +8,7 @@ mod changes;
 mod counters;
 mod decisions;
 mod nodes;
+mod positions;
 mod proposals;
 mod slices;
 mod timestamps;
@@ -22,8 +23,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::codec::encode;
 use understudy_placement::{
-    Epoch, GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId, WorkerId,
+    GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Timestamp, TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -34,6 +34,7 @@ use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
+pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
     Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
 };
@@ -76,11 +77,11 @@ pub(crate) enum Command {
         from: Member,
         changes: Vec<Change>,
     },
-    /// Gives, for each, whether the slice is still in that epoch.
-    Witness(Vec<(SliceId, Epoch, Position)>),
+    /// Gives a `Result<(), CouncilError>`.
+    Record(Positions),
     /// Gives a `Result<Outcome, CouncilError>`.
     Abort(TransactionId),
-    /// Gives a [`CommitDecision`] for each proposal.
+    /// Gives a [`CommitDecision`] for each proposal, and for each report whether it was accepted.
     Commit {
         proposals: Vec<Proposal>,
         settled: Vec<Settled>,
@@ -163,7 +164,10 @@ impl State {
             Command::Reconfigure { from, changes } => {
                 return encode(&self.slices.reconfigure(&self.nodes, from, &changes));
             }
-            Command::Witness(positions) => return encode(&self.slices.witness(&positions)),
+            Command::Record(positions) => {
+                let recorded = self.slices.positions.record(&positions);
+                return encode(&recorded.map_err(CouncilError::WritesLost));
+            }
             Command::Abort(transaction) => {
                 // The transaction may still be running, and is about to lose its locks. Its gateway
                 // looks for such a loss whenever the map has a new version.
@@ -174,8 +178,8 @@ impl State {
             Command::Commit { proposals, settled } => {
                 let decisions: Vec<_> =
                     proposals.into_iter().map(|proposal| self.decide_commit(proposal)).collect();
-                settled.iter().for_each(|settled| self.note_settled(settled));
-                return encode(&decisions);
+                let accepted = Vec::from_iter(settled.iter().map(|it| self.note_settled(it)));
+                return encode(&(decisions, accepted));
             }
             Command::WithdrawStamp(transaction) => {
                 if self.unsettled.get(transaction).is_some_and(|stamp| !stamp.is_decided) {
@@ -289,12 +293,19 @@ impl State {
         }
     }
 
-    fn note_settled(&mut self, Settled { by, transactions, watermark }: &Settled) {
+    fn note_settled(
+        &mut self,
+        Settled { by, transactions, positions, watermark }: &Settled,
+    ) -> bool {
+        if self.slices.positions.record(positions).is_err() {
+            return false;
+        }
         self.decisions.forget(*by, transactions, watermark);
         for &transaction in transactions {
             self.unsettled.remove(transaction);
             self.decisions.forget_if_replaced(transaction);
         }
+        true
     }
 
     fn abort(&mut self, transaction: TransactionId) -> Result<Outcome, CouncilError> {
@@ -311,7 +322,7 @@ impl State {
 
     fn decide_commit(
         &mut self,
-        Proposal { transaction, participants, used, when }: Proposal,
+        Proposal { transaction, participants, positions, used, when }: Proposal,
     ) -> CommitDecision {
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => {
@@ -320,7 +331,7 @@ impl State {
             Decision::Decided(Outcome::Aborted) => {
                 // The first answer may have been lost with its leader, so its reason is worked out
                 // again.
-                let reason = self.validate(transaction, &used, &when).err();
+                let reason = self.validate(transaction, &positions, &used, &when).err();
                 return CommitDecision::Refused(
                     reason.unwrap_or(CouncilError::Aborted(transaction)),
                 );
@@ -328,10 +339,11 @@ impl State {
             Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
-        if let Err(error) = self.validate(transaction, &used, &when) {
+        if let Err(error) = self.validate(transaction, &positions, &used, &when) {
             _ = self.abort(transaction);
             return CommitDecision::Refused(error);
         }
+        self.slices.positions.record(&positions).expect("they have just been checked");
         let slices = SliceMask::of(participants);
         let listed =
             |timestamp, is_decided| Listed { stamp: Stamp { timestamp, is_decided }, slices };
@@ -369,9 +381,13 @@ impl State {
     fn validate(
         &self,
         transaction: TransactionId,
+        positions: &Positions,
         used: &[Resource],
         when: &When,
     ) -> Result<(), CouncilError> {
+        if let Some(slice) = self.slices.positions.first_lost(positions) {
+            return Err(CouncilError::WritesLost(slice));
+        }
         self.check_catalog(when)?;
         match *when {
             When::At(timestamp) if self.usage.was_backdated_past(used, timestamp) => {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, Outcome, Roles, SliceId, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
 
-use super::{GatewayProcess, Resource};
+use super::{Claim, GatewayProcess, Positions, Resource};
 use crate::{CatalogChange, CouncilError};
 
 /// New roles for one slice, if its epoch is still `from_epoch`.
@@ -17,6 +17,8 @@ pub struct Change {
     pub from_epoch: Epoch,
     /// The council sets the epoch to the one after `from_epoch`.
     pub roles: Roles,
+    /// Given by a sender that is not a current copy. Without it, its log is taken to be empty.
+    pub claim: Option<Claim>,
 }
 
 /// What became of one [`Change`].
@@ -37,8 +39,7 @@ pub enum Refusal {
     StaleIncarnation,
     /// The sender's worker holds none of the slice's current copies, or the roles name a stranger.
     NotCurrent,
-    /// A restarted sender would serve alone, from a floor below log entries that are known to be
-    /// committed.
+    /// The sender is not a current copy, and its log ends before the slice's recorded position.
     OldDisk,
     /// The suspect is alive, and the leader has not, or not yet, accepted the suspicion.
     Uncorroborated,
@@ -51,6 +52,8 @@ pub struct Proposal {
     pub transaction: TransactionId,
     /// The slices that must log the outcome before the council takes it off its list.
     pub participants: Vec<SliceId>,
+    /// Where its writes are in their logs, unless that has been recorded already.
+    pub positions: Positions,
     /// What it has read or written. No later commit to these may be backdated to before this one.
     pub used: Vec<Resource>,
     /// How its timestamp is chosen.
@@ -104,6 +107,8 @@ pub struct Settled {
     /// Those that are its own are forgotten, and it will propose nothing more for them. The others
     /// are commits that it has adopted.
     pub transactions: Vec<TransactionId>,
+    /// Where the outcomes are in the participants' logs. The report is refused if one is lost.
+    pub positions: Positions,
     /// It will propose nothing more for these either.
     pub watermark: Watermark,
 }

@@ -2,17 +2,16 @@
 //!
 //! Only a worker that holds a copy may change a slice, and only from its newest incarnation. So a
 //! promotion that was delayed past a restart is refused. A copy that was removed cannot put itself
-//! back beside the survivor. It may take the survivor's place, on the same evidence as any
-//! restarted copy.
+//! back beside the survivor. It may claim the survivor's place, if it passes the same test as any
+//! restarted copy: see `positions`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{
-    Epoch, Layout, Map, MapVersion, Member, Position, Roles, SliceId, Witness, WorkerId,
-};
+use understudy_placement::{Epoch, Layout, Map, MapVersion, Member, Roles, SliceId, WorkerId};
 
+use super::positions::RecordedPositions;
 use super::{Change, ChangeResult, Nodes, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,10 +20,7 @@ pub(crate) struct Slices {
     last_changed: BTreeMap<SliceId, MapVersion>,
     /// The same pairs by version, so that the cost of an update depends only on what has changed.
     by_version: BTreeSet<(MapVersion, SliceId)>,
-    /// For the slices whose witness is the council, the highest position that it was told. That
-    /// outlasts its epoch, because more log entries may be committed between the choice of a new
-    /// floor and the swap.
-    witnessed: BTreeMap<SliceId, Position>,
+    pub positions: RecordedPositions,
 }
 
 impl Slices {
@@ -34,7 +30,7 @@ impl Slices {
             map,
             last_changed: BTreeMap::new(),
             by_version: BTreeSet::new(),
-            witnessed: BTreeMap::new(),
+            positions: RecordedPositions::default(),
         }
     }
 
@@ -54,7 +50,7 @@ impl Slices {
         ((slice.0 as usize) < self.layout().slices().len()).then(|| *self.map.roles(slice))
     }
 
-    /// Of all slices, or of those that `worker` holds or witnesses.
+    /// Of all slices, or of those that `worker` holds.
     pub fn changed_since(
         &self,
         known: MapVersion,
@@ -62,9 +58,7 @@ impl Slices {
     ) -> Vec<(SliceId, Roles)> {
         let concerns = |slice: SliceId, worker: WorkerId| {
             let home = self.layout().slice(slice);
-            let witness = self.map.roles(slice).witness;
-            let witnesses = matches!(witness, Witness::Worker(third) if third.worker == worker);
-            home.primary == worker || home.fallback == worker || witnesses
+            home.primary == worker || home.fallback == worker
         };
         let changed = self.by_version.range((MapVersion(known.0.saturating_add(1)), SliceId(0))..);
         changed
@@ -101,6 +95,10 @@ impl Slices {
             old.epoch, change.from_epoch,
             "roles change only from the epoch that the sender saw"
         );
+        // Nothing was written before the first epoch, so nothing can be lost.
+        if is_claim(&old, from) && old.epoch != Epoch::default() {
+            self.positions.grant(slice, change.claim.unwrap_or_default(), new.epoch);
+        }
         self.map.learn(slice, new);
         self.advance_version();
         if let Some(before) = self.last_changed.insert(slice, self.map.version) {
@@ -131,27 +129,15 @@ impl Slices {
         if !well_formed || !(is_named || rescues) {
             return Err(Refusal::NotCurrent);
         }
-        let restarted = old.copies().all(|copy| copy != from);
-        if restarted && new.standby.is_none() && new.floor < self.witnessed(change.slice) {
+        let claim = change.claim.unwrap_or_default();
+        if is_claim(old, from) && !self.positions.admits(change.slice, claim) {
             return Err(Refusal::OldDisk);
         }
         Ok(())
     }
+}
 
-    pub fn witness(&mut self, positions: &[(SliceId, Epoch, Position)]) -> Vec<bool> {
-        let note = |&(slice, epoch, position): &(SliceId, Epoch, Position)| {
-            let current = self.roles(slice).is_some_and(|roles| roles.epoch == epoch);
-            if current {
-                let highest = self.witnessed.entry(slice).or_default();
-                *highest = position.max(*highest);
-            }
-            current
-        };
-        positions.iter().map(note).collect()
-    }
-
-    pub fn witnessed(&self, slice: SliceId) -> Position {
-        let floor = self.roles(slice).map(|roles| roles.floor);
-        floor.max(self.witnessed.get(&slice).copied()).unwrap_or_default()
-    }
+/// Whether the sender of a change is stale, because it has restarted or was evicted.
+fn is_claim(old: &Roles, from: Member) -> bool {
+    old.copies().all(|copy| copy != from)
 }

@@ -22,7 +22,7 @@ use crate::state::{ListUpdate, Reservation};
 pub(crate) enum Subscription {
     Map,
     MapAndCatalog,
-    /// The slices that this worker holds or witnesses, dropped tables, and which gateways live.
+    /// The slices that this worker holds, dropped tables, and which gateways live.
     Worker(WorkerId),
 }
 

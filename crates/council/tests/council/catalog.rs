@@ -2,8 +2,8 @@
 
 use tokio::time::sleep;
 use understudy_council::{
-    CatalogChange, CatalogEntry, Client, CommitDecision, CouncilError, Decision, Proposal, Settled,
-    Stamp, When,
+    CatalogChange, CatalogEntry, Client, CommitDecision, CouncilError, Decision, Positions,
+    Proposal, Settled, Stamp, When,
 };
 use understudy_placement::{GatewayId, Outcome, SliceId, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
@@ -27,8 +27,10 @@ async fn now(client: &Client) -> Timestamp {
 
 async fn settle(client: &Client, by: TransactionId, settled: TransactionId, watermark: Watermark) {
     let by = (by.gateway, by.incarnation);
-    client.report_settled(Settled { by, transactions: vec![settled], watermark });
+    let (transactions, positions) = (vec![settled], Positions::default());
+    let accepted = client.report_settled(Settled { by, transactions, positions, watermark });
     client.flush_reports().await;
+    assert!(accepted.await);
 }
 
 async fn listed(client: &Client, transaction: TransactionId) -> Option<Stamp> {
@@ -53,7 +55,13 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
 
 async fn propose(client: &Client, transaction: TransactionId, when: When) -> CommitDecision {
     client
-        .commit(Proposal { transaction, participants: vec![SliceId(1)], used: Vec::new(), when })
+        .commit(Proposal {
+            transaction,
+            participants: vec![SliceId(1)],
+            positions: Positions::default(),
+            used: Vec::new(),
+            when,
+        })
         .await
         .unwrap()
 }

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use understudy_council::{Change, Client, CommitDecision, MemberState, Proposal, When};
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{
-    CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp,
+    CouncilId, Epoch, GatewayId, Incarnation, Member, Roles, SliceId, Timestamp,
 };
 use understudy_rows::TableId;
 
@@ -65,10 +65,11 @@ async fn change_roles(
         let roles = Roles {
             acting: pair[0],
             standby: Some(pair[1]),
-            floor: Position { epoch: old.epoch, index },
+            // This makes every request differ from every other.
+            third_worker: Some(Member { incarnation: Incarnation(index), ..pair[0] }),
             ..old
         };
-        let change = Change { slice: SLICE, from_epoch: old.epoch, roles };
+        let change = Change { slice: SLICE, from_epoch: old.epoch, roles, claim: None };
         let Ok(verdicts) = client.reconfigure(pair[0], vec![change], None).await else { continue };
         assert!(Some(verdicts[0].roles.epoch) >= epoch_before, "a change of roles was forgotten");
         history.lock().note(verdicts[0].roles);
@@ -199,6 +200,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
         let early = Proposal {
             transaction: transaction(0),
             participants: Vec::new(),
+            positions: Default::default(),
             used: Vec::new(),
             when: When::Early { written: vec![TableId(1)] },
         };
@@ -215,7 +217,13 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             written: vec![TableId(2)],
         };
         let decision = writer
-            .commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when })
+            .commit(Proposal {
+                transaction,
+                participants: Vec::new(),
+                positions: Default::default(),
+                used: Vec::new(),
+                when,
+            })
             .await
             .unwrap();
         let CommitDecision::Committed(stamped) = decision else { panic!("{decision:?}") };

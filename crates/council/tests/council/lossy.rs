@@ -4,9 +4,7 @@ use tokio::time::{Instant, sleep};
 use understudy_council::{Change, Client, Suspicion};
 use understudy_host::simulated::PacketLoss;
 use understudy_host::{DOWN_AFTER, MachineId};
-use understudy_placement::{
-    CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Witness, WorkerId,
-};
+use understudy_placement::{CouncilId, Epoch, GatewayId, Member, Roles, SliceId, WorkerId};
 
 use crate::{System, seconds, simulate};
 
@@ -21,20 +19,18 @@ fn spread_over_machines(system: &System) {
 }
 
 fn roles(acting: Member, standby: Option<Member>) -> Roles {
-    Roles {
-        epoch: Epoch(0),
-        acting,
-        standby,
-        witness: Witness::Council,
-        floor: Position::default(),
-    }
+    Roles { epoch: Epoch(0), acting, standby, third_worker: None }
 }
 
 /// Workers 0 and 1 with current copies of slice 0, in epoch 1.
 async fn pair(system: &System) -> [(Client, Member); 2] {
     let [(client, first), (other, second)] = [system.worker(0).await, system.worker(1).await];
-    let change =
-        Change { slice: SliceId(0), from_epoch: Epoch(0), roles: roles(first, Some(second)) };
+    let change = Change {
+        slice: SliceId(0),
+        from_epoch: Epoch(0),
+        roles: roles(first, Some(second)),
+        claim: None,
+    };
     client.reconfigure(first, vec![change], None).await.unwrap();
     [(client, first), (other, second)]
 }
@@ -45,7 +41,12 @@ async fn accuse_until_quarantined(
     suspect: WorkerId,
     quarantined: WorkerId,
 ) -> bool {
-    let change = Change { slice: SliceId(0), from_epoch: Epoch(1), roles: roles(*reporter, None) };
+    let change = Change {
+        slice: SliceId(0),
+        from_epoch: Epoch(1),
+        roles: roles(*reporter, None),
+        claim: None,
+    };
     for _ in 0..100 {
         let verdicts = client
             .reconfigure(*reporter, vec![change], Some(Suspicion { suspect, episode: 0 }))

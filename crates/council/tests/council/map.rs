@@ -3,24 +3,23 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use understudy_council::{Change, Client, Refusal, Suspicion};
-use understudy_placement::{
-    Epoch, Incarnation, Member, Position, Roles, SliceId, Witness, WorkerId,
-};
+use understudy_council::{Change, Claim, Client, CouncilError, Positions, Refusal, Suspicion};
+use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId, WorkerId};
 
 use crate::{System, simulate};
 
 const SLICE: SliceId = SliceId(0);
 
-fn change(
-    from_epoch: u64,
-    acting: Member,
-    standby: Option<Member>,
-    floor: Position,
-) -> Vec<Change> {
-    let roles =
-        Roles { epoch: Epoch::default(), acting, standby, witness: Witness::Council, floor };
-    vec![Change { slice: SLICE, from_epoch: Epoch(from_epoch), roles }]
+fn change(from_epoch: u64, acting: Member, standby: Option<Member>, last: Position) -> Vec<Change> {
+    let claim = Some(Claim { last, is_salvage: false });
+    let roles = Roles { epoch: Epoch::default(), acting, standby, third_worker: None };
+    vec![Change { slice: SLICE, from_epoch: Epoch(from_epoch), roles, claim }]
+}
+
+async fn record(client: &Client, position: Position) -> Result<(), CouncilError> {
+    let mut positions = Positions::default();
+    positions.note(SLICE, position);
+    client.record(positions).await
 }
 
 fn suspicion_of(worker: u32) -> Suspicion {
@@ -50,12 +49,11 @@ async fn pair(system: &System) -> [(Client, Member); 2] {
 #[test]
 fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
     simulate(1, 3, |system| async move {
-        let ([(client, primary), (_, fallback)], floor) =
-            (pair(&system).await, Position::default());
+        let ([(client, primary), (_, fallback)], last) = (pair(&system).await, Position::default());
         system.world.kill(fallback.worker);
-        assert_eq!(refusal(&client, primary, change(1, primary, None, floor), Some(1)).await, None);
+        assert_eq!(refusal(&client, primary, change(1, primary, None, last), Some(1)).await, None);
         assert_eq!(
-            refusal(&client, primary, change(1, primary, None, floor), Some(1)).await,
+            refusal(&client, primary, change(1, primary, None, last), Some(1)).await,
             None,
             "a repeat"
         );
@@ -64,27 +62,25 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
         assert_eq!(returned.incarnation, Incarnation(2));
         assert_eq!(returner.map().roles(SLICE).standby, None);
         assert_eq!(
-            refusal(&returner, returned, change(1, returned, None, floor), None).await,
+            refusal(&returner, returned, change(1, returned, None, last), None).await,
             Some(Refusal::Epoch)
         );
         assert_eq!(
-            refusal(&returner, returned, change(2, primary, Some(returned), floor), None).await,
+            refusal(&returner, returned, change(2, primary, Some(returned), last), None).await,
             Some(Refusal::NotCurrent)
         );
-        // It may take the survivor's place, but not from below what has counted.
-        assert!(
-            client.witness(SLICE, Epoch(2), Position { epoch: Epoch(2), index: 1 }).await.unwrap()
-        );
+        // It may take the survivor's place, but not from below what is recorded.
+        record(&client, Position { epoch: Epoch(2), index: 1 }).await.unwrap();
         assert_eq!(
-            refusal(&returner, returned, change(2, returned, None, floor), None).await,
+            refusal(&returner, returned, change(2, returned, None, last), None).await,
             Some(Refusal::OldDisk)
         );
-        let late = change(2, primary, Some(fallback), floor);
+        let late = change(2, primary, Some(fallback), last);
         assert_eq!(refusal(&client, primary, late, None).await, Some(Refusal::StaleIncarnation));
 
         let mut news = returner.watch_map();
         assert_eq!(
-            refusal(&client, primary, change(2, primary, Some(returned), floor), None).await,
+            refusal(&client, primary, change(2, primary, Some(returned), last), None).await,
             None
         );
         news.wait_for(|map| map.roles(SLICE).standby == Some(returned)).await.unwrap();
@@ -121,15 +117,15 @@ fn a_reporter_that_can_speak_but_not_hear_wins_nothing() {
 }
 
 #[test]
-fn the_council_as_witness_exposes_an_old_disk() {
+fn a_recorded_position_exposes_an_old_disk() {
     simulate(3, 3, |system| async move {
         let [(client, _), (_, fallback)] = pair(&system).await;
         let at = |index| Position { epoch: Epoch(1), index };
-        assert!(client.witness(SLICE, Epoch(1), at(7)).await.unwrap());
+        record(&client, at(7)).await.unwrap();
         system.world.kill(fallback.worker);
 
         let (client, restarted) = system.worker(0).await;
-        assert_eq!(client.witnessed(SLICE).await.unwrap(), at(7));
+        assert_eq!(client.recorded(SLICE).await.unwrap(), at(7));
         assert_eq!(
             refusal(&client, restarted, change(1, restarted, None, at(6)), Some(1)).await,
             Some(Refusal::OldDisk)
@@ -138,7 +134,7 @@ fn the_council_as_witness_exposes_an_old_disk() {
             refusal(&client, restarted, change(1, restarted, None, at(7)), Some(1)).await,
             None
         );
-        assert!(!client.witness(SLICE, Epoch(1), at(8)).await.unwrap());
+        assert_eq!(record(&client, at(8)).await, Err(CouncilError::WritesLost(SLICE)));
     });
 }
 

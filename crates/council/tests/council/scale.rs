@@ -26,7 +26,7 @@ fn a_whole_system_registering_and_800_failovers_take_few_entries() {
             let suspect = config.layout.members(config.layout.cluster_of(me.worker))[0];
             let alone = |slice: &Slice| {
                 let roles = Roles { acting: *me, standby: None, ..Roles::initial(slice) };
-                Change { slice: slice.id, from_epoch: roles.epoch, roles }
+                Change { slice: slice.id, from_epoch: roles.epoch, roles, claim: None }
             };
             let shared = config
                 .layout

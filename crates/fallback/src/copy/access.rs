@@ -7,9 +7,9 @@ use parking_lot::MutexGuard;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use understudy_host::{Bug, codec};
-use understudy_placement::{Epoch, Position, Witness};
+use understudy_placement::{Epoch, Position};
 
-use crate::copy::primary_state::{Phase, PrimaryState};
+use crate::copy::primary_state::{Phase, PrimaryState, Redundancy};
 use crate::copy::{PublishedState, SliceCopy, State};
 use crate::entry::Body;
 use crate::error::{DiskFull, NotCurrent, NotPrimary};
@@ -21,7 +21,14 @@ pub struct Ticket {
     /// The epoch in which this copy became the acting primary. If it is deposed and later becomes
     /// the primary again, the same index may belong to another entry.
     primary_since: Epoch,
-    index: u64,
+    position: Position,
+}
+
+impl Ticket {
+    /// The position for the council to record, once the entry is committed.
+    pub fn position(self) -> Position {
+        self.position
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -83,8 +90,8 @@ impl<M: Machine> SliceCopy<M> {
         self.wait(ticket, Awaited::Received).await
     }
 
-    /// Waits until the log entry is committed: durable on every current copy and on the witness. An
-    /// entry that was appended lazily is synced at once.
+    /// Waits until the log entry is committed: durable on both copies, or on the survivor and its
+    /// third worker. An entry that was appended lazily is synced at once.
     pub async fn committed(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::Committed).await
     }
@@ -111,14 +118,14 @@ impl<M: Machine> SliceCopy<M> {
             } else {
                 &mut primary.committed
             };
-            let Some(waiting) = watermark.wait_for(ticket.index) else { return Ok(()) };
+            let Some(waiting) = watermark.wait_for(ticket.position.index) else { return Ok(()) };
             let needs_sync =
                 awaited == Awaited::Committed || (awaited == Awaited::Received && is_alone);
-            if needs_sync && primary.sync_upto < ticket.index {
+            if needs_sync && primary.sync_upto < ticket.position.index {
                 self.request_sync(state);
                 self.propagate(state);
-            } else if awaited == Awaited::Received && primary.send_upto < ticket.index {
-                primary.send_upto = ticket.index;
+            } else if awaited == Awaited::Received && primary.send_upto < ticket.position.index {
+                primary.send_upto = ticket.position.index;
                 self.propagate(state);
             }
             waiting
@@ -126,31 +133,30 @@ impl<M: Machine> SliceCopy<M> {
         waiting.await.map_err(|_| deposed)
     }
 
-    /// Proves that this copy was the acting primary at some moment after the call, and that every
-    /// entry it had applied before the call is committed. It does so by committing a no-op.
+    /// Proves that this copy was the acting primary at some moment after the call, and so has every
+    /// entry that the council had recorded before it.
     pub async fn confirm_primary(&self) -> Result<(), NotPrimary> {
-        let ticket = self.primary(Epoch::default())?.append_own(Body::Noop);
-        self.committed(ticket).await
+        let (council, slice) = (&self.node.council, self.slice.id);
+        council.refresh_slices(vec![slice]).await.map_err(|_| NotPrimary(slice))?;
+        self.adopt_roles(*council.map().roles(slice));
+        self.primary(Epoch::default()).map(drop)
     }
 
     /// True if entries are waiting for nothing but disks: every worker that they need answers its
     /// heartbeats, and no request to the council is holding them up.
     pub fn waits_only_for_disks(&self) -> bool {
-        let (roles, is_open) = {
+        let (roles, redundancy) = {
             let state = self.state.lock();
-            (
-                state.roles,
-                state.primary.as_ref().is_some_and(|primary| primary.phase == Phase::Normal),
-            )
+            let open = state.primary.as_ref().filter(|primary| primary.phase == Phase::Normal);
+            (state.roles, open.map(|primary| primary.redundancy))
         };
         let is_well = |member| self.node.health.borrow().fault(member).is_none();
-        let witness_is_well = match roles.witness {
-            Witness::Worker(member) => is_well(member),
-            // The council gets no heartbeats from here. It is given the benefit of the doubt only
-            // if this worker is slow itself, which would explain the wait.
-            Witness::Council => !self.node.is_responsive(),
-        };
-        is_open && witness_is_well && roles.standby.is_none_or(is_well)
+        match redundancy {
+            Some(Redundancy::Standby) => roles.standby.is_some_and(is_well),
+            Some(Redundancy::ThirdCopy { .. }) => roles.third_worker.is_some_and(is_well),
+            Some(Redundancy::None) => true,
+            Some(Redundancy::Awaited) | None => false,
+        }
     }
 
     /// Applies back pressure. Await it before taking on a new write, but not before finishing an
@@ -264,7 +270,7 @@ impl<M: Machine> Primary<'_, M> {
     /// attempt may have been applied but not yet committed.
     pub fn ticket(&self) -> Ticket {
         let primary = self.state.primary.as_ref().expect("the acting primary has its state");
-        Ticket { primary_since: primary.noop.epoch, index: self.state.last.index }
+        Ticket { primary_since: primary.noop.epoch, position: self.state.last }
     }
 
     /// The latest epoch that this copy has heard of.

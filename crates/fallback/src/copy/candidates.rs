@@ -1,16 +1,16 @@
-//! Chooses a slice's witness among the workers that hold no copy of it.
+//! Chooses a slice's third worker among the workers that hold no copy of it.
 //!
-//! Another worker of the cluster is preferred, then one outside the cluster, and last the council.
+//! Another worker of the cluster is preferred, and then one outside the cluster.
 //! Within those, a worker on a third machine is preferred, since a machine fails as a whole.
 
-use understudy_placement::{Layout, Slice, Witness, WorkerId};
+use understudy_placement::{Layout, Member, Slice, WorkerId};
 
 use crate::node::health::Health;
 
-/// How many workers outside the cluster may be asked to witness.
+/// How many workers outside the cluster may be asked.
 const MAX_OUTSIDE_CANDIDATES: usize = 2;
 
-/// The workers that may witness one slice, in order of preference.
+/// The workers that may be one slice's third worker, in order of preference.
 #[derive(Clone, Debug)]
 pub struct Candidates {
     pub in_cluster: Vec<WorkerId>,
@@ -35,8 +35,8 @@ impl Candidates {
         });
 
         if in_cluster.is_empty() {
-            // One machine of every cluster may be lost in a power cut, and a pair's outside witness
-            // could be among them. Only the council is sure to be left.
+            // One worker of every cluster may be down at once, and a pair has only outside
+            // candidates, which could all be among them.
             return Candidates {
                 in_cluster,
                 outside_cluster: Vec::new(),
@@ -72,34 +72,23 @@ impl Candidates {
         self.in_cluster.is_empty() && self.outside_cluster.is_empty()
     }
 
-    /// The best healthy candidate, or else the council. The witness of a copy that is `alone` is
-    /// also its third worker, so it should be on another machine.
-    pub fn best(&self, health: &Health, except: Option<WorkerId>, alone: bool) -> Witness {
-        let fit = self
-            .all()
-            .filter(|worker| Some(*worker) != except)
-            .filter_map(|worker| health.fit(worker));
-        fit.map(Witness::Worker)
-            .min_by_key(|witness| self.distance(*witness, alone))
-            .unwrap_or(Witness::Council)
+    /// The best healthy candidate. It should be on another machine than this worker.
+    pub fn best(&self, health: &Health, except: Option<WorkerId>) -> Option<Member> {
+        let fit = self.all().filter(|it| Some(*it) != except).filter_map(|it| health.fit(it));
+        fit.min_by_key(|&member| self.distance(Some(member)))
     }
 
-    /// For a copy that is about to serve alone: the present witness's worker, unless another is
-    /// better.
-    pub fn keep_or_replace(&self, present: Witness, health: &Health) -> Witness {
-        let best = self.best(health, None, true);
-        let Witness::Worker(present) = present else { return best };
-        let kept = health.fit(present.worker).map(Witness::Worker);
-        kept.filter(|kept| self.distance(*kept, true) <= self.distance(best, true)).unwrap_or(best)
+    /// For a copy that is about to serve alone: the present third worker, which has the record
+    /// already, unless another is better.
+    pub fn keep_or_replace(&self, present: Option<Member>, health: &Health) -> Option<Member> {
+        let best = self.best(health, None);
+        let kept = present.and_then(|present| health.fit(present.worker));
+        if self.distance(kept) <= self.distance(best) { kept } else { best }
     }
 
-    /// Ranks a witness, and lower is better. A third worker is not replaced merely for being
-    /// outside the cluster, because its successor would have to fetch the whole record.
-    pub fn distance(&self, witness: Witness, alone: bool) -> u8 {
-        match witness {
-            Witness::Worker(member) if alone => u8::from(self.shares_own_machine(member.worker)),
-            Witness::Worker(member) => u8::from(!self.in_cluster.contains(&member.worker)),
-            Witness::Council => 2,
-        }
+    /// Ranks a third worker, and lower is better. One is not replaced merely for being outside the
+    /// cluster, because its successor would have to fetch the whole record.
+    pub fn distance(&self, third_worker: Option<Member>) -> u8 {
+        third_worker.map_or(2, |member| u8::from(self.shares_own_machine(member.worker)))
     }
 }

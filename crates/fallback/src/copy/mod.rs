@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use understudy_host::{Bug, probe};
-use understudy_placement::{Epoch, Position, Roles, Slice, SliceId, Witness, WorkerId};
+use understudy_placement::{Epoch, Position, Roles, Slice, SliceId, WorkerId};
 
 use crate::copy::candidates::Candidates;
 use crate::copy::file_set::{FileSet, Pinned};
@@ -203,9 +203,9 @@ impl<M: Machine> SliceCopy<M> {
             self.node.failovers.fetch_add(1, Relaxed);
         }
         roles.copies().for_each(|member| self.node.heard_of(member));
-        if let (Role::Acting, Witness::Worker(witness)) = (role, roles.witness) {
-            self.node.watch(witness.worker);
-            self.node.heard_of(witness);
+        if let (Role::Acting, Some(third)) = (role, roles.third_worker) {
+            self.node.watch(third.worker);
+            self.node.heard_of(third);
         }
         match (&mut state.primary, role) {
             (Some(primary), Role::Acting) => {
@@ -217,15 +217,8 @@ impl<M: Machine> SliceCopy<M> {
                 }
             }
             (None, Role::Acting) => {
-                // A standby that takes over leaves the floor as it was, and any other new primary
-                // sets it.
-                let committed = if was == Role::Standby { state.durable } else { roles.floor };
-                let primary = state.primary.insert(PrimaryState::begin(
-                    &roles,
-                    state.last,
-                    state.durable,
-                    committed,
-                ));
+                let primary =
+                    state.primary.insert(PrimaryState::begin(&roles, state.last, state.durable));
                 primary.may_be_taken_over = !self.candidates.is_empty();
                 self.append(state, Body::Noop);
                 self.request_sync(state);
@@ -251,12 +244,10 @@ impl<M: Machine> SliceCopy<M> {
             state.primary.as_ref().is_some_and(|primary| primary.may_write_to_one_disk);
         let is_abandoned =
             state.primary.as_ref().is_some_and(|primary| primary.third_copy_abandoned);
-        match (state.missed.base().filter(|_| !is_abandoned), state.roles.witness) {
+        match (state.missed.base().filter(|_| !is_abandoned), state.roles.third_worker) {
             _ if state.roles.standby.is_some() => Redundancy::Standby,
-            (Some(base), Witness::Worker(_)) => Redundancy::ThirdCopy { base },
-            (Some(_), Witness::Council)
-                if !self.candidates.is_empty() && !may_write_to_one_disk =>
-            {
+            (Some(base), Some(_)) => Redundancy::ThirdCopy { base },
+            (Some(_), None) if !self.candidates.is_empty() && !may_write_to_one_disk => {
                 Redundancy::Awaited
             }
             _ => Redundancy::None,
@@ -327,7 +318,7 @@ impl<M: Machine> SliceCopy<M> {
             if state.roles.standby.is_some() {
                 state.missed.clear(primary.replicated, &node.missed_change_budget);
             }
-            if primary.has_messages(&state.roles) && node.outbox.lock().insert(self.slice.id) {
+            if primary.has_messages() && node.outbox.lock().insert(self.slice.id) {
                 node.outbox_filled.notify_one();
             }
             let joining = primary.follower.as_ref().and_then(|follower| follower.joining);
@@ -343,7 +334,7 @@ impl<M: Machine> SliceCopy<M> {
                 Redundancy::None => true,
                 // A new third worker has the earlier commits once an entry has been committed under
                 // it.
-                _ => state.last_published.on_one_disk && primary.floor().epoch < state.roles.epoch,
+                _ => state.last_published.on_one_disk && primary.committed_in < state.roles.epoch,
             };
             published.awaits_third_worker = redundancy == Redundancy::Awaited;
         }

@@ -8,7 +8,7 @@
 //! # Invariants
 //!
 //! - A new primary first appends a no-op. As in Raft, nothing is replicated or committed before
-//!   that entry is. So every position that a witness or a floor names is above whatever a deposed
+//!   that entry is. So every position that the council records is above whatever a deposed
 //!   primary went on writing, and whether a disk is new enough is a comparison of two positions.
 //! - A request to the council may take effect at any later time, even after it has failed. So once
 //!   the primary has asked for roles under which its watermarks would be wrong, it holds them still
@@ -18,12 +18,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tokio::sync::oneshot;
-use understudy_placement::{Member, Position, Roles, SliceId, Witness};
+use understudy_placement::{Epoch, Member, Position, Roles, SliceId, WorkerId};
 
 use crate::copy::stream::{SentMessage, Stream};
 use crate::entry::Entry;
-use crate::messages::{Ack, Append, Refusal, Session};
-use crate::witness::{Note, RecordRequest};
+use crate::messages::{Ack, Append, Missed, Refusal, Session};
 
 const MESSAGE_BYTES: u64 = 1 << 20;
 /// New writes wait while the entries that some copy still needs come to more than this.
@@ -61,12 +60,12 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Redundancy {
     Standby,
-    /// The witness stores the missed-change record, which begins after `base`.
+    /// The third worker stores the missed-change record, which begins after `base`.
     ThirdCopy {
         base: Position,
     },
-    /// No worker is the witness, which may be this worker's own fault. Nothing is committed until
-    /// one is, or until the council confirms that the others are down.
+    /// There is no third worker, which may be this worker's own fault. Nothing is committed until
+    /// there is one, or until the council confirms that the others are down.
     Awaited,
     /// The entry is on this disk only. `docs/promises.md` lists the cases in which that happens.
     None,
@@ -115,12 +114,12 @@ pub struct PrimaryState {
     pub noop: Position,
     pub phase: Phase,
     pub follower: Option<Follower>,
-    pub witness: Stream,
+    pub third_worker: Stream,
     pub received: Watermark,
     pub replicated: Position,
     pub committed: Watermark,
-    /// Everything that has ever been committed is at or below this position.
-    committed_position: Position,
+    /// The epoch of the last entry that this primary has committed.
+    pub committed_in: Epoch,
     pub redundancy: Redundancy,
     /// The slice can have a third worker, so an evicted copy may depose this one. Without a
     /// standby, an entry is then received only once it is committed, or a lock could be granted
@@ -149,14 +148,8 @@ pub struct PrimaryState {
 
 impl PrimaryState {
     /// Starts the state of a new primary, which must append its no-op next. Any standby that
-    /// `roles` name has the same log as this copy, durably. Whatever earlier primaries committed is
-    /// at or below `committed`.
-    pub fn begin(
-        roles: &Roles,
-        last: Position,
-        durable: Position,
-        committed: Position,
-    ) -> PrimaryState {
+    /// `roles` name has the same log as this copy, durably.
+    pub fn begin(roles: &Roles, last: Position, durable: Position) -> PrimaryState {
         // Attempts are numbered from the epoch, so that an ack from an earlier time as the primary
         // is never mistaken for a new one.
         let attempts = roles.epoch.0 << 32;
@@ -169,11 +162,11 @@ impl PrimaryState {
             noop: Position { epoch: roles.epoch, index: last.index + 1 },
             phase: Phase::Normal,
             follower: roles.standby.map(standby),
-            witness: Stream::after(0, attempts + 1),
+            third_worker: Stream::after(0, attempts + 1),
             received: Watermark::default(),
             replicated: durable,
             committed: Watermark::default(),
-            committed_position: committed,
+            committed_in: Epoch::default(),
             redundancy: if roles.standby.is_some() {
                 Redundancy::Standby
             } else {
@@ -198,7 +191,7 @@ impl PrimaryState {
     pub fn continue_under(&mut self, roles: &Roles) {
         (self.phase, self.may_write_to_one_disk) = (Phase::Normal, false);
         self.third_copy_abandoned &= roles.standby.is_none();
-        self.witness = Stream::after(self.committed.index, self.new_attempt());
+        self.third_worker = Stream::after(self.committed.index, self.new_attempt());
         let attempt = self.new_attempt();
         self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());
         if let Some(follower) = &mut self.follower {
@@ -268,12 +261,6 @@ impl PrimaryState {
             .min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
     }
 
-    /// The floor for a new witness. With one copy it must not rise above what has been committed,
-    /// because the evicted copy can get no further than that from the old witness's record.
-    pub fn floor(&self) -> Position {
-        if self.standby().is_some() { self.replicated } else { self.committed_position }
-    }
-
     /// Advances the watermarks, given how far this copy's own log is durable.
     pub fn advance(&mut self, durable: u64) {
         if !matches!(self.phase, Phase::Normal | Phase::HandingBack) {
@@ -285,10 +272,15 @@ impl PrimaryState {
         if replicated > self.replicated.index && replicated >= self.noop.index {
             self.replicated = self.position_at(replicated);
         }
-        let committed = self.replicated.index.min(self.witness.durable);
+        let committed = match self.redundancy {
+            Redundancy::Standby | Redundancy::None => self.replicated.index,
+            Redundancy::ThirdCopy { .. } => self.replicated.index.min(self.third_worker.durable),
+            Redundancy::Awaited => 0,
+        };
         if self.is_established() && committed > self.committed.index {
-            self.committed_position = self.position_at(committed);
-            assert!(self.committed_position >= self.noop, "an entry commits before the no-op");
+            let position = self.position_at(committed);
+            self.committed_in = position.epoch;
+            assert!(position >= self.noop, "an entry commits before the no-op");
             self.committed.raise(committed);
         }
         let alone = if self.may_be_taken_over { self.committed.index } else { self.last.index };
@@ -330,37 +322,23 @@ impl PrimaryState {
         })
     }
 
-    /// A copy must be able to complete its log from the witness, which keeps no files. So the
-    /// witness gets an entry that names some only once the standby has taken it, and so has shown
-    /// that it holds them.
-    fn may_send_entries_to(&self, witness: Witness) -> bool {
-        witness != Witness::Council
-            && (self.standby().is_none() || self.received.index >= self.files_named_at)
-    }
-
-    /// The same holds for a returning copy, which is the standby from the moment that the council
-    /// promotes it, whether or not this primary ever hears of that.
+    /// A returning copy is the standby from the moment that the council promotes it, whether or not
+    /// this primary ever hears of that, so it must have the files of every entry by then.
     pub fn joiner_may_lack_files(&self) -> bool {
         self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
             matches!(joining, Some((_, Stage::Ready(_)))) && stream.received < self.files_named_at
         })
     }
 
-    fn owes_witness(&self, witness: Witness) -> bool {
-        let stream = &self.witness;
-        let may_send = match self.may_send_entries_to(witness) {
-            true => stream.has_room(),
-            false => stream.is_idle() && stream.sent < self.replicated.index,
-        };
-        may_send
+    fn owes_third_worker(&self) -> bool {
+        matches!(self.redundancy, Redundancy::ThirdCopy { .. })
             && self.is_established()
-            && stream.sent < self.sync_upto
-            && self.redundancy != Redundancy::Awaited
-            && !(self.phase == Phase::AwaitingEpoch && self.joiner_may_lack_files())
+            && self.third_worker.has_room()
+            && self.third_worker.sent < self.sync_upto
     }
 
-    pub fn has_messages(&self, roles: &Roles) -> bool {
-        self.owes_follower() || self.owes_witness(roles.witness)
+    pub fn has_messages(&self) -> bool {
+        self.owes_follower() || self.owes_third_worker()
     }
 
     pub fn next_append(
@@ -380,40 +358,28 @@ impl PrimaryState {
         Some((*member, append, stream.record_sent(upto.index, sync)))
     }
 
-    /// The council, as a witness, is told only positions, and so only once they are replicated.
-    pub fn next_note(
+    pub fn next_missed(
         &mut self,
         slice: SliceId,
         roles: &Roles,
-    ) -> Option<(Note, Option<RecordRequest>, SentMessage)> {
-        if !self.owes_witness(roles.witness) {
-            return None;
-        }
-        let (epoch, survivor) = (roles.epoch, roles.acting);
-        if let Redundancy::ThirdCopy { base } = self.redundancy {
-            // A third worker needs every entry. It backfills those that are no longer in memory.
-            let entries =
-                self.entries_after(self.witness.sent.max(self.last.index - self.tail.len() as u64));
-            let upto = entries.last().map_or(self.last, |entry| entry.position);
-            let note = Note {
-                slice,
-                epoch,
-                replicated: self.replicated.min(upto),
-                entries,
-                upto: upto.index,
-            };
-            let record = RecordRequest { survivor, base, upto };
-            return Some((note, Some(record), self.witness.record_sent(upto.index, true)));
-        }
-        let known = self.witness.sent.max(self.replicated.index);
-        let entries = if self.may_send_entries_to(roles.witness) {
-            self.entries_after(known)
-        } else {
-            Vec::new()
+    ) -> Option<(WorkerId, Missed, SentMessage)> {
+        let Redundancy::ThirdCopy { base } = self.redundancy else { return None };
+        let to = roles.third_worker.filter(|_| self.owes_third_worker())?;
+        // It needs every entry, and backfills those that are no longer in memory.
+        let in_memory_after = self.last.index - self.tail.len() as u64;
+        let entries = self.entries_after(self.third_worker.sent.max(in_memory_after));
+        let upto = entries.last().map_or(self.last, |entry| entry.position);
+        let missed = Missed {
+            to: to.incarnation,
+            slice,
+            epoch: roles.epoch,
+            survivor: roles.acting,
+            base,
+            replicated: self.replicated.min(upto),
+            entries,
+            upto,
         };
-        let upto = entries.last().map_or(known, |entry| entry.position.index);
-        let note = Note { slice, epoch, replicated: self.replicated, entries, upto };
-        Some((note, None, self.witness.record_sent(upto, true)))
+        Some((to.worker, missed, self.third_worker.record_sent(upto.index, true)))
     }
 
     pub fn take_ack(&mut self, message: SentMessage, ack: Ack) {
@@ -421,7 +387,7 @@ impl PrimaryState {
             .follower
             .iter_mut()
             .map(|follower| &mut follower.stream)
-            .chain([&mut self.witness]);
+            .chain([&mut self.third_worker]);
         let Some(stream) = streams.into_iter().find(|stream| stream.owns(message)) else { return };
         match ack {
             Ok(()) => stream.acknowledge(message),
@@ -447,66 +413,8 @@ impl PrimaryState {
             let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
             stream.tick(if in_backlog { congested } else { stream.durable < self.sync_upto });
         }
-        self.witness
-            .tick(established && self.witness.durable < self.sync_upto.min(self.replicated.index));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use understudy_placement::{Epoch, Incarnation, WorkerId};
-
-    use super::*;
-    use crate::entry::Body;
-
-    #[test]
-    fn the_witness_gets_no_entry_whose_files_the_standby_may_lack() {
-        let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
-        let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
-        let roles = Roles {
-            epoch: Epoch(1),
-            acting: member(0),
-            standby: Some(member(1)),
-            witness,
-            floor: start,
-        };
-        let mut primary = PrimaryState::begin(&roles, start, start, start);
-        let append = |primary: &mut PrimaryState| {
-            primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
-            primary.sync_upto = primary.last.index;
-            primary.next_append(slice, roles).unwrap().2
-        };
-        let noop = append(&mut primary);
-        primary.take_ack(noop, Ok(()));
-        primary.advance(1);
-
-        let naming_files = append(&mut primary);
-        primary.files_named_at = 2;
-        assert!(primary.next_note(slice, &roles).is_none_or(|(note, ..)| note.entries.is_empty()));
-        primary.take_ack(naming_files, Ok(()));
-        primary.advance(1);
-        assert_eq!(primary.next_note(slice, &roles).unwrap().0.entries.len(), 1);
-    }
-
-    #[test]
-    fn nor_one_whose_files_a_copy_may_lack_that_is_being_promoted() {
-        let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
-        let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
-        let roles =
-            Roles { epoch: Epoch(1), acting: member(0), standby: None, witness, floor: start };
-        let mut primary = PrimaryState::begin(&roles, start, start, start);
-        primary.redundancy = Redundancy::None;
-        primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
-        primary.advance(1);
-        primary.admit(member(1), Session(7), 1);
-        primary.follower.as_mut().unwrap().joining = Some((Session(7), Stage::Ready(1)));
-        primary.phase = Phase::AwaitingEpoch;
-
-        primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
-        (primary.sync_upto, primary.files_named_at) = (2, 2);
-        assert!(primary.next_note(slice, &roles).is_none());
-        let naming_files = primary.next_append(slice, roles).unwrap().2;
-        primary.take_ack(naming_files, Ok(()));
-        assert_eq!(primary.next_note(slice, &roles).unwrap().0.entries.len(), 1);
+        let is_awaited = matches!(self.redundancy, Redundancy::ThirdCopy { .. })
+            && self.third_worker.durable < self.sync_upto.min(self.replicated.index);
+        self.third_worker.tick(established && is_awaited);
     }
 }

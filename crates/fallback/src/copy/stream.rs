@@ -1,5 +1,5 @@
 //! The primary's progress in sending its log to one receiver, which is the other copy or the
-//! witness.
+//! third worker.
 //!
 //! Messages are pipelined. When one fails, everything after the last ack is sent again as a new
 //! *attempt*, and acks of the earlier attempt are ignored.
@@ -51,10 +51,6 @@ impl Stream {
     pub fn has_room(&self) -> bool {
         // One message at a time is enough to learn when a backfill has ended.
         !self.refused && self.in_flight < if self.backfilled.is_some() { 1 } else { MAX_IN_FLIGHT }
-    }
-
-    pub fn is_idle(&self) -> bool {
-        !self.refused && self.in_flight == 0
     }
 
     pub fn record_sent(&mut self, upto: u64, sync: bool) -> SentMessage {

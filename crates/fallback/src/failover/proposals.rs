@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use understudy_placement::{Member, Roles, Slice, Witness, WorkerId};
+use understudy_placement::{Member, Roles, Slice, WorkerId};
 
 use crate::copy::candidates::Candidates;
 use crate::copy::primary_state::{Phase, PrimaryState, Stage};
@@ -22,8 +22,8 @@ pub struct Proposal {
 pub enum Reason {
     TakeOver(WorkerId, Fault),
     Evict(WorkerId, Fault),
-    ReplaceWitness(WorkerId, Fault),
-    BetterWitness,
+    ReplaceThirdWorker(WorkerId, Fault),
+    BetterThirdWorker,
     Promote(WorkerId),
     HandBack(WorkerId),
     /// Ends an epoch in which something was asked for that is no longer wanted.
@@ -50,8 +50,10 @@ impl fmt::Display for Reason {
             Reason::Evict(peer, fault) => {
                 write!(formatter, "writing without {peer}, which {fault}")
             }
-            Reason::ReplaceWitness(old, fault) => write!(formatter, "the witness, {old}, {fault}"),
-            Reason::BetterWitness => write!(formatter, "a nearer witness is available"),
+            Reason::ReplaceThirdWorker(old, fault) => {
+                write!(formatter, "the third worker, {old}, {fault}")
+            }
+            Reason::BetterThirdWorker => write!(formatter, "a better third worker is available"),
             Reason::Promote(peer) => write!(formatter, "{peer} has caught up"),
             Reason::HandBack(peer) => write!(formatter, "handing back to {peer}"),
             Reason::Withdraw => write!(formatter, "withdrawing an earlier request"),
@@ -71,11 +73,11 @@ pub struct LocalView<'a> {
 }
 
 impl LocalView<'_> {
-    /// Proposes to take over from a faulty primary. The witness is kept, because it remembers what
-    /// was committed in this epoch, and so the floor need not rise.
+    /// Proposes to take over from a faulty primary.
     pub fn as_standby(&self) -> Option<Proposal> {
         let fault = self.health.fault(self.roles.acting)?;
-        let roles = Roles { acting: self.me, standby: None, ..self.roles };
+        let third_worker = self.candidates.best(self.health, None);
+        let roles = Roles { acting: self.me, standby: None, third_worker, ..self.roles };
         Some(Proposal { roles, reason: Reason::TakeOver(self.roles.acting.worker, fault) })
     }
 
@@ -94,16 +96,10 @@ impl LocalView<'_> {
         let eviction = eviction.map(|(peer, fault)| Reason::Evict(peer, fault));
         let standby = self.roles.standby.filter(|_| eviction.is_none());
 
-        if let Some((witness, reason)) = self.new_witness(primary, standby.is_none()) {
-            // The new witness knows nothing, so the floor must cover all that was committed under
-            // the old one.
-            primary.phase = if asked { primary.phase } else { Phase::AwaitingEpoch };
-            let roles = Roles {
-                standby,
-                witness,
-                floor: primary.floor().max(self.roles.floor),
-                ..self.roles
-            };
+        if standby.is_none()
+            && let Some((third_worker, reason)) = self.new_third_worker(primary)
+        {
+            let roles = Roles { standby, third_worker, ..self.roles };
             return Some(Proposal { roles, reason: eviction.unwrap_or(reason) });
         }
         if let Some(reason) = eviction.or(asked.then_some(Reason::Withdraw)) {
@@ -118,20 +114,17 @@ impl LocalView<'_> {
         self.health.fault(member).or(stream.refused.then_some(Fault::Refusing)).or(stalled)
     }
 
-    fn new_witness(&self, primary: &PrimaryState, alone: bool) -> Option<(Witness, Reason)> {
-        if let Witness::Worker(member) = self.roles.witness
-            && let Some(fault) = self.fault(member, &primary.witness)
+    fn new_third_worker(&self, primary: &PrimaryState) -> Option<(Option<Member>, Reason)> {
+        if let Some(member) = self.roles.third_worker
+            && let Some(fault) = self.fault(member, &primary.third_worker)
         {
             let except = (fault == Fault::Stalled).then_some(member.worker);
-            return Some((
-                self.candidates.best(self.health, except, alone),
-                Reason::ReplaceWitness(member.worker, fault),
-            ));
+            let reason = Reason::ReplaceThirdWorker(member.worker, fault);
+            return Some((self.candidates.best(self.health, except), reason));
         }
-        let best = self.candidates.best(self.health, None, alone);
-        let nearer = self.candidates.distance(best, alone)
-            < self.candidates.distance(self.roles.witness, alone);
-        (nearer && (alone || primary.is_established())).then_some((best, Reason::BetterWitness))
+        let best = self.candidates.best(self.health, None);
+        (self.candidates.distance(best) < self.candidates.distance(self.roles.third_worker))
+            .then_some((best, Reason::BetterThirdWorker))
     }
 
     fn promotion(&self, primary: &mut PrimaryState) -> Option<Proposal> {
@@ -145,7 +138,7 @@ impl LocalView<'_> {
         let passed = joiner.stream.durable >= primary.received.index.max(primary.replicated.index)
             && !primary.joiner_may_lack_files();
         primary.phase = if passed { Phase::AwaitingEpoch } else { Phase::Promoting };
-        let roles = Roles { standby: Some(joiner.member), floor: primary.replicated, ..self.roles };
+        let roles = Roles { standby: Some(joiner.member), third_worker: None, ..self.roles };
         passed.then_some(Proposal { roles, reason: Reason::Promote(joiner.member.worker) })
     }
 
@@ -153,8 +146,7 @@ impl LocalView<'_> {
         let home = self.roles.standby.filter(|standby| standby.worker == self.slice.primary)?;
         let drained = primary.has_drained();
         primary.phase = if drained { Phase::AwaitingHandback } else { Phase::HandingBack };
-        let roles =
-            Roles { acting: home, standby: Some(self.me), floor: primary.replicated, ..self.roles };
+        let roles = Roles { acting: home, standby: Some(self.me), ..self.roles };
         drained.then_some(Proposal { roles, reason: Reason::HandBack(home.worker) })
     }
 }

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use understudy_council::{Change, Suspicion};
 use understudy_host::probe;
-use understudy_placement::{Incarnation, Roles, SliceId, WorkerId};
+use understudy_placement::{Incarnation, SliceId, WorkerId};
 
 use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
@@ -79,8 +79,12 @@ async fn submit_proposals<M: Machine>(
     suspicion: Option<Suspicion>,
     proposals: Vec<(SliceId, Proposal)>,
 ) -> BTreeSet<SliceId> {
-    let change =
-        |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
+    let change = |&(slice, Proposal { roles, .. }): &_| Change {
+        slice,
+        from_epoch: roles.epoch,
+        roles,
+        claim: None,
+    };
     let changes = proposals.iter().map(change).collect();
     let verdicts = local.node.council.reconfigure(local.node.me, changes, suspicion).await;
     let mut moved = 0;
@@ -105,7 +109,9 @@ fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) 
     match reason {
         Reason::TakeOver(..) => probe!("a standby takes over"),
         Reason::Evict(..) => probe!("a standby is evicted"),
-        Reason::ReplaceWitness(..) | Reason::BetterWitness => probe!("a witness is replaced"),
+        Reason::ReplaceThirdWorker(..) | Reason::BetterThirdWorker => {
+            probe!("a third worker is replaced")
+        }
         Reason::Promote(_) => probe!("a returned copy is promoted"),
         Reason::HandBack(_) => probe!("a slice is handed back"),
         Reason::Withdraw => probe!("a request to the council is withdrawn"),
@@ -174,16 +180,18 @@ fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal>
         candidates: &copy.candidates,
         is_responsive,
     };
+    if state.role != Role::Stale {
+        watch_outside_candidates_if_needed(copy, health);
+    }
     let Some(primary) = &mut state.primary else {
         return view.as_standby().filter(|_| state.role == Role::Standby);
     };
-    watch_outside_candidates_if_needed(copy, health);
     let before = (primary.phase, primary.follower.is_some());
     let proposal = view.as_acting(primary);
     if let Some(Proposal { roles, .. }) = proposal {
-        let without_standby = Roles { standby: None, ..view.roles };
+        let stays_alone = roles.acting == me && roles.standby.is_none();
         let is_waiting = matches!(primary.phase, Phase::AwaitingEpoch | Phase::AwaitingHandback);
-        assert!(is_waiting || roles == without_standby, "only an eviction lets commits go on");
+        assert!(is_waiting || stays_alone, "commits go on while another copy may be made current");
     }
     if before != (primary.phase, primary.follower.is_some()) {
         if primary.phase != Phase::Normal {
@@ -195,7 +203,7 @@ fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal>
 }
 
 /// Starts heartbeats to the candidates outside the cluster, but only once the cluster is short of a
-/// good witness.
+/// good third worker.
 pub(crate) fn watch_outside_candidates_if_needed<M: Machine>(copy: &SliceCopy<M>, health: &Health) {
     let has_fault =
         |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());

@@ -16,11 +16,11 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use understudy_host::{Disk, probe};
-use understudy_placement::{Member, Roles, SliceId, Witness, WorkerId};
+use understudy_placement::{Member, Roles, SliceId, WorkerId};
 
 use crate::copy::SliceCopy;
 use crate::copy::file_set::FileSet;
-use crate::copy::primary_state::Redundancy;
+use crate::copy::primary_state::{Redundancy, Stage};
 use crate::durable::{Durably, is_full};
 use crate::error::{DiskFull, FileError};
 use crate::machine::{FilePath, Machine, directory_of};
@@ -117,10 +117,13 @@ pub(crate) async fn sync_files<M: Machine>(
     futures::try_join!(try_join_all(files.iter().map(sync)), named).map(drop)
 }
 
-/// The other copy, if it follows this one, and whether it is the standby.
+/// The other copy, if it follows this one's live log, and whether it is the standby. One that is
+/// still taking its backlog has yet to show that its disk works, and must hold up no write.
 fn follower_of<M: Machine>(copy: &SliceCopy<M>) -> Option<(Member, bool)> {
     let state = copy.state.lock();
-    state.primary.as_ref()?.follower.as_ref().map(|it| (it.member, it.joining.is_none()))
+    let follower = state.primary.as_ref()?.follower.as_ref()?;
+    let is_in_backlog = matches!(follower.joining, Some((_, Stage::Backlog)));
+    (!is_in_backlog).then_some((follower.member, follower.joining.is_none()))
 }
 
 /// Has the follower fetch the files. A copy that is catching up is waited for too, which keeps its
@@ -162,7 +165,7 @@ async fn offer_to_third_worker<M: Machine>(copy: &SliceCopy<M>, files: &[FilePat
         let redundancy = state.primary.as_ref().map(|primary| primary.redundancy);
         matches!(redundancy, Some(Redundancy::ThirdCopy { .. })).then_some(state.roles)
     };
-    let Some(roles @ Roles { witness: Witness::Worker(third), .. }) = roles else { return };
+    let Some(roles @ Roles { third_worker: Some(third), .. }) = roles else { return };
     let request =
         Request::Store { survivor: copy.node.me, epoch: roles.epoch, files: files.to_vec() };
     let mut published = copy.published.subscribe();

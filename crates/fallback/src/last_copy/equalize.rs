@@ -14,7 +14,7 @@ use understudy_placement::{Member, Position, Roles};
 use crate::copy::SliceCopy;
 use crate::entry::Entry;
 use crate::files::transfer;
-use crate::last_copy::evidence;
+use crate::last_copy::claim;
 use crate::machine::{Machine, Role};
 use crate::messages::{CopyReport, PeerLogReport, Request};
 use crate::replication::receiving;
@@ -48,7 +48,7 @@ pub(crate) async fn equalize_with<M: Machine>(
     }
     let record = copy.state.lock().last_record();
     copy.node.log.sync(record).await;
-    evidence::report_log(copy, from, roles)
+    claim::report_log(copy, from, roles)
 }
 
 /// Fetches and applies the next entries. Returns `None` if there is nothing more to take.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use understudy_host::probe;
-use understudy_placement::{Epoch, Position, Roles, Witness, WorkerId};
+use understudy_placement::{Epoch, Position, Roles, WorkerId};
 
 use crate::copy::SliceCopy;
 use crate::entry::Entry;
@@ -17,29 +17,25 @@ use crate::messages::Request;
 use crate::node::health::Fault;
 use crate::recovery::truncation;
 use crate::replication::receiving;
-use crate::witness::third_copy::Span;
+use crate::third_copy::Span;
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 
-/// Takes what the witness's record adds to this copy. A witness that was appointed lately may
-/// have only part of it, so the workers that it may have replaced are tried too, for as long as
-/// the copy falls short of `goal`.
+/// Takes what the third worker's record adds to this copy. One that was appointed lately may have
+/// only part of it, so the workers that it may have replaced are tried too, until the copy has an
+/// entry of the present epoch. `recorded` is the position that the council has recorded.
 pub(crate) async fn follow_third_copies<M: Machine>(
     copy: &SliceCopy<M>,
     roles: &Roles,
-    goal: Option<Position>,
+    recorded: Position,
 ) {
-    let witness = match roles.witness {
-        Witness::Worker(witness) => Some(witness.worker),
-        Witness::Council => None,
-    };
-    let others = copy.candidates.all().filter(|worker| Some(*worker) != witness);
-    for third in witness.into_iter().chain(others) {
-        let is_short =
-            copy.state.lock().last < goal.unwrap_or(roles.floor) || !adopt_named_files(copy).await;
-        let is_wanted = is_short || (goal.is_none() && Some(third) == witness);
+    let present = roles.third_worker.map(|third| third.worker);
+    let others = copy.candidates.all().filter(|worker| Some(*worker) != present);
+    for third in present.into_iter().chain(others) {
+        let is_short = copy.state.lock().last.epoch < roles.epoch || !adopt_named_files(copy).await;
+        let is_wanted = is_short || Some(third) == present;
         if is_wanted && !copy.node.health.borrow().is_unreachable(third) {
-            follow_third_copy(copy, third, roles.epoch).await;
+            follow_third_copy(copy, third, roles.epoch, recorded).await;
         }
     }
     adopt_named_files(copy).await;
@@ -51,21 +47,15 @@ async fn follow_third_copy<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
     epoch: Epoch,
+    recorded: Position,
 ) -> Option<()> {
     let (node, slice) = (&copy.node, copy.slice.id);
     let asked =
         timeout(node.settings.heartbeat_timeout, node.ask(third, slice, Request::ThirdCopy)).await;
-    let (span, witnessed): (Option<Span>, Position) = asked.ok()?.ok()?;
-    let (roles, own) = {
-        let state = copy.state.lock();
-        (state.roles, state.last)
-    };
-    if matches!(roles.witness, Witness::Worker(witness) if witness.worker == third) {
-        // A former third worker's record reaches the floor.
-        let stored = span.as_ref().map(Span::last).unwrap_or_default().max(roles.floor);
-        node.takeovers.set_record_abandoned(slice, witnessed > stored.max(own));
-    }
+    let span: Option<Span> = asked.ok()?.ok()?;
     let span = span?;
+    let reachable = span.last().max(copy.state.lock().last);
+    node.takeovers.set_record_abandoned(slice, reachable < recorded);
     // From here on its silence is noticed, and ends any wait for it.
     node.watch(third);
     loop {
@@ -95,12 +85,12 @@ async fn follow_third_copy<M: Machine>(
     }
 }
 
-/// Keeps the slice's requests waiting, unless the witness is lost or has restarted. The copy could
-/// not count on taking over then, however much it fetched.
+/// Keeps the slice's requests waiting, unless the third worker is lost. The copy could not count on
+/// taking over then, however much it fetched.
 fn note_progress<M: Machine>(copy: &SliceCopy<M>) {
-    let Witness::Worker(witness) = copy.state.lock().roles.witness else { return };
-    let fault = copy.node.health.borrow().fault(witness);
-    if !matches!(fault, Some(Fault::Restarted | Fault::Dead | Fault::Silent)) {
+    let third = copy.state.lock().roles.third_worker;
+    let fault = third.and_then(|third| copy.node.health.borrow().fault(third));
+    if !matches!(fault, Some(Fault::Dead | Fault::Silent)) {
         copy.node.takeovers.note_progress(copy.slice.id);
     }
 }

@@ -5,13 +5,14 @@
 //! and how far the slice is known to have got. [`salvage`] then acts only if that still holds.
 
 use serde::{Deserialize, Serialize};
+use understudy_council::Claim;
 use understudy_host::probe;
 use understudy_placement::{Epoch, Position, Roles, SliceId};
 
 use crate::copy::SliceCopy;
 use crate::error::SalvageError;
 use crate::files::transfer;
-use crate::last_copy::{evidence, replay};
+use crate::last_copy::{claim, replay};
 use crate::machine::{Machine, Role};
 
 /// What a copy that is not current has to offer.
@@ -23,11 +24,8 @@ pub struct Assessment {
     pub epoch: Epoch,
     /// The end of the copy's log.
     pub last: Position,
-    /// How far the council and the witness know the slice's log to have got.
+    /// The position that the council has recorded. No commit relies on a later entry.
     pub known: Position,
-    /// Whether the witness answered and has run all along. If not, the log may have gone further
-    /// than `known`.
-    pub is_witnessed: bool,
     /// Files that the copy's state names and its disk lacks.
     pub missing_files: usize,
 }
@@ -45,7 +43,7 @@ impl Assessment {
 }
 
 /// Finds out what salvaging this copy would lose. Call it only for a slice with no current copy
-/// running, because asking the witness fences the epoch.
+/// running.
 pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, SalvageError> {
     let _recovering = copy.recovering.lock().await;
     Ok(assess_in_place(copy).await?.1)
@@ -62,9 +60,8 @@ pub async fn salvage<M: Machine>(
     if found != agreed {
         return Err(SalvageError::Changed);
     }
-    // The floor does not fall. The copy passes it with its first entry, which is of a later
-    // epoch.
-    evidence::serve_alone(copy, roles, found.last.max(found.known), found.last, None).await;
+    let claim = Claim { last: found.last, is_salvage: true };
+    claim::serve_alone(copy, roles, claim, found.last, None).await;
     if *copy.role.borrow() != Role::Acting {
         return Err(SalvageError::Changed);
     }
@@ -77,13 +74,9 @@ async fn assess_in_place<M: Machine>(
     copy: &SliceCopy<M>,
 ) -> Result<(Roles, Assessment), SalvageError> {
     let (slice, roles) = (copy.slice.id, copy.state.lock().roles);
-    let witnessed = copy.node.council.witnessed(slice).await?;
-    let witness = evidence::ask_witness(copy, &roles).await.unwrap_or_default();
-    let known = witnessed.max(witness.log.last());
-    replay::follow_third_copies(copy, &roles, Some(known)).await;
-    evidence::complete_from(copy, &witness.log, roles.epoch).await;
-    let last = evidence::copy_report(copy, &roles).ok_or(SalvageError::Changed)?.last;
-    let (is_witnessed, missing_files) =
-        (witness.vouched && !witness.has_restarted, transfer::lacking_files(copy).len());
-    Ok((roles, Assessment { slice, epoch: roles.epoch, last, known, is_witnessed, missing_files }))
+    let known = copy.node.council.recorded(slice).await?;
+    replay::follow_third_copies(copy, &roles, known).await;
+    let last = claim::copy_report(copy, &roles).ok_or(SalvageError::Changed)?.last;
+    let missing_files = transfer::lacking_files(copy).len();
+    Ok((roles, Assessment { slice, epoch: roles.epoch, last, known, missing_files }))
 }

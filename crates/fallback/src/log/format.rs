@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Incarnation, Position, SliceId, WorkerId};
+use understudy_placement::{Incarnation, Member, Position, SliceId};
 
 use crate::entry::Entry;
 use crate::missed_changes::MissedChanges;
-use crate::witness::third_copy::StoredRecord;
-use crate::witness::{Note, WitnessState};
+use crate::third_copy::StoredRecord;
 
 pub const DIRECTORY: &str = "log";
 /// Marker, checksum of the rest, length of the records, incarnation, number of the first record.
@@ -30,14 +29,13 @@ pub struct Lsn {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// Comes first in each incarnation and before each trim, and stands for every earlier note.
+    /// Comes first in each incarnation and before each trim.
     Summary(Summary),
     Entry {
         slice: SliceId,
         entry: Entry,
         missed: MissedChanges,
     },
-    Note(Note),
     /// The missed-change record that is stored for another worker's slice starts afresh after this
     /// position, or is dropped.
     ThirdCopyReset {
@@ -49,8 +47,6 @@ pub enum Record {
         slice: SliceId,
         entries: Vec<Entry>,
     },
-    /// A note whose entries continue such a record, so that they need not be written twice.
-    ThirdCopyNote(Note),
 }
 
 impl Record {
@@ -59,9 +55,8 @@ impl Record {
     pub fn entries(&self) -> Option<(SliceId, &[Entry])> {
         match self {
             Record::Entry { slice, entry, .. } => Some((*slice, std::slice::from_ref(entry))),
-            Record::ThirdCopyEntries { slice, entries }
-            | Record::ThirdCopyNote(Note { slice, entries, .. }) => Some((*slice, entries)),
-            Record::Summary(_) | Record::Note(_) | Record::ThirdCopyReset { .. } => None,
+            Record::ThirdCopyEntries { slice, entries } => Some((*slice, entries)),
+            Record::Summary(_) | Record::ThirdCopyReset { .. } => None,
         }
     }
 }
@@ -69,10 +64,9 @@ impl Record {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub format_version: u32,
-    pub worker: WorkerId,
+    pub writer: Member,
     /// Files with lower numbers have been trimmed, though a power cut may bring some back.
     pub first_file: u64,
-    pub witness_state: WitnessState,
     pub third_copies: BTreeMap<SliceId, StoredRecord>,
 }
 

@@ -1,5 +1,5 @@
 //! The write-ahead log, with group commit. Each worker has one, which all its slices and its work
-//! as a witness share. It is also called the physical log, to tell it from a slice's log of
+//! as a third worker share. It is also called the physical log, to tell it from a slice's log of
 //! entries.
 //!
 //! Appending only fills a buffer. One task writes and syncs the buffer whenever a sync is

@@ -1,5 +1,5 @@
-//! What all the copies on one worker share: its write-ahead log, its state as a witness, and its
-//! failure detector.
+//! What all the copies on one worker share: its write-ahead log, what it stores as a third worker,
+//! and its failure detector.
 
 pub mod disk_space;
 pub mod health;
@@ -31,18 +31,16 @@ use crate::node::stall_detector::StallDetector;
 use crate::node::takeovers::Takeovers;
 use crate::node::timers::AlignedTimers;
 use crate::settings::Settings;
-use crate::witness::WitnessState;
-use crate::witness::third_copy::ThirdCopies;
+use crate::third_copy::ThirdCopies;
 
 /// The state of a worker that belongs to no single copy. Locks are taken in this order: a copy, its
-/// files or the witness state, the third copies, and the log.
+/// files, the third copies, and the log.
 pub struct Node {
     pub host: Host,
     pub me: Member,
     pub settings: Settings,
     pub council: Client,
     pub log: Log,
-    pub witness_state: Mutex<WitnessState>,
     pub third_copies: Mutex<ThirdCopies>,
     pub health: watch::Sender<Health>,
     pub missed_change_budget: Budget,
@@ -59,7 +57,6 @@ pub struct Node {
     pub disk_space: Mutex<DiskMeasurements>,
     /// An operator is draining this worker.
     pub leaving: AtomicBool,
-    pub operator_vouches: AtomicBool,
     pub failovers: AtomicU64,
 }
 
@@ -109,16 +106,12 @@ impl Node {
     /// they can be trimmed.
     pub async fn log_summary(&self, first_file: u64) {
         let record = {
-            let (witness_state, copies) = (self.witness_state.lock(), self.third_copies.lock());
-            let (format_version, worker, witness_state) =
-                (FORMAT_VERSION, self.me.worker, witness_state.clone());
-            let third_copies = copies.records.clone();
+            let copies = self.third_copies.lock();
             self.log.append(&Record::Summary(Summary {
-                format_version,
-                worker,
+                format_version: FORMAT_VERSION,
+                writer: self.me,
                 first_file,
-                witness_state,
-                third_copies,
+                third_copies: copies.records.clone(),
             }))
         };
         self.log.sync(record).await;

@@ -1,5 +1,5 @@
-//! Crash recovery: rebuilds a worker's copies, and its state as a witness, from checkpoints and the
-//! write-ahead log. It is redo only.
+//! Crash recovery: rebuilds a worker's copies, and what it stores as a third worker, from
+//! checkpoints and the write-ahead log. It is redo only.
 //!
 //! # Invariants
 //!
@@ -9,9 +9,7 @@
 //! - Damage never makes recovery fail, so nothing that it reads is asserted.
 //!
 //! A torn last batch is normal. A gap before an intact batch is damage, and so is a bad checkpoint.
-//! The worker then does not vouch for anything that the damage may have destroyed. Damage stays in
-//! the log until that is trimmed, but it is not held against a later incarnation, which had to
-//! catch up before it was made current.
+//! The copy then comes back with a shorter log, like any other on an old disk.
 
 pub mod checkpoint;
 pub mod truncation;
@@ -23,7 +21,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use understudy_host::codec::{self, DecodeError, FORMAT_VERSION};
 use understudy_host::{Disk, Host, probe};
-use understudy_placement::{Incarnation, Member, Position, Slice, SliceId};
+use understudy_placement::{Member, Position, Slice, SliceId};
 
 use crate::copy::RecoveredCopy;
 use crate::entry::{Body, Entry};
@@ -32,22 +30,20 @@ use crate::log::{self, Batch, Contents, FileName, LogFile, Lsn, Record, Summary}
 use crate::machine::{Machine, directory_of};
 use crate::missed_changes::MissedChanges;
 use crate::recovery::checkpoint::Checkpoint;
-use crate::witness::WitnessState;
-use crate::witness::third_copy::{self, ThirdCopies};
+use crate::third_copy::{self, ThirdCopies};
 
 pub struct Recovered<M> {
     me: Member,
     pub copies: BTreeMap<SliceId, RecoveredCopy<M>>,
-    pub witness_state: WitnessState,
     pub third_copies: ThirdCopies,
     pub log_files: Vec<LogFile>,
     pub first_file: u64,
     pub next_file: u64,
-    /// The latest incarnation that may have written what cannot be read.
-    pub damaged: Option<Incarnation>,
+    /// Something that was written cannot be read.
+    pub is_damaged: bool,
     expected: Lsn,
-    /// The file, offset and writer of the last batch that came after a gap.
-    last_gap: (u64, usize, Incarnation),
+    /// The file and offset of the last batch that came after a gap.
+    last_gap: (u64, usize),
     last_batch: Option<(FileName, u64, Bytes)>,
 }
 
@@ -93,12 +89,11 @@ impl<M: Machine> Recovered<M> {
         let mut recovered = Recovered {
             me,
             copies: BTreeMap::new(),
-            witness_state: WitnessState::default(),
             third_copies: ThirdCopies::default(),
             log_files: Vec::new(),
             first_file: 0,
             next_file: 0,
-            damaged: None,
+            is_damaged: false,
             expected: Lsn::default(),
             last_gap: Default::default(),
             last_batch: None,
@@ -113,12 +108,11 @@ impl<M: Machine> Recovered<M> {
         Ok(recovered)
     }
 
-    fn report_damage(&mut self, writer: Incarnation, what: std::fmt::Arguments) {
+    fn report_damage(&mut self, what: std::fmt::Arguments) {
         probe!("recovery finds damage");
-        if self.damaged.is_none() {
+        if !std::mem::replace(&mut self.is_damaged, true) {
             tracing::warn!(worker = %self.me.worker, "{what}; the other copy will make it good");
         }
-        self.damaged = self.damaged.max(Some(writer));
     }
 
     fn read_checkpoint(
@@ -140,8 +134,7 @@ impl<M: Machine> Recovered<M> {
                 return Err(StartError::Foreign(format!("{path} was {error}")));
             }
             Some(found) => found.ok().and_then(restore).or_else(|| {
-                let any_earlier = Incarnation(self.me.incarnation.0 - 1);
-                self.report_damage(any_earlier, format_args!("{path} is damaged"));
+                self.report_damage(format_args!("{path} is damaged"));
                 None
             }),
         };
@@ -184,9 +177,8 @@ impl<M: Machine> Recovered<M> {
         if batch.first != self.expected && !is_new_incarnation {
             let is_first = self.log_files.is_empty() && batch.offset == 0;
             if !is_first {
-                self.last_gap = (file.number, batch.offset, batch.first.incarnation);
+                self.last_gap = (file.number, batch.offset);
             }
-            self.witness_state.notes_were_lost();
             self.third_copies.records.clear();
         }
         for (lsn, record) in batch.records() {
@@ -194,14 +186,9 @@ impl<M: Machine> Recovered<M> {
             contents.add(lsn, &record);
             match record {
                 Record::Summary(summary) => self.read_summary(summary)?,
-                Record::Note(note) => _ = self.witness_state.take(&note, lsn.incarnation),
                 Record::ThirdCopyReset { slice, after } => self.third_copies.reset(slice, after),
                 Record::ThirdCopyEntries { slice, entries } => {
                     self.third_copies.extend(slice, &entries)
-                }
-                Record::ThirdCopyNote(note) => {
-                    self.third_copies.extend(note.slice, &note.entries);
-                    self.witness_state.take(&note, lsn.incarnation);
                 }
                 Record::Entry { slice, entry, missed } => {
                     self.read_entry(lsn, slice, entry, missed)?
@@ -214,13 +201,13 @@ impl<M: Machine> Recovered<M> {
     fn read_summary(&mut self, summary: Summary) -> Result<(), StartError> {
         let complaint = if summary.format_version != FORMAT_VERSION {
             format!("its log was {}", DecodeError::Version(summary.format_version))
-        } else if summary.worker != self.me.worker {
-            format!("it belongs to {}, not to {}", summary.worker, self.me.worker)
-        } else if summary.witness_state.latest_incarnation() >= self.me.incarnation {
+        } else if summary.writer.worker != self.me.worker {
+            format!("it belongs to {}, not to {}", summary.writer.worker, self.me.worker)
+        } else if summary.writer.incarnation >= self.me.incarnation {
             "it has seen more starts than the council has, so it belongs to another system"
                 .to_owned()
         } else {
-            (self.witness_state, self.first_file) = (summary.witness_state, summary.first_file);
+            self.first_file = summary.first_file;
             self.third_copies.records = summary.third_copies;
             return Ok(());
         };
@@ -247,24 +234,20 @@ impl<M: Machine> Recovered<M> {
         if entry.position == copy.last {
             copy.missed = missed;
         } else if lsn >= copy.checkpointed {
-            self.report_damage(
-                lsn.incarnation,
-                format_args!("the log of {slice} has a gap before entry {}", entry.position.index),
-            );
+            self.report_damage(format_args!(
+                "the log of {slice} has a gap before entry {}",
+                entry.position.index
+            ));
         }
         Ok(())
     }
 
     fn finish(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let (gap_file, gap_offset, writer) = self.last_gap;
+        let (gap_file, gap_offset) = self.last_gap;
         if (gap_file, gap_offset) > (self.first_file, 0) {
-            self.report_damage(
-                writer,
-                format_args!("log file {gap_file} is damaged before byte {gap_offset}"),
-            );
-        }
-        if let Some(writer) = self.damaged {
-            self.witness_state.copies_were_damaged(writer);
+            self.report_damage(format_args!(
+                "log file {gap_file} is damaged before byte {gap_offset}"
+            ));
         }
         for copy in self.copies.values_mut() {
             let directory = directory_of(copy.slice.id);

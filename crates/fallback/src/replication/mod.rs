@@ -1,4 +1,4 @@
-//! Synchronous log shipping from a slice's acting primary to its standby and its witness.
+//! Synchronous log shipping from a slice's acting primary to its standby and its third worker.
 //!
 //! The primary syncs its own log while it sends the entries to both, so committing an entry takes
 //! one round trip and one sync. `copy::primary_state` decides what to send and what is committed.

@@ -1,20 +1,18 @@
 //! Receives other workers' log entries, as a standby, as a copy that is catching up, or as a
-//! witness. A copy applies entries as they arrive.
+//! third worker. A copy applies entries as they arrive.
 
 use std::sync::Arc;
 
 use understudy_host::{Bug, Service, codec, probe};
-use understudy_placement::{Epoch, Incarnation, SliceId};
+use understudy_placement::{Epoch, SliceId};
 
 use crate::copy::local::LocalCopies;
 use crate::copy::{SliceCopy, State};
 use crate::entry::{Body, Entry};
 use crate::files::{compare, transfer};
-use crate::log::Record;
 use crate::machine::{FilePath, Machine, Role};
 use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
 use crate::third_worker;
-use crate::witness::{Note, RecordRequest};
 
 /// Replay releases the lock, and yields the thread, after this many entries.
 const MAX_ENTRIES_PER_LOCK: usize = 256;
@@ -47,33 +45,11 @@ fn take_item<M: Machine>(local: &LocalCopies<M>, item: Item) -> Result<Taken, Re
         Item::Append(append) => {
             take_append(local.copy(append.slice).ok_or(Refusal::Unwilling)?, append)
         }
-        Item::Note { to, note, record } => take_note(local, to, note, record),
+        Item::Missed(missed) => {
+            let record = third_worker::store_missed_changes(local, missed)?;
+            Ok(Taken { record, valid_in: None })
+        }
     }
-}
-
-fn take_note<M: Machine>(
-    local: &LocalCopies<M>,
-    to: Incarnation,
-    note: Note,
-    record: Option<RecordRequest>,
-) -> Result<Taken, Refusal> {
-    if let Some(request) = record {
-        // An evicted copy may ask whether this worker still hears the survivor.
-        local.node.watch(request.survivor.worker);
-        local.node.heard_of(request.survivor);
-    }
-    let mut witness_state = local.node.witness_state.lock();
-    if to != local.node.me.incarnation || !witness_state.is_open(note.slice, note.epoch) {
-        probe!("a witness refuses an old epoch");
-        let planted = local.node.host.planted(Bug::AcceptOldEpoch);
-        return if planted { Ok(Taken::default()) } else { Err(Refusal::Unwilling) };
-    }
-    let stored = record
-        .map(|request| third_worker::store_missed_changes(local, &note, request))
-        .transpose()?;
-    let complete = witness_state.take(&note, to);
-    let record = stored.unwrap_or_else(|| local.node.log.append(&Record::Note(note)));
-    if complete { Ok(Taken { record, valid_in: None }) } else { Err(Refusal::Gap) }
 }
 
 fn acknowledge<M: Machine>(local: &LocalCopies<M>, taken: Taken) -> Ack {

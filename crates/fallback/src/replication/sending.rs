@@ -1,4 +1,4 @@
-//! Sends the logs of a worker's acting primaries to their followers and witnesses.
+//! Sends the logs of a worker's acting primaries to their followers and third workers.
 //!
 //! One task sends for all slices, so everything that is waiting for one worker travels in one
 //! request. Entries that need only be received travel apart from those that must be synced, so that
@@ -12,13 +12,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 use understudy_host::Service;
-use understudy_placement::{SliceId, Witness, WorkerId};
+use understudy_placement::{SliceId, WorkerId};
 
 use crate::copy::local::LocalCopies;
 use crate::copy::stream::SentMessage;
 use crate::machine::Machine;
 use crate::messages::{Ack, Item, Refusal, ReplicationRequest};
-use crate::witness::Note;
 
 const RESEND_DELAY: Duration = Duration::from_millis(20);
 /// The longest that a lazy entry waits for somebody else's sync.
@@ -40,7 +39,6 @@ pub(crate) async fn send_entries<M: Machine>(local: LocalCopies<M>) {
 }
 
 fn empty_outbox<M: Machine>(local: &LocalCopies<M>) -> Vec<Call> {
-    let mut calls = Vec::new();
     let mut requests: BTreeMap<(bool, WorkerId), (ReplicationRequest, Vec<Sent>)> = BTreeMap::new();
     let mut add = |sync, worker, item, sent| {
         let (items, messages) = requests.entry((sync, worker)).or_default();
@@ -54,24 +52,12 @@ fn empty_outbox<M: Machine>(local: &LocalCopies<M>) -> Vec<Call> {
         while let Some((to, append, message)) = primary.next_append(slice, state.roles) {
             add(append.sync, to.worker, Item::Append(append), (slice, message));
         }
-        while let Some((note, record, message)) = primary.next_note(slice, &state.roles) {
-            match state.roles.witness {
-                Witness::Worker(to) => {
-                    add(
-                        true,
-                        to.worker,
-                        Item::Note { to: to.incarnation, note, record },
-                        (slice, message),
-                    );
-                }
-                Witness::Council => calls.push(tell_council(local, note, message)),
-            }
+        while let Some((to, missed, message)) = primary.next_missed(slice, &state.roles) {
+            add(true, to, Item::Missed(missed), (slice, message));
         }
     }
-    calls.extend(
-        requests.into_iter().map(|((_, to), (items, sent))| send_request(local, to, &items, sent)),
-    );
-    calls
+    let send = |((_, to), (items, sent))| send_request(local, to, &items, sent);
+    requests.into_iter().map(send).collect()
 }
 
 fn send_request<M: Machine>(
@@ -88,19 +74,6 @@ fn send_request<M: Machine>(
             sleep(RESEND_DELAY).await;
         }
         sent.into_iter().zip(acks).collect()
-    }
-    .boxed()
-}
-
-fn tell_council<M: Machine>(local: &LocalCopies<M>, note: Note, message: SentMessage) -> Call {
-    let council = local.node.council.clone();
-    async move {
-        let ack = match council.witness(note.slice, note.epoch, note.replicated).await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Refusal::Unwilling),
-            Err(_) => sleep(RESEND_DELAY).map(|()| Err(Refusal::Gap)).await,
-        };
-        vec![((note.slice, message), ack)]
     }
     .boxed()
 }

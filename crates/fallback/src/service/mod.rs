@@ -5,7 +5,6 @@ pub mod requests;
 pub mod status;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -59,22 +58,13 @@ impl<M: Machine> Fallback<M> {
         let me = Member { worker, incarnation };
         let slices = layout.slices_on(worker).copied().collect();
         let Recovered {
-            copies,
-            mut witness_state,
-            third_copies,
-            log_files,
-            first_file,
-            next_file,
-            damaged,
-            ..
+            copies, third_copies, log_files, first_file, next_file, is_damaged, ..
         } = recover::<M>(&host, me, slices, context.clone()).await?;
-        witness_state.begin(incarnation);
         let log_files =
             LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
         let missed = copies.values().map(|copy| copy.missed);
         let node = Arc::new(Node {
             log: Log::new(host.clone(), incarnation, log_files),
-            witness_state: Mutex::new(witness_state),
             third_copies: Mutex::new(third_copies),
             missed_change_budget: Budget::new(settings.missed_change_budget, missed),
             started: Instant::now(),
@@ -92,7 +82,6 @@ impl<M: Machine> Fallback<M> {
             review_roles: Default::default(),
             disk_space: Default::default(),
             leaving: Default::default(),
-            operator_vouches: Default::default(),
             failovers: Default::default(),
         });
         let copies = copies.into_iter().map(|(slice, recovered)| {
@@ -103,13 +92,12 @@ impl<M: Machine> Fallback<M> {
         let local = LocalCopies { copies: Arc::new(copies.collect()), node: node.clone() };
 
         start_log(&local);
-        // Nobody may rely on this incarnation before the disk can show that it ran.
         node.log_summary(first_file).await;
         node.measure_disk();
         let peers =
             layout.members(layout.cluster_of(worker)).iter().filter(|member| **member != worker);
         peers.for_each(|peer| node.watch(*peer));
-        start_replication(&local, damaged.is_some());
+        start_replication(&local, is_damaged);
         Ok(Fallback { local })
     }
 
@@ -145,12 +133,6 @@ impl<M: Machine> Fallback<M> {
     /// catches up with whatever it had given up.
     pub async fn drain(&self) -> Result<(), DrainError> {
         drain::drain(&self.local).await
-    }
-
-    /// Takes the operator's word that this process started on its worker's latest disk. It is for a
-    /// last copy whose witness is lost for good, and does not help a disk that is known to be old.
-    pub fn vouch_for_disk(&self) {
-        self.local.node.operator_vouches.store(true, Relaxed);
     }
 }
 

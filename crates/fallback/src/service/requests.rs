@@ -6,17 +6,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use understudy_host::Service;
 use understudy_host::codec::{decode, encode};
-use understudy_placement::{Epoch, Incarnation, Roles, SliceId, Witness};
+use understudy_placement::{Roles, SliceId};
 
 use crate::catch_up::backlog;
 use crate::copy::local::LocalCopies;
 use crate::files::{compare, transfer};
-use crate::last_copy::{equalize, evidence};
+use crate::last_copy::{claim, equalize};
 use crate::machine::Machine;
-use crate::messages::{Request, WitnessLogReport};
+use crate::messages::Request;
 use crate::node::health::Fault;
+use crate::third_copy::stored_path;
 use crate::third_worker;
-use crate::witness::third_copy::stored_path;
 
 pub(crate) fn serve_requests<M: Machine>(local: &LocalCopies<M>) {
     let (host, local) = (&local.node.host, local.clone());
@@ -28,15 +28,11 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
     let (slice, request): (SliceId, Request) = decode(&request).ok()?;
     let copy = local.copy(slice);
     Some(match request {
-        Request::AskWitness { epoch, appointed } => {
-            encode(&report_witnessed_log(&local, slice, epoch, appointed))
-        }
         Request::Fence(roles) => encode(&fence(&local, slice, roles)),
         Request::ThirdCopy => {
-            let witnessed = local.node.witness_state.lock().last_of(slice);
             let span = local.node.third_copies.lock().span(slice).cloned();
             local.node.log.sync_all().await;
-            encode(&(span, witnessed))
+            encode(&span)
         }
         Request::Stored(mut files) => {
             let copies = local.node.third_copies.lock();
@@ -49,7 +45,7 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         Request::Retained { epoch, files } => {
             encode(&backlog::retained_files(copy?, epoch, files).await)
         }
-        Request::AskPeer { from, roles } => encode(&evidence::report_log(copy?, from, roles)),
+        Request::AskPeer { from, roles } => encode(&claim::report_log(copy?, from, roles)),
         Request::Equalize { from, roles, upto } => {
             encode(&equalize::equalize_with(copy?, from, roles, upto).await)
         }
@@ -85,30 +81,16 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
     })
 }
 
-fn report_witnessed_log<M: Machine>(
-    local: &LocalCopies<M>,
-    slice: SliceId,
-    epoch: Epoch,
-    appointed: Incarnation,
-) -> WitnessLogReport {
-    let mut witness_state = local.node.witness_state.lock();
-    WitnessLogReport {
-        log: witness_state.report_log(slice, epoch),
-        vouched: witness_state.vouches_as_witness(slice, appointed),
-        has_restarted: appointed != local.node.me.incarnation,
-    }
-}
-
-/// Returns an evicted copy the witness's log report. That fences the survivor's epoch, so it is
-/// done only if the survivor seems lost from here too.
-fn fence<M: Machine>(
-    local: &LocalCopies<M>,
-    slice: SliceId,
-    roles: Roles,
-) -> Option<WitnessLogReport> {
-    let Witness::Worker(appointed) = roles.witness else { return None };
+/// Refuses the survivor for the rest of its epoch, so that the record is complete, but only if the
+/// survivor seems lost from here too.
+fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> bool {
     local.node.watch(roles.acting.worker);
     local.node.heard_of(roles.acting);
     let is_lost = local.node.health.borrow().fault(roles.acting).is_some_and(Fault::stops_commits);
-    is_lost.then(|| report_witnessed_log(local, slice, roles.epoch, appointed.incarnation))
+    if is_lost {
+        let copies = &mut *local.node.third_copies.lock();
+        let fenced = copies.fenced.entry(slice).or_default();
+        *fenced = roles.epoch.max(*fenced);
+    }
+    is_lost
 }

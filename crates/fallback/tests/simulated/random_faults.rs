@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use understudy_host::Bug;
 use understudy_host::simulated::{self, DiskFaults, DiskImage};
-use understudy_placement::{Layout, NodeId, Witness, WorkerId};
+use understudy_placement::{Layout, NodeId, WorkerId};
 
 use crate::system::{System, milliseconds, seconds, small_settings};
 
@@ -26,7 +26,6 @@ struct Storm {
     /// Two lost disks can lose data for good, so only one is lost between one recovery and the
     /// next.
     may_lose_disk: bool,
-    lost_disk: Option<WorkerId>,
 }
 
 impl Storm {
@@ -106,7 +105,6 @@ impl Storm {
         if !is_covered {
             return;
         }
-        self.lost_disk = Some(worker);
         system.world.cut_power(worker);
         match system.world.roll(0..=2) {
             0 => disk.restore(DiskImage::default()),
@@ -122,21 +120,7 @@ impl Storm {
         system.boot(worker);
     }
 
-    /// A last copy that restarted before its wiped witness was replaced rightly waits for an
-    /// operator.
-    async fn vouch_in_place_of(&self, wiped: WorkerId) {
-        let map = self.system.council().refresh_map().await.unwrap();
-        for roles in self.system.slices().map(|slice| map.roles(slice)) {
-            if matches!(roles.witness, Witness::Worker(witness) if witness.worker == wiped)
-                && roles.standby.is_none()
-                && let Some(last) = self.system.worker(roles.acting.worker)
-            {
-                last.vouch_for_disk();
-            }
-        }
-    }
-
-    async fn calm(&mut self) {
+    async fn calm(&self) {
         let (system, world) = (&self.system, &self.system.world);
         tracing::info!("calm");
         world.heal();
@@ -148,9 +132,6 @@ impl Storm {
         for _ in 0..4 {
             self.boot_the_dead();
             sleep(seconds(2)).await;
-        }
-        if let Some(wiped) = self.lost_disk.take() {
-            self.vouch_in_place_of(wiped).await;
         }
         system.verify().await;
     }
@@ -167,8 +148,7 @@ fn storm(seed: u64, planted: Option<Bug>) {
             small_settings(),
         );
         system.start().await;
-        let mut storm =
-            Storm { system, images: BTreeMap::new(), may_lose_disk: false, lost_disk: None };
+        let mut storm = Storm { system, images: BTreeMap::new(), may_lose_disk: false };
         for _ in 0..ROUNDS {
             world.set_latency_ms(0..=storm.pick(&[1, 2, 30]));
             storm.may_lose_disk = true;
@@ -223,4 +203,9 @@ fn serving_before_catching_up_is_caught() {
 #[test]
 fn accepting_an_old_epoch_is_caught() {
     assert_caught(Bug::AcceptOldEpoch);
+}
+
+#[test]
+fn trusting_any_disk_is_caught() {
+    assert_caught(Bug::TrustAnyDisk);
 }

@@ -14,8 +14,8 @@ const A: WorkerId = WorkerId(0);
 const B: WorkerId = WorkerId(1);
 const C: WorkerId = WorkerId(2);
 
-/// Workers, and the size of their clusters. The witness is in the cluster, outside it while that
-/// has one down, or the council.
+/// Workers, and the size of their clusters. The third worker is in the cluster, or outside it while
+/// that has one down, or there is none.
 const SHAPES: [(usize, usize); 4] = [(4, 4), (6, 3), (4, 2), (2, 2)];
 
 fn in_every_shape<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
@@ -174,7 +174,8 @@ fn damage_that_was_made_good_does_not_count_against_a_later_start() {
             sleep(milliseconds(10)).await;
         }
         sleep(milliseconds(200)).await;
-        // The damage has yet to be trimmed away, and the witness of a slice of A and B is lost.
+        // The damage has yet to be trimmed away, and the third worker of a slice of A and B is
+        // lost.
         system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
         system
             .nodes()
@@ -219,7 +220,7 @@ fn an_old_disk_is_not_believed_even_if_it_is_the_last() {
 }
 
 #[test]
-fn a_witness_with_an_empty_disk_confirms_nothing() {
+fn an_old_disk_and_an_empty_one_serve_nothing() {
     run(1, (3, 3), async |system| {
         let old = system.world.disk(A).image();
         sleep(seconds(1)).await;
@@ -233,7 +234,7 @@ fn a_witness_with_an_empty_disk_confirms_nothing() {
 }
 
 #[test]
-fn a_last_copy_whose_witness_is_wiped_waits_for_the_operator() {
+fn a_last_copy_needs_no_other_disk_to_confirm_its_own() {
     run_with(1, Layout::even(3, 3).unwrap(), no_third_copy(), async |system| {
         system.world.kill(B);
         sleep(seconds(1)).await;
@@ -241,11 +242,7 @@ fn a_last_copy_whose_witness_is_wiped_waits_for_the_operator() {
         system.world.disk(C).restore(DiskImage::default());
         [A, B, C].into_iter().for_each(|worker| system.boot(worker));
         sleep(seconds(10)).await;
-        assert!(system.stopped_slices().await.is_superset(&system.slices_between(A, B)));
-        system.worker(A).unwrap().vouch_for_disk();
-        sleep(seconds(2)).await;
-        // C was the last copy of these, and no word can bring its disk back.
-        system.worker(C).unwrap().vouch_for_disk();
+        // C was the last copy of these.
         assert_eq!(system.stopped_slices().await, system.slices_between(B, C));
     });
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use understudy_council::{Client, Config};
+use understudy_council::{Client, Config, Positions};
 use understudy_fallback::{Fallback, Role, Settings, SliceCopy, directory_of};
 use understudy_host::Host;
 use understudy_host::simulated::{self, World};
@@ -108,10 +108,10 @@ impl System {
     }
 
     pub async fn start(&self) {
-        self.nodes().into_iter().for_each(|node| self.boot(node));
-        self.until_serving().await;
         let reader = self.world.boot(GatewayId(0));
         self.council.get_or_init(|| Client::new(&reader, self.config()));
+        self.nodes().into_iter().for_each(|node| self.boot(node));
+        self.until_serving().await;
         reader.spawn(self.clone().read());
     }
 
@@ -187,6 +187,10 @@ impl System {
             copy.committed_eventually(ticket).await.ok()?;
         }
         copy.committed(ticket).await.ok()?;
+        // As a gateway does when it commits the transaction that relies on the entry.
+        let mut positions = Positions::default();
+        positions.note(copy.slice(), ticket.position());
+        self.council().record(positions).await.ok()?;
 
         let mut committed = self.committed.lock();
         let committed = committed.entry(copy.slice()).or_default();

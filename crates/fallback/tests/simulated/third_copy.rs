@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep};
 use understudy_fallback::{Assessment, Role, SalvageError, Settings};
 use understudy_host::simulated::{DiskFaults, DiskImage};
-use understudy_placement::{Layout, NodeId, Roles, SliceId, Witness, WorkerId};
+use understudy_placement::{Layout, NodeId, Roles, SliceId, WorkerId};
 
 use crate::system::{System, milliseconds, run_with, seconds, small_settings};
 
@@ -39,10 +39,7 @@ impl System {
     }
 
     async fn third_worker(&self, slice: SliceId) -> WorkerId {
-        match self.roles(slice).await.witness {
-            Witness::Worker(third) => third.worker,
-            Witness::Council => panic!("{slice} has no third worker"),
-        }
+        self.roles(slice).await.third_worker.expect("the slice has a third worker").worker
     }
 
     /// The evicted copy stays healthy, and cannot catch up. Where it was the primary, it has gone
@@ -286,7 +283,7 @@ fn a_survivor_that_was_only_cut_off_acknowledges_nothing_and_serves_no_newer_rea
 fn a_survivor_that_hears_no_worker_does_not_go_on_alone() {
     with_a_third_worker(async |system| {
         system.evict_wrongly().await;
-        // It still reaches the council, which would stand in as its witness.
+        // It still reaches the council, which could let it write to one disk.
         system.layout.workers().for_each(|other| system.world.cut(SURVIVOR, other));
         for _ in 0..100 {
             assert!(system.slices_on_one_disk().is_disjoint(&system.shared()));
@@ -352,7 +349,10 @@ fn a_third_worker_on_an_old_disk_does_not_let_the_evicted_copy_serve() {
                 system.world.cut(SURVIVOR, third);
             }
             sleep(seconds(8)).await;
-            assert!(system.stopped_slices().await.is_superset(&system.shared()));
+            // The survivor's own disk is good, and the council can tell.
+            system.assert_alone(SURVIVOR).await;
+            let stopped = system.stopped_slices().await;
+            assert!(system.shared().iter().all(|it| stopped.contains(it) != survivor_restarts));
         });
     }
 }
@@ -483,10 +483,7 @@ fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns(
             for slice in system.shared() {
                 let copy = system.worker(EVICTED).unwrap().copy(slice).unwrap().clone();
                 let assessment = understudy_fallback::assess(&copy).await.unwrap();
-                assert!(
-                    assessment.is_witnessed && assessment.missing_entries() > 0,
-                    "{assessment:?}"
-                );
+                assert!(assessment.missing_entries() > 0, "{assessment:?}");
                 let hopeful = Assessment { known: assessment.last, ..assessment };
                 assert!(matches!(
                     understudy_fallback::salvage(&copy, hopeful).await,

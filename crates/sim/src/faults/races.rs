@@ -19,7 +19,7 @@ const UNDO_AWAITED: Duration = Duration::from_millis(500);
 
 impl Faults {
     pub(super) async fn race(&self) -> Result<(), Violation> {
-        match self.dice.roll(0..=15) {
+        match self.dice.roll(0..=17) {
             0 | 1 | 13 => self.blackout_with_one_lost().await?,
             2 => self.two_down().await?,
             3 => self.flaky_accuser().await?,
@@ -32,6 +32,7 @@ impl Faults {
             11 => self.deposed_leader().await,
             12 => self.both_copies_restart().await,
             14 => self.crashes_in_undo().await,
+            15 | 16 => self.last_copy_returns_moments_old().await,
             _ => self.paused_gateway().await,
         }
         Ok(())
@@ -144,6 +145,28 @@ impl Faults {
         self.crash(cluster[1]);
         self.revive(cluster[0]);
         self.wait(500..=4_000).await;
+    }
+
+    /// Both copies die, and one comes back alone on a disk that lacks only its last few entries.
+    /// The council may hear of those entries before the claim, or after it.
+    async fn last_copy_returns_moments_old(&self) {
+        let cluster = self.some_cluster();
+        let (old, peer) = (cluster[0], cluster[1]);
+        note("a last copy returns on a disk that is moments old", Some(old));
+        self.work(50..=200).await;
+        let image = self.world.disk(old).image();
+        let gateways = self.system.gateway_nodes();
+        let is_news_late = self.dice.percent(50);
+        for &gateway in gateways.iter().filter(|_| is_news_late) {
+            self.system.council_nodes().into_iter().for_each(|it| self.world.cut(gateway, it));
+        }
+        self.work(0..=self.dice.pick(&[10, 40, 100])).await;
+        [old, peer].into_iter().for_each(|node| self.world.kill(node));
+        self.world.disk(old).restore(image);
+        self.revive(old);
+        self.wait(2_500..=3_000).await;
+        self.heal_network();
+        self.wait(500..=2_000).await;
     }
 
     /// The only current copy comes back on an old disk. Its true disk is put back afterwards.

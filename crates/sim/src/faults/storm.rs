@@ -1,18 +1,13 @@
 //! A round of blows dealt at random, with no regard for what the system can bear.
 
-use std::time::Duration;
-
-use tokio::time::timeout;
 use understudy_host::simulated::DiskFaults;
-use understudy_placement::{NodeId, Slice, Witness, WorkerId};
+use understudy_placement::{Slice, WorkerId};
 
 use super::{Faults, note};
 
-const OPERATOR_DELAY: Duration = Duration::from_secs(30);
-
 impl Faults {
     pub(super) async fn storm(&self) {
-        let mut swapped = self.dice.percent(25).then(|| self.some_cluster()[0]);
+        let swapped = self.dice.percent(25).then(|| self.some_cluster()[0]);
         swapped.inspect(|&worker| self.swap_disk(worker));
         if self.dice.percent(15) {
             self.swap_disk(self.dice.pick(&self.system.council_nodes()));
@@ -24,16 +19,13 @@ impl Faults {
             }
         }
         if swapped.is_none() && self.dice.percent(50) {
-            swapped = self.lose_a_spare_disk().await;
-        }
-        if let Some(worker) = swapped {
-            self.vouch_for_those_witnessed_by(worker).await;
+            self.lose_a_spare_disk().await;
         }
     }
 
     /// Cuts all power in the thick of it, and then takes the council at its word: any worker whose
     /// peers it names as current can lose its disk, and no acknowledged commit with it.
-    async fn lose_a_spare_disk(&self) -> Option<NodeId> {
+    async fn lose_a_spare_disk(&self) -> Option<()> {
         self.system.nodes().into_iter().for_each(|node| self.world.cut_power(node));
         self.heal_network();
         for member in self.system.council_nodes() {
@@ -49,27 +41,7 @@ impl Faults {
         let spare = self.dice.shuffled(map.layout.workers()).into_iter().find(is_spare)?.into();
         note("a disk is lost after a storm", Some(spare));
         self.swap_disk(spare);
-        Some(spare)
-    }
-
-    /// A last copy that restarts after its witness has lost its disk cannot be told from an old
-    /// one, and rightly waits for an operator. This one knows that no other disk was touched, and
-    /// speaks for no other copy.
-    async fn vouch_for_those_witnessed_by(&self, swapped: NodeId) {
-        self.end_faults().await;
-        if timeout(OPERATOR_DELAY, self.system.until_whole()).await.is_ok() {
-            return;
-        }
-        let Ok(map) = self.system.operator.refresh_map().await else { return };
-        for roles in self.system.layout.slices().iter().map(|slice| map.roles(slice.id)) {
-            if matches!(roles.witness, Witness::Worker(witness) if swapped == witness.worker.into())
-                && roles.standby.is_none()
-                && let Some(worker) = self.system.worker(roles.acting.worker)
-            {
-                note("an operator vouches for a last copy", Some(worker.id().into()));
-                worker.vouch_for_disk();
-            }
-        }
+        Some(())
     }
 
     async fn blow(&self) {

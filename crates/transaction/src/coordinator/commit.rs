@@ -22,7 +22,8 @@
 //!
 //! The invariants are these:
 //!
-//! 1. No commit is proposed until every write has been prepared.
+//! 1. No commit is proposed until every write has been prepared. The proposal names the positions
+//!    of those log entries, and the council refuses it if a slice has recovered without one.
 //! 2. Only the coordinator proposes a commit, so until it has done so it may abort without asking.
 //! 3. A transaction ends once, and it ends as committed only after the council has been asked.
 //!
@@ -33,7 +34,7 @@
 use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
-use understudy_council::{CommitDecision, CouncilError, Proposal, When};
+use understudy_council::{CommitDecision, CouncilError, Positions, Proposal, When};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::TableId;
@@ -259,7 +260,11 @@ impl Transaction {
             "every write is prepared before a commit is proposed"
         );
         let (participants, used) = (self.slices.keys().copied().collect(), self.resources_used());
-        Proposal { transaction, participants, used, when }
+        let mut positions = std::mem::take(&mut self.unrecorded);
+        if self.coordinator.host().planted(Bug::CommitWithoutPositions) {
+            positions = Positions::default();
+        }
+        Proposal { transaction, participants, positions, used, when }
     }
 
     /// Leaves in `created` only the tables that no catalog entry owns.

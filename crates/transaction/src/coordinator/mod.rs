@@ -141,6 +141,9 @@ impl Coordinator {
             GatewayRequest::Enlist { transaction, statement, table, slices, rows } => {
                 codec::encode(&self.registry().enlist(transaction, statement, table, slices, rows))
             }
+            GatewayRequest::Delivered { transaction, statement, positions } => {
+                codec::encode(&self.registry().note_delivery(transaction, statement, &positions))
+            }
             GatewayRequest::Blocked { transaction, writer, blockers } => {
                 codec::encode(&self.advise(transaction, Some(writer), blockers).await)
             }

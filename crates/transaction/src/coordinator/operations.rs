@@ -111,10 +111,10 @@ impl Transaction {
             Box::pin(self.send_edits(edits, Some(prepare), BTreeMap::new())).await?;
         }
         let mut answer = self.send_operations(operations).await?;
-        if matches!(answer, Answer::Obstructed) && !operations.columns.is_empty() {
+        if matches!(answer, Err(Answer::Obstructed)) && !operations.columns.is_empty() {
             answer = Box::pin(self.send_in_turn(operations)).await?;
         }
-        let Answer::Applied(applied) = answer else { return Ok(None) };
+        let Ok(applied) = answer else { return Ok(None) };
         self.sent.statements += 1;
         self.sent.rows += operations.rows.len();
         self.sent.unindexed.push((operations.clone(), read_back.clone()));
@@ -151,9 +151,12 @@ impl Transaction {
             && self.doubtful_from.is_none()
     }
 
-    /// Gives [`Answer::Applied`] for all the slices together, or else withdraws the statement and
+    /// Gives what was applied on all the slices together, or else withdraws the statement and
     /// gives the answer of a slice that did not admit it.
-    async fn send_operations(&mut self, operations: &Operations) -> Result<Answer> {
+    async fn send_operations(
+        &mut self,
+        operations: &Operations,
+    ) -> Result<Result<Applied, Answer>> {
         let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
         let mut shares = BTreeMap::<SliceId, Vec<Operation>>::new();
         for operation in &operations.rows {
@@ -178,22 +181,22 @@ impl Transaction {
         };
         for (_, answer) in answers {
             match answer {
-                Answer::Applied(applied) => total += applied,
+                Answer::Applied(applied, _) => total += applied,
                 Answer::Obstructed | Answer::Refused => {
                     probe!("transaction: a statement's operations are withdrawn");
                     Box::pin(self.undo(statement, Some(call))).await?;
-                    return Ok(answer);
+                    return Ok(Err(answer));
                 }
                 other => return Err(unexpected(other)),
             }
         }
         (self.doubtful_from, self.open_call) = (None, None);
         self.advance_statement();
-        Ok(Answer::Applied(total))
+        Ok(Ok(total))
     }
 
     /// Waits in the keys' queues, and then sends the operations again.
-    async fn send_in_turn(&mut self, operations: &Operations) -> Result<Answer> {
+    async fn send_in_turn(&mut self, operations: &Operations) -> Result<Result<Applied, Answer>> {
         probe!("transaction: additions wait for their turn");
         let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
         let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));

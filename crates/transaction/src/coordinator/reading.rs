@@ -212,12 +212,10 @@ impl Transaction {
         self.prepare_snapshot_for(tables).await?;
         if self.snapshot_is_behind {
             self.refresh_snapshot().await?;
-        } else if self.map_is_behind {
-            // The timestamp brings a fresh map. A copy that was deposed before the transaction's
-            // writes were replicated would not show them.
-            self.coordinator.timestamp().await?;
         }
-        self.map_is_behind = false;
+        if tables.iter().any(|table| self.written.contains(table)) {
+            Box::pin(self.record_writes()).await?;
+        }
         self.declare_reads(tables).await
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use understudy_council::GatewayProcess;
+use understudy_council::{GatewayProcess, Positions};
 use understudy_placement::{
     GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
@@ -63,6 +63,8 @@ pub struct BulkStatement {
     pub snapshot: Timestamp,
     /// Every slice that may have got rows, with the last statement that sent any.
     pub enlisted: BTreeMap<SliceId, Statement>,
+    /// Where the rows of the writers that have finished are durable.
+    pub positions: Positions,
     /// How many rows its writers have begun to send. This is only for display, since a message that
     /// is sent again counts again.
     pub rows: u64,
@@ -198,6 +200,20 @@ impl Registry {
             .filter(|(_, active)| !matches!(active.phase, Phase::Ended(_)))
             .map(describe)
             .collect()
+    }
+
+    /// False if the writer has outlived its statement.
+    pub fn note_delivery(
+        &mut self,
+        transaction: TransactionId,
+        statement: Statement,
+        positions: &Positions,
+    ) -> bool {
+        let noted = self.update(transaction, |active| {
+            let bulk = active.bulk.as_mut().filter(|bulk| bulk.first <= statement);
+            bulk.map(|bulk| bulk.positions.merge(positions))
+        });
+        noted.flatten().is_some()
     }
 
     /// Gives the snapshot, unless the writer has outlived its statement.

@@ -10,6 +10,8 @@
 //!
 //! 1. A commit is sent to its slices under a map that is at least as new as its decision.
 //! 2. It is reported to the council as settled only after each of its slices has acknowledged it.
+//!    The report names the positions of those log entries, so that an old disk cannot bring the
+//!    transaction back as open once the council has forgotten it.
 //!
 //! A slice that is never told asks the council, once the gateway no longer knows the transaction.
 //! The commits of a gateway that has gone are adopted by another, so that they leave the list.
@@ -21,13 +23,13 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
-use understudy_council::{CouncilError, Settled};
+use understudy_council::{CouncilError, Positions, Settled};
 use understudy_host::{Bug, probe};
 use understudy_placement::{GatewayId, Outcome, SliceId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Phase;
-use crate::protocol::{Request, Settlement};
+use crate::protocol::{Answer, Request, Settlement};
 
 /// How long a transaction that nobody waits for is kept, so that others can share its messages.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
@@ -105,7 +107,8 @@ impl Coordinator {
         }
         // It can no longer commit, but its early stamp may still be listed.
         let (by, transactions) = (self.registry().process(), vec![completion.id]);
-        self.council().report_settled(Settled { by, transactions, watermark: Default::default() });
+        let (positions, watermark) = Default::default();
+        self.council().report_settled(Settled { by, transactions, positions, watermark }).await;
     }
 
     pub(super) async fn settle_in_batches(self) {
@@ -156,7 +159,7 @@ impl Coordinator {
         }
     }
 
-    /// Gives the commits that some slice has not acknowledged, with those slices.
+    /// Gives the commits that must be sent again, each with the slices that are to get it.
     async fn settle_once(&self, mut batch: Batch) -> Batch {
         // The choice is random, so that no pattern in a workload can keep the complete list from
         // reaching some slice.
@@ -176,31 +179,45 @@ impl Coordinator {
             (slice, Request::Settle(Settlement { outcomes, watermark }))
         };
         let requests = BTreeMap::from_iter(by_slice.into_iter().map(settlement));
-        let report = |settled: &Batch| {
-            let listed = settled.iter().filter(|(it, _)| it.is_listed);
-            let transactions = Vec::from_iter(listed.map(|(it, _)| it.id));
-            if !transactions.is_empty() {
-                let watermark = watermark.clone();
-                self.council().report_settled(Settled { by, transactions, watermark });
-            }
+        let report = |transactions, positions| {
+            let watermark = watermark.clone();
+            self.council().report_settled(Settled { by, transactions, positions, watermark })
         };
         if self.host().planted(Bug::UnlistBeforeSettling) {
-            report(&batch);
+            drop(report(batch.iter().map(|(it, _)| it.id).collect(), Positions::default()));
         }
 
-        let mut failed = BTreeSet::new();
+        let (mut failed, mut positions) = (BTreeSet::new(), Positions::default());
         let mut answers = self.router().ask_all(&requests);
         while let Some((slice, answer)) = answers.next().await {
-            failed.extend(answer.is_err().then_some(slice));
+            match answer {
+                Ok(_) if self.host().planted(Bug::SettleWithoutPositions) => {}
+                Ok(Answer::Durable(position)) => positions.note(slice, position),
+                _ => _ = failed.insert(slice),
+            }
         }
-        let mut registry = self.registry();
-        for (Completion { id, participants, .. }, outcome) in &mut batch {
-            registry.remove(*id);
-            // A slice that has missed an abort finds the transaction orphaned, and aborts it.
-            participants.retain(|slice| *outcome != Outcome::Aborted && failed.contains(slice));
+        {
+            let mut registry = self.registry();
+            batch.iter().for_each(|(completion, _)| registry.remove(completion.id));
         }
-        drop(registry);
-        report(&batch.extract_if(.., |(it, _)| it.participants.is_empty()).collect());
+        // A slice that has missed an abort finds the transaction orphaned, and aborts it.
+        batch.retain(|(completion, _)| completion.is_listed);
+        let is_settled = |(completion, outcome): &(Completion, Outcome)| {
+            *outcome == Outcome::Aborted
+                || completion.participants.iter().all(|slice| !failed.contains(slice))
+        };
+        let settled = batch.iter().filter(|it| is_settled(it)).map(|(it, _)| it.id).collect();
+        if batch.is_empty() {
+            return batch;
+        }
+        if !report(settled, positions).await {
+            probe!("transaction: a settlement is lost with a disk, and is made again");
+            return batch;
+        }
+        batch.retain(|it| !is_settled(it));
+        for (completion, _) in &mut batch {
+            completion.participants.retain(|slice| failed.contains(slice));
+        }
         batch
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::Instant;
-use understudy_council::{CatalogEntry, Hold};
+use understudy_council::{CatalogEntry, Hold, Positions};
 use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Filter, TableId, TableShape};
 
@@ -43,8 +43,11 @@ pub struct Transaction {
     /// It has locked a range whose rows may be newer than the snapshot, which must then move before
     /// the next read.
     pub(super) snapshot_is_behind: bool,
-    /// Its writes may have been replicated under a newer map than the gateway has.
-    pub(super) map_is_behind: bool,
+    /// The positions of the writes that slices have acknowledged, and the council has not recorded.
+    pub(super) unrecorded: Positions,
+    /// Some of those are bulk writes. They are not numbered, so a slice that had lost one could not
+    /// tell that from the transaction's next request.
+    pub(super) has_unrecorded_batches: bool,
     /// What it read without a lock.
     pub(super) reads: Reads,
     pub(super) ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
@@ -117,7 +120,8 @@ impl Transaction {
             snapshot: Timestamp::default(),
             hold: None,
             snapshot_is_behind: false,
-            map_is_behind: false,
+            unrecorded: Positions::default(),
+            has_unrecorded_batches: false,
             reads: Reads::default(),
             ranges: Vec::new(),
             reads_lock: false,
@@ -154,6 +158,9 @@ impl Transaction {
             (self.snapshot, self.hold) = (snapshot, Some(hold));
         }
         self.close_grants();
+        if self.has_unrecorded_batches {
+            Box::pin(self.record_writes()).await?;
+        }
         // Buffered rows have the columns that their table had when they were written.
         if self.catalog_changed || self.buffer.is_full() {
             self.flush().await?;
@@ -311,6 +318,9 @@ impl Transaction {
                 match answer? {
                     Answer::Waiting(more) => blockers.extend(more),
                     answer => {
+                        if let Answer::Durable(position) | Answer::Applied(_, position) = answer {
+                            self.unrecorded.note(slice, position);
+                        }
                         gives_way = answer.gives_way();
                         answered.push((slice, answer));
                     }

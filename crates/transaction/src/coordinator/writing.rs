@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use understudy_council::Positions;
 use understudy_placement::{SliceId, Statement};
 use understudy_rows::{Key, Row, TableId, TableShape};
 
@@ -80,6 +81,7 @@ impl Transaction {
                 first: statement,
                 snapshot: self.snapshot,
                 enlisted,
+                positions: Positions::default(),
                 rows: 0,
             });
         });
@@ -103,9 +105,22 @@ impl Transaction {
             active.waits.clear();
             active.bulk.take()
         });
-        for (slice, statement) in bulk.flatten().into_iter().flat_map(|bulk| bulk.enlisted) {
+        let Some(BulkStatement { enlisted, positions, .. }) = bulk.flatten() else { return };
+        for (slice, statement) in enlisted {
             self.note_rows_sent(slice, statement);
         }
+        self.has_unrecorded_batches |= !positions.is_empty();
+        self.unrecorded.merge(&positions);
+    }
+
+    /// Has the council record the positions of the writes so far, so that no copy which lacks one
+    /// can serve the transaction. That also brings a map in which no such copy is current.
+    pub(super) async fn record_writes(&mut self) -> Result<()> {
+        if !self.unrecorded.is_empty() {
+            self.coordinator.council().record(self.unrecorded.clone()).await?;
+            (self.unrecorded, self.has_unrecorded_batches) = Default::default();
+        }
+        Ok(())
     }
 
     /// Undoes what the current statement has written in bulk, so that it can run again from the
@@ -172,7 +187,6 @@ impl Transaction {
             self.slices.iter().filter(|(_, progress)| progress.written_upto >= Some(from));
         let written: Vec<_> = written.map(|(&slice, _)| (slice, ())).collect();
         if !written.is_empty() {
-            self.map_is_behind = true;
             let requests = self.make_requests(written, |caller, ()| Request::Undo {
                 caller,
                 from,
@@ -198,7 +212,6 @@ impl Transaction {
         let progress = self.slices.entry(slice).or_default();
         progress.written_upto = progress.written_upto.max(Some(statement));
         progress.is_prepared = false;
-        self.map_is_behind = true;
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {

@@ -60,8 +60,10 @@ impl SliceRequest<'_> {
                 Err(waiting) => return Ok(waiting),
             },
         };
-        self.committed(ticket).await?;
-        self.participant.charge(self, request.transaction).map(|()| Answer::Written(affected))
+        let position = self.committed(ticket).await?;
+        self.participant
+            .charge(self, request.transaction)
+            .map(|()| Answer::Written(affected, position))
     }
 
     fn already_logged(&self, state: &SliceState, request: &BulkRequest) -> Result<Option<u64>> {

@@ -41,12 +41,12 @@ impl SliceRequest<'_> {
                 Attempt::Cold => lookup = self.fetch(lookup, operations.rows.len()).await?,
             }
         };
-        self.committed(ticket).await?;
+        let position = self.committed(ticket).await?;
         self.participant.charge(self, caller.transaction)?;
         if meets_read_sets {
             Box::pin(self.abort_invalidated_readers(caller)).await?;
         }
-        Ok(Answer::Applied(applied))
+        Ok(Answer::Applied(applied, position))
     }
 
     /// Logs the operations, or gives the answer that has their statement withdrawn.

@@ -197,20 +197,19 @@ impl SliceRequest<'_> {
     /// Has the council decide a transaction that is prepared here, and logs the outcome.
     pub async fn force_outcome(&self, transaction: TransactionId) -> Result<()> {
         probe!("transaction: a prepared orphan is resolved");
-        match self.participant.0.router.council.abort(transaction).await {
-            Ok(committed @ Outcome::Committed(_)) => {
-                self.settle_if_acting(transaction, committed);
-                return Ok(());
+        let outcome = match self.participant.0.router.council.abort(transaction).await {
+            Ok(outcome) => outcome,
+            // Had it committed, a copy that is still acting would have logged that.
+            Err(CouncilError::Forgotten(_)) => {
+                self.replicated(self.copy.confirm_primary()).await?;
+                Outcome::Aborted
             }
-            Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => {}
             Err(error) => return Err(error.into()),
+        };
+        if outcome == Outcome::Aborted {
+            probe!("transaction: a prepared orphan is aborted");
         }
-        probe!("transaction: a prepared orphan is aborted");
-        // Had it committed and been forgotten, a copy that is still acting would have logged that.
-        self.replicated(self.copy.confirm_primary()).await?;
-        // It may still be running statements, and must notice that its locks are gone.
-        self.participant.0.router.council.advance_map_version().await?;
-        self.settle_if_acting(transaction, Outcome::Aborted);
+        self.settle_if_acting(transaction, outcome);
         if !self.primary()?.transactions.is_over(transaction) {
             return Err(self.try_other_copy());
         }

@@ -1,8 +1,8 @@
 //! Logging what became of transactions, many to an entry.
 //!
-//! Outcomes may arrive in any order, and more than once. The council keeps a commit only until every
-//! participant has logged it. So "no commit on record" means abort only to a copy that is known to
-//! be the acting primary, and that still has the transaction open.
+//! Outcomes may arrive in any order, and more than once. The council keeps a commit only until
+//! every participant has logged it. So "no commit on record" means abort only to a copy that is
+//! known to be the acting primary, and that still has the transaction open.
 
 use understudy_fallback::{Primary, Ticket};
 use understudy_host::probe;
@@ -53,7 +53,7 @@ impl SliceRequest<'_> {
     pub async fn settle(&self, settlement: Settlement) -> Result<Answer> {
         let ticket = self.log_settlement(&mut self.primary()?, settlement);
         self.replicated(self.copy.committed_eventually(ticket)).await?;
-        Ok(Answer::Done)
+        Ok(Answer::Durable(ticket.position()))
     }
 
     /// Logs the outcome if this copy is still the acting primary. Otherwise its successor finds the

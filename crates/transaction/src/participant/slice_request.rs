@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use understudy_fallback::{DiskFull, Locked, NotPrimary, Primary, SliceCopy, Ticket};
 use understudy_host::{HUNG_AFTER, Host, Service};
-use understudy_placement::{Epoch, SliceId, TransactionId};
+use understudy_placement::{Epoch, Position, SliceId, TransactionId};
 use understudy_storage::StorageError;
 
 use super::{Participant, SliceState};
@@ -141,9 +141,10 @@ impl<'p> SliceRequest<'p> {
         self.replicated(self.copy.received(ticket)).await
     }
 
-    /// Waits until the log entry is committed, so that no failover can lose it.
-    pub async fn committed(&self, ticket: Ticket) -> Result<()> {
-        self.replicated(self.copy.committed(ticket)).await
+    /// Waits until the log entry is committed, so that no failover can lose it. Gives the position
+    /// that the council must record if the entry is to outlast an old disk too.
+    pub async fn committed(&self, ticket: Ticket) -> Result<Position> {
+        self.replicated(self.copy.committed(ticket)).await.map(|()| ticket.position())
     }
 
     /// Waits until the log can take new rows.

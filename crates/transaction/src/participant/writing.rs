@@ -57,7 +57,7 @@ impl SliceRequest<'_> {
                 }
             }
         };
-        self.committed(ticket).await?;
+        let position = self.committed(ticket).await?;
         self.participant.charge(self, request.caller.transaction)?;
         if meets_read_sets
             && request.prepare.is_some()
@@ -65,7 +65,7 @@ impl SliceRequest<'_> {
         {
             return Ok(waiting);
         }
-        Ok(Answer::Done)
+        Ok(Answer::Durable(position))
     }
 
     /// Whether the table's flushes have caught up by `until`.
@@ -146,7 +146,7 @@ impl SliceRequest<'_> {
             }
             state.ticket()
         };
-        self.committed(ticket).await.map(|()| Answer::Done)
+        self.committed(ticket).await.map(Answer::Durable)
     }
 
     /// The planted bug: one slice in four does not undo.

@@ -116,16 +116,10 @@ fn describe(
         HumanCount(*rows),
         assessment.last.index
     ));
-    lines.push(match (assessment.missing_entries(), assessment.is_witnessed) {
-        (0, true) => "No commit would be lost.".to_owned(),
-        (0, false) => {
-            "No commit is known to be missing, but the witness that could tell is gone or has \
-             restarted."
-                .to_owned()
-        }
-        (missing, is_witnessed) => format!(
-            "WOULD BE LOST: every commit to these rows since then, {} {} log entries.",
-            if is_witnessed { "about" } else { "at least" },
+    lines.push(match assessment.missing_entries() {
+        0 => "No commit would be lost.".to_owned(),
+        missing => format!(
+            "WOULD BE LOST: every commit to these rows since then, about {} log entries.",
             HumanCount(missing)
         ),
     });

@@ -7,6 +7,7 @@ mod failures;
 mod isolation;
 mod limits;
 mod locking;
+mod old_disks;
 mod operations;
 mod outcomes;
 mod regressions;

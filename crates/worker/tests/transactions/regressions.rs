@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use understudy_placement::{CouncilId, GatewayId, Member, Roles, Witness, WorkerId};
+use understudy_placement::{CouncilId, GatewayId, Roles, WorkerId};
 use understudy_transaction::CatalogEntry;
 
 use crate::system::*;
@@ -118,17 +118,13 @@ fn nor_does_a_worker_that_hears_nobody_at_all() {
 }
 
 #[test]
-fn a_worker_that_cannot_reach_the_council_still_replaces_its_witness() {
+fn a_worker_that_cannot_reach_the_council_still_evicts_its_standby() {
     transcript(async |system| {
         system.open(0..2).await;
         sleep(Duration::from_secs(2)).await;
-        let Roles { acting, witness: Witness::Worker(Member { worker: witness, .. }), .. } =
-            roles_of(&system, 1).await
-        else {
-            panic!("a third worker is the witness")
-        };
+        let Roles { acting, standby, .. } = roles_of(&system, 1).await;
         (0..3).for_each(|member| system.world.cut(acting.worker, CouncilId(member)));
-        system.world.kill(witness);
+        system.world.kill(standby.unwrap().worker);
         timeout(LONGEST_STALL, add_and_commit(system.begin(0).await, vec![(1, 1)]))
             .await
             .unwrap()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use understudy_host::TAKEOVER_TIMEOUT;
 use understudy_host::simulated::DiskFaults;
-use understudy_placement::{Slice, Witness, WorkerId};
+use understudy_placement::{Slice, WorkerId};
 use understudy_transaction::BulkAction;
 
 use crate::bulk::{lock_all, many};
@@ -26,7 +26,7 @@ async fn begin_slow_takeover(system: &System) -> (Slice, WorkerId) {
         loader.commit().await.unwrap();
     }
     let map = system.gateway(0).council().refresh_map().await.unwrap();
-    let Witness::Worker(third) = map.roles(slice.id).witness else { panic!("no third worker") };
+    let third = map.roles(slice.id).third_worker.expect("there is a third worker");
     assert_eq!(map.roles(slice.id).standby, None);
     set_sync_ms(system, evicted, 600);
     system.world.cut_power(survivor);
@@ -68,21 +68,32 @@ fn requests_do_not_wait_for_the_replay_of_an_abandoned_record() {
 }
 
 #[test]
-fn requests_are_refused_once_a_takeover_stops_or_cannot_succeed() {
-    for restarts in [false, true] {
-        transcript(async |system| {
-            let (slice, third) = begin_slow_takeover(&system).await;
-            let mut reader = system.spawn(1, async |mut it| it.balances(&[0]).await);
-            for _ in 0..3 {
-                reader.assert_waits().await;
-            }
-            system.world.kill(third);
-            if restarts {
-                system.start_worker(third).await;
-            }
-            let outcome = timeout(Duration::from_secs(10), reader.join()).await.unwrap();
-            assert_eq!(sqlstate(outcome), "58000");
-            set_sync_ms(&system, slice.fallback, 1);
-        });
-    }
+fn requests_are_refused_once_a_takeover_stops() {
+    transcript(async |system| {
+        let (slice, third) = begin_slow_takeover(&system).await;
+        let mut reader = system.spawn(1, async |mut it| it.balances(&[0]).await);
+        for _ in 0..3 {
+            reader.assert_waits().await;
+        }
+        system.world.kill(third);
+        let outcome = timeout(Duration::from_secs(10), reader.join()).await.unwrap();
+        assert_eq!(sqlstate(outcome), "58000");
+        set_sync_ms(&system, slice.fallback, 1);
+    });
+}
+
+#[test]
+fn a_takeover_goes_on_through_a_restart_of_the_third_worker() {
+    transcript(async |system| {
+        let (slice, third) = begin_slow_takeover(&system).await;
+        let mut reader = system.spawn(1, async |mut it| it.balances(&[0]).await);
+        for _ in 0..3 {
+            reader.assert_waits().await;
+        }
+        system.world.kill(third);
+        system.start_worker(third).await;
+        set_sync_ms(&system, slice.fallback, 1);
+        assert_eq!(reader.join().await.unwrap(), [100]);
+        assert_eq!(system.total().await, 800_000);
+    });
 }

@@ -10,7 +10,7 @@
 //! `takeover` reads it.
 //!
 //! No answer's correctness depends on the record. A copy that has used one must still reach the
-//! floor and all that the witness knows of, as in any last-copy recovery.
+//! position that the council has recorded, as in any last-copy recovery.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,6 +95,9 @@ pub struct ThirdCopies {
     pub backfilling: BTreeSet<SliceId>,
     /// For each slice, the last epoch in which its record was given up.
     pub abandoned: BTreeMap<SliceId, Epoch>,
+    /// For each slice, the last epoch whose survivor is refused. This need not be durable, because
+    /// entries are addressed to one incarnation, and so a restart fences every epoch.
+    pub fenced: BTreeMap<SliceId, Epoch>,
     /// Rises whenever anything is fetched, so that a survivor can tell a long backfill from a
     /// stalled one.
     pub fetched_bytes: u64,
@@ -122,6 +125,12 @@ impl ThirdCopies {
                 record.entry_bytes += entry.bytes();
             }
         }
+    }
+
+    /// Whether the slice's record may still be added to in this epoch.
+    pub fn is_open(&self, slice: SliceId, epoch: Epoch) -> bool {
+        self.fenced.get(&slice).is_none_or(|fenced| epoch > *fenced)
+            && self.records.get(&slice).is_none_or(|record| epoch >= record.epoch)
     }
 
     pub fn span(&self, slice: SliceId) -> Option<&Span> {

@@ -1,0 +1,112 @@
+//! A slice's last copy comes back on a disk that is only moments old. It may lack what an open
+//! transaction wrote, which must then fail, and it may not lack anything that a commit relies on.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use understudy_host::simulated::DiskImage;
+use understudy_placement::{CouncilId, GatewayId};
+use understudy_rows::Filter;
+use understudy_transaction::{BulkAction, Transaction};
+
+use crate::system::*;
+
+/// Takes an image of the disk of account 0's primary, once nothing is left to settle.
+async fn image(system: &System) -> DiskImage {
+    system.open(0..10).await;
+    sleep(Duration::from_secs(2)).await;
+    system.world.disk(system.slice_of(0).primary).image()
+}
+
+/// Both copies of account 0 die, and the primary comes back on the image.
+async fn come_back_on(system: &System, image: DiskImage) {
+    let slice = system.slice_of(0);
+    system.world.kill(slice.fallback);
+    system.world.kill(slice.primary);
+    system.world.disk(slice.primary).restore(image);
+    system.start_worker(slice.primary).await;
+    sleep(Duration::from_secs(4)).await;
+}
+
+/// Inserts an account that is on the same slice as account 0, in bulk.
+async fn load(system: &System) -> Transaction {
+    let id = (10..).find(|&id| system.slice_of(id) == system.slice_of(0)).unwrap();
+    let mut loader = system.begin(0).await;
+    let grant = loader.bulk_grant(&accounts()).await.unwrap();
+    system.write_bulk(&grant, BulkAction::Insert, vec![account(id, 5)]).await.unwrap();
+    loader
+}
+
+#[test]
+fn a_bulk_write_that_is_lost_fails_its_commit() {
+    transcript(async |system| {
+        let image = image(&system).await;
+        let loader = load(&system).await;
+        come_back_on(&system, image).await;
+        assert_eq!(system.balances(&[0]).await, [100]);
+        assert_eq!(sqlstate(loader.commit().await), "40001");
+    });
+}
+
+#[test]
+fn a_transaction_does_not_read_past_a_write_that_it_has_lost() {
+    transcript(async |system| {
+        let image = image(&system).await;
+        let mut loader = load(&system).await;
+        come_back_on(&system, image).await;
+        assert_eq!(sqlstate(loader.total(&Filter::default()).await), "40001");
+    });
+}
+
+#[test]
+fn a_write_that_was_read_back_is_not_lost() {
+    transcript(async |system| {
+        let image = image(&system).await;
+        let mut writer = system.begin(0).await;
+        writer.add(&[(0, 1)]).await.unwrap();
+        assert_eq!(writer.total(&Filter::default()).await.unwrap(), 1_001);
+        come_back_on(&system, image).await;
+        assert_eq!(sqlstate(writer.balances(&[0]).await), "58000");
+    });
+}
+
+#[test]
+fn a_disk_that_lacks_only_the_last_commit_is_refused() {
+    transcript(async |system| {
+        let image = image(&system).await;
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        system.world.kill(GatewayId(0));
+        come_back_on(&system, image).await;
+        assert_eq!(sqlstate(system.begin(1).await.balances(&[0]).await), "58000");
+        system.start_worker(system.slice_of(0).fallback).await;
+        system.await_serving().await;
+        assert_eq!(system.balances(&[0]).await, [101]);
+    });
+}
+
+#[test]
+fn a_disk_that_lacks_only_a_settlement_never_takes_its_commit_for_an_abort() {
+    // The report of the settlement reaches the council either after the claim or before it.
+    for is_reported_first in [false, true] {
+        transcript(async |system| {
+            image(&system).await;
+            add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+            let image = system.world.disk(system.slice_of(0).primary).image();
+            if is_reported_first {
+                sleep(Duration::from_secs(1)).await;
+            } else {
+                (0..3).for_each(|id| system.world.cut(GatewayId(0), CouncilId(id)));
+                sleep(Duration::from_millis(100)).await;
+                system.world.pause(GatewayId(0));
+            }
+            come_back_on(&system, image).await;
+            system.world.heal();
+            system.world.resume(GatewayId(0));
+            sleep(Duration::from_secs(3)).await;
+            match system.begin(1).await.balances(&[0]).await {
+                Ok(balances) => assert_eq!((balances, is_reported_first), (vec![101], false)),
+                Err(error) => assert_eq!((error.sqlstate(), is_reported_first), ("58000", true)),
+            }
+        });
+    }
+}
