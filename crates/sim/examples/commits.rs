@@ -3,17 +3,19 @@
 //!
 //! `cargo run --release -p understudy-sim --example commits -- --help`
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use clap::Parser;
-use futures::future::join_all;
+use clap::{Parser, ValueEnum};
+use futures::future::{OptionFuture, join, join_all};
 use tokio::time::{Instant, sleep, sleep_until};
 use understudy_council::{Client, Config};
+use understudy_host::MachineId;
 use understudy_host::simulated::{self, DiskFaults, World};
-use understudy_placement::{CouncilId, GatewayId, Layout, WorkerId};
+use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Key, TableId, TableShape, Value};
 use understudy_transaction::{AddedColumn, Operation, Operations, ReadBack};
 use understudy_transaction::{Coordinator, Result, Transaction};
@@ -25,6 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PRODUCTS: usize = 20_000;
 const LINES: i64 = 10;
 const TILLS: u64 = 4;
+const MACHINES: u32 = 4;
 
 /// Sells baskets, each of which inserts ten lines and takes ten products from stock. A store sends
 /// them through four tills, one at a time on each, and they are timed from when they were due.
@@ -51,6 +54,27 @@ struct Arguments {
     /// Lock the rows and write them, as a statement that does more than insert or add must
     #[arg(long)]
     locks: bool,
+    /// What happens after a second of baskets. The nodes are then spread over four machines
+    #[arg(long)]
+    fault: Option<Fault>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+/// A fault strikes the machine of the council's leader. No basket goes through its gateways.
+#[derive(Clone, Copy, ValueEnum)]
+enum Fault {
+    KillWorker,
+    PauseWorker,
+    IsolateWorker,
+    KillLeader,
+    PauseLeader,
+    KillMachine,
+    IsolateMachine,
+    /// The machine can send, but hears nothing
+    DeafMachine,
+    /// The machine loses touch with one other
+    PartialPartition,
 }
 
 struct Basket {
@@ -126,17 +150,27 @@ struct System {
     world: World,
     gateways: Vec<Coordinator>,
     messages: Arc<AtomicU64>,
+    /// The longest that one sale has taken, not counting its wait for the till.
+    longest: Cell<Duration>,
 }
 
 impl System {
     async fn start(world: World, arguments: Arguments) -> System {
         let layout = Layout::even(arguments.workers as usize, 4).expect("a layout");
         let config = Config { members: 3, layout: Arc::new(layout) };
+        let mut settings = Settings::new(config.clone());
+        if arguments.fault.is_some() {
+            let machine = |id| MachineId(u64::from(id % MACHINES));
+            (0..config.members).for_each(|id| world.place(CouncilId(id), machine(id)));
+            (0..arguments.workers).for_each(|id| world.place(WorkerId(id), machine(id)));
+            (0..arguments.gateways)
+                .for_each(|id| world.place(GatewayId(id), machine(MACHINES - 1)));
+            settings.fallback.machines = (0..arguments.workers).map(|id| id % MACHINES).collect();
+        }
         for member in 0..config.members {
             understudy_council::serve(&world.boot(CouncilId(member)), config.clone());
         }
-        let start_worker =
-            |id| Worker::start(world.boot(WorkerId(id)), Settings::new(config.clone()));
+        let start_worker = |id| Worker::start(world.boot(WorkerId(id)), settings.clone());
         let workers = join_all((0..arguments.workers).map(start_worker)).await;
         let start_gateway = async |id| {
             let host = world.boot(GatewayId(id));
@@ -155,7 +189,43 @@ impl System {
         let messages = Arc::<AtomicU64>::default();
         let counter = messages.clone();
         world.eavesdrop(move |_, _| _ = counter.fetch_add(1, Ordering::Relaxed));
-        System { arguments, world, gateways, messages }
+        System { arguments, world, gateways, messages, longest: Cell::default() }
+    }
+
+    async fn strike(&self, fault: Fault) {
+        let world = &self.world;
+        sleep(Duration::from_millis(world.roll(1_000..=1_400))).await;
+        let status = self.gateways[0].council().status().await;
+        let leader = status.iter().flatten().find_map(|member| member.leader).expect("a leader");
+        let on = |machine: u32| {
+            let nodes = world.running().into_iter();
+            Vec::from_iter(
+                nodes.filter(|&node| world.machine_of(node) == MachineId(machine.into())),
+            )
+        };
+        let (worker, struck) = (WorkerId(leader.0), on(leader.0));
+        let pairs = |others: Vec<NodeId>| {
+            let others = Vec::from_iter(others.into_iter().filter(|it| !struck.contains(it)));
+            Vec::from_iter(struck.iter().flat_map(|&it| others.iter().map(move |&to| (it, to))))
+        };
+        match fault {
+            Fault::KillWorker => world.kill(worker),
+            Fault::PauseWorker => world.pause(worker),
+            Fault::IsolateWorker => world.isolate(worker),
+            Fault::KillLeader => world.kill(leader),
+            Fault::PauseLeader => world.pause(leader),
+            Fault::KillMachine => struck.iter().for_each(|&node| world.kill(node)),
+            Fault::IsolateMachine => {
+                pairs(world.running()).iter().for_each(|&(a, b)| world.cut(a, b))
+            }
+            Fault::DeafMachine => {
+                pairs(world.running()).iter().for_each(|&(a, b)| world.cut_one_way(b, a))
+            }
+            Fault::PartialPartition => {
+                let other = (leader.0 + world.roll(1..=3) as u32) % MACHINES;
+                pairs(on(other)).iter().for_each(|&(a, b)| world.cut(a, b))
+            }
+        }
     }
 
     /// The messages and the syncs so far.
@@ -169,6 +239,7 @@ impl System {
     async fn sell(&self, client: usize, receipt: Option<i64>, keys: &[Key]) -> Result<()> {
         let Arguments { round_trip_ms, locks, .. } = self.arguments;
         let round_trip = || sleep(Duration::from_millis(round_trip_ms));
+        let began = Instant::now();
         let mut transaction = self.gateways[client % self.gateways.len()].begin();
         if let Some(receipt) = receipt {
             sleep(Duration::from_millis(2 * round_trip_ms)).await;
@@ -178,7 +249,9 @@ impl System {
         }
         count(&mut transaction, stock(), keys, (false, locks)).await?;
         round_trip().await;
-        transaction.commit().await.map(drop)
+        transaction.commit().await?;
+        self.longest.update(|longest| longest.max(began.elapsed()));
+        Ok(())
     }
 
     /// Loads the stock, runs the clients, and reports on the waits that they give.
@@ -196,7 +269,8 @@ impl System {
         let before_idling = self.work();
         sleep(Duration::from_secs(1)).await;
         let (before, began) = (self.work(), Instant::now());
-        let mut sales = clients(began).await;
+        let fault = OptionFuture::from(self.arguments.fault.map(|fault| self.strike(fault)));
+        let (mut sales, _) = join(clients(began), fault).await;
         let (after, seconds) = (self.work(), began.elapsed().as_secs_f64());
 
         let mut audit = self.gateways[0].begin();
@@ -211,6 +285,10 @@ impl System {
         let [messages, syncs] = [0, 1].map(|nth| {
             (after[nth] - before[nth] - (before[nth] - before_idling[nth]) * seconds) / commits
         });
+        if self.arguments.fault.is_some() {
+            let (longest, latest) = (self.longest.get(), sales[sales.len() - 1].0);
+            return println!("the longest took {longest:?}, and {latest:?} from when it was due");
+        }
         println!(
             "{:.0} commits a second, p50 {p50:?}, p99 {p99:?}; \
              {messages:.1} messages and {syncs:.1} syncs each, above those of an idle system",
@@ -264,7 +342,7 @@ impl System {
 
 fn main() {
     let arguments = Arguments::parse();
-    simulated::run(1, async |world| {
+    simulated::run(arguments.seed, async |world| {
         let system = System::start(world, arguments).await;
         match arguments.hot_row {
             Some(clients) => system.hot_row(clients).await,
