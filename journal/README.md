@@ -27,7 +27,8 @@ the chosen option was built, so that no measurement decided it.
 | [How are timestamps issued?](timestamps.md) | By the council's leader, confirmed by a majority for each batch | 123,872 a second from 400 gateways, where 1,600 are needed | Yes |
 | [How are rows on many slices locked?](locks.md) | All at once, with every queue in one order | Reasoned: no round trip while a hot row is held | Yes |
 | [How can a hot row commit faster?](early-lock-release.md) | Early lock release: the next writer uses the row once it is prepared | Basket p99: 12 s before, 0.6 to 5.1 s after | No: additions share the row instead |
-| [What does a reader do at a prepared row, and who resolves orphans?](resolving-transactions.md) | Ask the transaction's gateway; no leases | A read of 48 slices under the feed: 7.1 ms at p99 | In part: the council now decides commits, so readers seldom ask |
+| [What does a reader do at a prepared row, and who resolves orphans?](resolving-transactions.md) | Ask the transaction's gateway; no leases | A read of 48 slices under the feed: 7.1 ms at p99 | For orphans; readers no longer ask |
+| [How does a reader learn of commits that a slice has not heard of?](outcomes-in-snapshots.md) | The council lists them, and the read carries the list | A reader beside a paused gateway: 2.1 s before, 9 ms after | Yes |
 | [How do rows and the catalog stay consistent?](one-snapshot.md) | One function moves both to a newer snapshot | 68 of about 750 transactions saw two states; then none of about 700 | Yes |
 | [How does DDL commit?](committing-ddl.md) | In the council's deciding entry, with forward validation of its reads | The old way made a snapshot wait in 216 of 400 seeds | Yes; it replaced prepared catalog changes |
 | [How can `INSERT .. SELECT` read a table that the feed is changing?](backdating.md) | Commit it at its snapshot, and reserve its target | An insert into the source: 2,560 ms before, 3.7 after | Yes |
@@ -37,8 +38,9 @@ the chosen option was built, so that no measurement decided it.
 
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
-| [How does a lone copy know that its disk is current?](witness.md) | A witness gets each log entry at the same time as the standby | A commit takes 475 µs, against 820 if the witness is told afterwards | Yes, extended by the next row |
-| [What if the only current copy is lost?](third-copy.md) | The witness also stores the missed-change record | No cost to a degraded commit: 1,425 µs before, 1,269 after | Yes |
+| [How does a lone copy know that its disk is current?](witness.md) | A witness gets each log entry at the same time as the standby | A commit takes 475 µs, against 820 if the witness is told afterwards | No: see the next row |
+| [Can the witness go?](recorded-positions.md) | Yes: commits record their log positions in the council | A basket on 400 workers: 121 messages and 47 syncs before, 89 and 32 after | Yes |
+| [What if the only current copy is lost?](third-copy.md) | A third worker stores the missed-change record | No cost to a degraded commit: 1,425 µs before, 1,269 after | Yes |
 | [How does a returning copy catch up?](catch-up.md) | It applies the log first, and fetches files afterwards | Serving 2.6 s after being down for 60 s under the feed | Yes, but a checkpoint now waits for its entries to be committed |
 | [How is a dead worker noticed?](failure-detection.md) | Long-polled heartbeats, on a thread of their own | Failover 5 to 6 ms after a kill | In part: the council's single ping was replaced by the next row |
 | [Who is evicted when a machine loses packets?](failure-detection.md#a-lossy-machine) | The leader measures the links, and quarantines the machine | Rounds that evicted a healthy copy: 362 of 749, then 0 of 825 | Yes |

@@ -1,8 +1,8 @@
 # Resolving prepared and orphaned transactions
 
 This entry was written when each commit was decided by one of the transaction's own slices, its
-*home slice*. [The council decides now](deciding-commits.md), and a reader seldom needs to ask
-anybody.
+*home slice*. [The council decides now](deciding-commits.md), and a reader [asks
+nobody](outcomes-in-snapshots.md).
 
 **Problem.** Under the feed, nearly every scan meets the rows of a prepared transaction. The scan
 must hide them if the transaction commits after its snapshot, and show them if it commits before,

@@ -1,5 +1,9 @@
 # A third worker stores the missed-change record
 
+This entry was written when every slice had a witness, which doubled as the third worker. The
+witness and the floor have since [given way to recorded positions](recorded-positions.md), and the
+third copy has stayed.
+
 **Problem.** On eight machines, one with 40% packet loss sometimes evicted its healthy peers and
 went on committing alone. When it then lost power, rows were refused in 5 trials of 10. When it was
 destroyed, a slice was gone for good. Better detection makes that rarer, but cannot rule it out, so

@@ -1,5 +1,7 @@
 # The witness gets the entries, at the same time as the standby
 
+The witness has since been deleted: [the council records positions](recorded-positions.md) instead.
+
 **Problem.** After a power cut that one machine does not survive, a copy of a slice has no peer to
 be compared with. It must serve if its disk is current, and be refused if its disk is old. It cannot
 tell which by itself, because a log with a torn tail looks just like one that is out of date. So

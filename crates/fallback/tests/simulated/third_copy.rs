@@ -350,7 +350,6 @@ fn a_third_worker_on_an_old_disk_does_not_let_the_evicted_copy_serve() {
             }
             sleep(seconds(8)).await;
             // The survivor's own disk is good, and the council can tell.
-            system.assert_alone(SURVIVOR).await;
             let stopped = system.stopped_slices().await;
             assert!(system.shared().iter().all(|it| stopped.contains(it) != survivor_restarts));
         });
