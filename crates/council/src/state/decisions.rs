@@ -84,7 +84,8 @@ impl Decisions {
         }
     }
 
-    /// Drops the record of a commit whose coordinator has been replaced, and so can be told nothing.
+    /// Drops the record of a commit whose coordinator has been replaced, and so can be told
+    /// nothing.
     pub fn forget_if_replaced(&mut self, transaction: TransactionId) {
         let decided = self.0.get_mut(&transaction.gateway);
         if let Some(decided) = decided.filter(|it| transaction.incarnation < it.newest) {

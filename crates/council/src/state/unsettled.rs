@@ -1,5 +1,5 @@
-//! The list of unsettled transactions: those that have a timestamp, and whose outcome some slice may
-//! not have logged yet.
+//! The list of unsettled transactions: those that have a timestamp, and whose outcome some slice
+//! may not have logged yet.
 //!
 //! Every gateway keeps a copy of the list, which is brought up to date by each timestamp and each
 //! decision that it gets. It sends the list with its reads, so that a worker which meets an
