@@ -64,7 +64,8 @@ the very round trip that caching should save. Now each commit names its tables t
 moment that it gets its timestamp. The gateway then asks the council one question: has this table
 had a commit after the snapshot at which it was cached? The answer is safe because no snapshot can
 be later than a commit that the council has not noted, and because a new leader assumes that every
-table has changed. A query on 1,000 rows among 3,200 workers went from 125 ms to 2.3 ms.
+table has changed. A query on 1,000 rows among 3,200 workers went from 125 ms to 2.3 ms. The answer
+has since come to [travel with every snapshot](pushback.md#small-tables), at every size.
 
 ## A storm that fed itself
 
