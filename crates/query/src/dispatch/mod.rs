@@ -13,6 +13,5 @@ mod scatter;
 
 pub(crate) use channel::{Channels, Producers, spool_stream, url_of};
 pub(crate) use cursor::{Caller, RemoteTask};
-pub(crate) use read::Read;
 pub(crate) use routing::{Assignment, RetryState};
-pub(crate) use scatter::{Job, Scatter, TaskRequest};
+pub(crate) use scatter::{Job, Scatter, TaskRequest, Work};

@@ -1,24 +1,14 @@
-//! Asking a worker for the rows of some scans, if they are few.
+//! Asking workers for the rows of some scans, if they are few.
 
-use bytes::Bytes;
-use understudy_transaction::ReadView;
-
-use super::scatter::Work;
-use super::{Assignment, Caller, TaskRequest};
+use super::{Caller, TaskRequest, Work};
 use crate::failure::Failure;
-use crate::transport::{Reply, Request, ScannedRows};
-
-/// What the [`Request::Read`]s for one fragment have in common.
-pub(crate) struct Read {
-    pub view: ReadView,
-    pub scans: Bytes,
-    pub max_rows: usize,
-    pub workers: usize,
-}
+use crate::transport::{Copies, Read, Reply, Request, Scanned};
 
 impl Work for Read {
-    /// Who answered for which slices, and the rows of each scan unless they were too many.
-    type Answer = (Assignment, Option<Vec<ScannedRows>>);
+    type ForAggregator = Copies;
+
+    /// One worker's, or one for each worker of an aggregator's group.
+    type Answer = Vec<Scanned>;
 
     fn tasks(&self) -> usize {
         self.workers
@@ -28,17 +18,18 @@ impl Work for Read {
         true
     }
 
-    async fn send(&self, caller: &Caller, request: TaskRequest) -> Result<Self::Answer, Failure> {
-        let (worker, slices) = &request.assignment;
-        let read = Request::Read {
-            view: self.view.clone(),
-            slices: slices.clone(),
-            scans: self.scans.clone(),
-            max_rows: self.max_rows,
+    async fn send(
+        &self,
+        caller: &Caller,
+        request: TaskRequest<Read>,
+    ) -> Result<Vec<Scanned>, Failure> {
+        let (read, (worker, slices)) = (self.clone(), request.assignment);
+        let request = match request.for_aggregator {
+            None => Request::Read { read, slices },
+            Some(copies) => Request::ReadGroup { read, query: caller.query, copies },
         };
-        match caller.node.peers.call(*worker, &read).await? {
-            Reply::Scanned(scanned) => Ok((request.assignment, Some(scanned))),
-            Reply::TooManyRows => Ok((request.assignment, None)),
+        match caller.node.peers.call(worker, &request).await? {
+            Reply::Scanned(scanned) => Ok(scanned),
             _ => Err(Failure::internal(format!("{worker} sent something other than rows"))),
         }
     }

@@ -75,21 +75,24 @@ pub(crate) struct Job {
 }
 
 /// The request that starts one task: a worker, and the slices that it is to cover.
-pub(crate) struct TaskRequest {
+pub(crate) struct TaskRequest<W: Work> {
     pub assignment: Assignment,
-    /// If present, the worker is an intermediate aggregator, and runs this plan instead of reading
-    /// the slices.
-    pub aggregator_plan: Option<Bytes>,
+    /// If present, the worker is an intermediate aggregator, and does this instead of reading the
+    /// slices.
+    pub for_aggregator: Option<W::ForAggregator>,
 }
 
-impl From<Assignment> for TaskRequest {
-    fn from(assignment: Assignment) -> TaskRequest {
-        TaskRequest { assignment, aggregator_plan: None }
+impl<W: Work> From<Assignment> for TaskRequest<W> {
+    fn from(assignment: Assignment) -> TaskRequest<W> {
+        TaskRequest { assignment, for_aggregator: None }
     }
 }
 
 /// Something that is asked of several workers at once, each for some slices.
-pub(crate) trait Work: Send + Sync + 'static {
+pub(crate) trait Work: Send + Sync + Sized + 'static {
+    /// What an intermediate aggregator needs in order to ask its group.
+    type ForAggregator: Send;
+
     /// Dropping one must undo all that it took to get it.
     type Answer: Send + 'static;
 
@@ -102,11 +105,14 @@ pub(crate) trait Work: Send + Sync + 'static {
     fn send(
         &self,
         caller: &Caller,
-        request: TaskRequest,
+        request: TaskRequest<Self>,
     ) -> impl Future<Output = Result<Self::Answer, Failure>> + Send;
 }
 
 impl Work for Job {
+    /// The plan that it runs.
+    type ForAggregator = Bytes;
+
     /// The task's rows, once the first page of them has arrived.
     type Answer = Batches;
 
@@ -118,11 +124,11 @@ impl Work for Job {
         self.repeatable
     }
 
-    async fn send(&self, caller: &Caller, request: TaskRequest) -> Result<Batches, Failure> {
+    async fn send(&self, caller: &Caller, request: TaskRequest<Job>) -> Result<Batches, Failure> {
         let Job { fragment, ref view, leader, page_bytes, pool, ref broadcasts, .. } = *self;
-        let TaskRequest { assignment: (worker, slices), aggregator_plan } = request;
+        let TaskRequest { assignment: (worker, slices), for_aggregator } = request;
         let (slices, plan) =
-            aggregator_plan.map_or_else(|| (slices, self.plan.clone()), |plan| (Vec::new(), plan));
+            for_aggregator.map_or_else(|| (slices, self.plan.clone()), |plan| (Vec::new(), plan));
         let leads = slices.iter().any(|&(slice, _)| slice == leader);
         let task = Task { fragment, view: view.clone(), slices, leads, pool };
         let run = |handle| {
@@ -168,7 +174,7 @@ impl<W: Work> Scatter<W> {
         caller: Caller,
         job: W,
         given: Option<BTreeMap<SliceId, Roles>>,
-        requests: Vec<impl Into<TaskRequest>>,
+        requests: Vec<impl Into<TaskRequest<W>>>,
         retry_state: &RetryState,
     ) -> BoxStream<'static, Result<W::Answer>> {
         caller.node.hedge_budget.earn(requests.len());
@@ -199,7 +205,7 @@ impl<W: Work> Scatter<W> {
     /// copies.
     fn run_with_failover(
         self: Arc<Self>,
-        request: TaskRequest,
+        request: TaskRequest<W>,
         mut retry_state: RetryState,
     ) -> Opening<'static, W> {
         async move {
@@ -231,7 +237,7 @@ impl<W: Work> Scatter<W> {
         .boxed()
     }
 
-    fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest> {
+    fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest<W>> {
         let map = self.caller.node.council.map();
         let roles =
             |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
@@ -240,7 +246,7 @@ impl<W: Work> Scatter<W> {
     }
 
     /// Sends the requests, and waits for an answer to each.
-    fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_, W> {
+    fn open(&self, requests: Vec<TaskRequest<W>>) -> Opening<'_, W> {
         let send = |request| self.job.send(&self.caller, request);
         try_join_all(requests.into_iter().map(send)).boxed()
     }
@@ -253,7 +259,7 @@ impl<W: Work> Scatter<W> {
         worker: WorkerId,
         slices: &[SliceId],
         retry_state: &RetryState,
-    ) -> Vec<TaskRequest> {
+    ) -> Vec<TaskRequest<W>> {
         let node = &self.caller.node;
         let mut max_wait =
             (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks() as u32).min(MAX_HEDGE_DELAY);

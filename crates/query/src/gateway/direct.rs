@@ -2,11 +2,6 @@
 //! each.
 //!
 //! This is the path of most queries.
-//!
-//! With very many workers, even one message to each is too much for a gateway. It then sends the
-//! fragment to a few workers that act as *intermediate aggregators*: each runs it on a group of
-//! workers, and merges what they return. If an aggregator fails, the gateway asks that group
-//! itself.
 
 use std::sync::Arc;
 
@@ -19,22 +14,19 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
+use super::groups::in_groups;
 use super::pushback::Pushback;
 use super::{Attempt, redo, small_tables};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Plan, Sink, pack,
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, pack,
 };
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
 
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
-
-/// How many workers of a group take turns as its aggregator. Each keeps a connection to all the
-/// others.
-const AGGREGATORS_PER_GROUP: usize = 8;
 
 /// Routes the fragment's tasks, sends them, and combines their rows into one stream.
 pub(super) fn gather(
@@ -108,19 +100,13 @@ fn start_tasks(
         return Ok(stream::iter([Ok(counts)]).boxed());
     }
     let sorts_everything = is_ordered && fragment.plan.fetch().is_none();
-    let requests = if assignments.len() > attempt.context.tuning.max_direct_tasks
-        && job.repeatable
-        && !sorts_everything
-    {
-        // Groups go by the workers' numbers, so that they stay the same when some are absent and
-        // connections stay few.
-        let size = attempt.context.layout.worker_count().isqrt() as u32;
-        let groups = assignments.chunk_by(|(one, _), (other, _)| one.0 / size == other.0 / size);
-        groups
-            .map(|group| through_aggregator(attempt, &fragment.plan, &job, group))
-            .collect::<Result<_>>()?
+    let requests = if job.repeatable && !sorts_everything {
+        in_groups(attempt, assignments, |copies| {
+            let gather = IntermediateGather { job: job.clone(), copies };
+            pack(&merge_again(plan, gather.plan(plan.schema(), Vec::new()))?)
+        })?
     } else {
-        Vec::from_iter(assignments.into_iter().map(TaskRequest::from))
+        assignments.into_iter().map(TaskRequest::from).collect()
     };
     Ok(Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state))
 }
@@ -151,25 +137,4 @@ fn combine(
             .map(StreamExt::boxed)
     });
     merging.try_flatten_stream().boxed()
-}
-
-/// The request that has one of the group's workers run the job on all of them. Workers take turns
-/// at this, since it is more work than a task is.
-fn through_aggregator(
-    attempt: &Attempt,
-    plan: &Plan,
-    job: &Job,
-    group: &[Assignment],
-) -> Result<TaskRequest> {
-    let map = attempt.node().council.map();
-    let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
-    let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
-    let intermediate =
-        IntermediateGather { job: job.clone(), copies }.plan(plan.schema(), Vec::new());
-    let turn = attempt.caller.query.number as usize % AGGREGATORS_PER_GROUP;
-    let (worker, _) = group[turn * group.len() / AGGREGATORS_PER_GROUP];
-    Ok(TaskRequest {
-        assignment: (worker, slices),
-        aggregator_plan: Some(pack(&merge_again(plan, intermediate)?)?),
-    })
 }

@@ -30,6 +30,7 @@ mod engine;
 mod explain;
 mod fair_queue;
 mod feedback;
+mod groups;
 mod pushback;
 mod query;
 mod redo;

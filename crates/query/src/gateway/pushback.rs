@@ -33,21 +33,27 @@ use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Attempt;
+use super::groups::in_groups;
 use crate::batches::Batches;
-use crate::dispatch::{Assignment, Read, Scatter};
+use crate::dispatch::{Assignment, Scatter};
 use crate::operators::{
     Concat, Expression, Fragment, GatewayBroadcast, Operation, PerPart, Plan, Scan, nodes_of,
     over_rows,
 };
 use crate::pools::PriorityPool;
-use crate::transport::{Count, ScannedRows};
+use crate::transport::{Count, Read, Scanned, ScannedRows};
 
-/// The gateway takes in no more rows than this many workers may each send.
+/// Among more workers than this each may send fewer rows, so that the gateway gets no more in all.
 const FULL_SHARES: usize = 16;
+/// A share is cut no further than to this fraction, since a few workers may hold all the rows.
+const SMALLEST_SHARE: usize = 32;
 
 /// The planner takes a value to be its column's most common one, so most scans find far fewer rows
 /// than it expects.
 const OVERESTIMATE: f64 = 32.0;
+
+/// Pushback is not tried again for the same scans if one worker in this many declines.
+const MAX_DECLINING: usize = 4;
 
 /// Longer lists of values are not worth sending twice.
 const MAX_SCAN_BYTES: usize = 16 << 10;
@@ -65,11 +71,11 @@ pub(super) struct Pushback {
 impl Pushback {
     pub fn of(attempt: &Attempt, fragment: &Fragment, tasks: usize) -> Option<Pushback> {
         let tuning = &attempt.context.tuning;
-        let max_rows = tuning.pushback_rows * FULL_SHARES / tasks.max(FULL_SHARES);
+        let max_rows = tuning.pushback_rows * FULL_SHARES
+            / tasks.clamp(FULL_SHARES, FULL_SHARES * SMALLEST_SHARE);
         // The gateway cannot know in advance whether it will stand for the task that leads.
         let has_one_producer = |node| GatewayBroadcast::of(node).is_some_and(|it| it.once);
         let is_promising = max_rows > 0
-            && tasks <= tuning.max_direct_tasks
             && fragment.rows <= (tasks * max_rows) as f64 * OVERESTIMATE
             && attempt.expected_pool() <= PriorityPool::Steady
             && nodes_of(&fragment.plan)
@@ -97,26 +103,27 @@ impl Pushback {
         let scans = Vec::from_iter(nodes_of(&fragment.plan).filter(|it| Scan::of(it).is_some()));
         let mut pieces =
             Vec::from_iter(scans.iter().map(|_| Vec::with_capacity(assignments.len())));
-        let mut answers = Scatter::start(
-            attempt.caller.clone(),
-            self.read,
-            None,
-            assignments,
-            &attempt.retry_state,
-        );
+        let workers = assignments.len();
+        let (caller, requests) = (attempt.caller.clone(), in_groups(attempt, assignments, Ok)?);
+        let answers = Scatter::start(caller, self.read, None, requests, &attempt.retry_state);
         let mut declined = Vec::new();
-        while let Some((assignment, scanned)) = answers.try_next().await? {
-            let Some(scanned) = scanned else {
-                declined.push(assignment);
-                continue;
+        for answer in answers.try_concat().await? {
+            let (worker, scanned) = match answer {
+                Scanned::Rows(worker, scanned) => (worker, scanned),
+                Scanned::TooMany(worker, slices) => {
+                    declined.push((worker, slices));
+                    continue;
+                }
             };
             assert_eq!(scanned.len(), scans.len(), "a worker answers for every scan");
             let rows = scanned.iter().map(|piece| piece.rows as u64).sum();
             let count = Count { rows_read: rows, rows_sent: rows };
-            attempt.caller.row_counts.add([((fragment.id, assignment.0), count)]);
+            attempt.caller.row_counts.add([((fragment.id, worker), count)]);
             pieces.iter_mut().zip(scanned).for_each(|(pieces, piece)| pieces.push(piece));
         }
-        if !declined.is_empty() {
+        // Groups are formed from workers in order.
+        declined.sort_unstable_by_key(|(worker, _)| *worker);
+        if declined.len() * MAX_DECLINING >= workers {
             attempt.gateway.feedback.note_too_many(self.fingerprint);
         }
         if pieces[0].is_empty() {

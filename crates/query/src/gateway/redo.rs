@@ -17,7 +17,7 @@ use understudy_transaction::{BulkGrant, TransactionError};
 
 use super::Attempt;
 use crate::batches::Batches;
-use crate::dispatch::{Assignment, Caller, Job, RetryState, Scatter, TaskRequest};
+use crate::dispatch::{Assignment, Caller, Job, RetryState, Scatter};
 use crate::failure::Failure;
 use crate::operators::{Fragment, Operation, Plan, Restarts, Sink, pack};
 
@@ -67,7 +67,7 @@ impl Writing {
         async move {
             let (node, worker) = (&self.caller.node, assignment.0);
             let slices: Vec<_> = assignment.1.iter().map(|&(slice, _)| slice).collect();
-            let request = vec![TaskRequest { assignment, aggregator_plan: None }];
+            let request = vec![assignment];
             let counts =
                 Scatter::start(self.caller.clone(), job.clone(), None, request, &retry_state)
                     .try_flatten();

@@ -124,7 +124,7 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("SELECT sku AS k FROM product", "SELECT store AS k FROM store", "a.k < b.k - 10"),
 ];
 
-fn tunings() -> [Tuning; 11] {
+fn tunings() -> [Tuning; 13] {
     let few_gateway_broadcasts = Tuning { gateway_broadcast_bytes: 1000.0, ..exchanging() };
     [
         // Every worker sends its rows, then only some do, and then none.
@@ -132,7 +132,10 @@ fn tunings() -> [Tuning; 11] {
         Tuning { pushback_rows: 100, ..Tuning::default() },
         Tuning { pushback_rows: 0, ..Tuning::default() },
         Tuning::runtime_filters(),
+        // These tables are small enough to be read from the cache, unless pushback is off.
         through_aggregators(),
+        Tuning { pushback_rows: 100, max_direct_tasks: 1, ..Tuning::default() },
+        Tuning { pushback_rows: 0, ..through_aggregators() },
         exchanging(),
         Tuning::relaying(),
         relaying(),

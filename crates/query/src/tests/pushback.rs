@@ -51,3 +51,17 @@ async fn the_other_copies_send_the_rows_of_a_paused_or_dead_worker() {
     system.kill(WorkerId(2));
     system.check(&engine, TOTAL).await;
 }
+
+#[tokio::test]
+async fn intermediate_aggregators_pass_rows_on_and_can_be_lost() {
+    let mut system = System::start(9, 3).await;
+    shop::stock(&mut system, 8_000).await;
+    let engine = system.engine.tuned(Tuning { max_direct_tasks: 1, ..Tuning::default() });
+    let plan = system.explain(&engine, TOTAL, true).await;
+    assert!(plan.contains("8000 rows read, 8000 rows moved"), "{plan}");
+    let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(4))];
+    system.kill(WorkerId(8));
+    for _ in 0..10 {
+        system.check(&engine, TOTAL).await;
+    }
+}

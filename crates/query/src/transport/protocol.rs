@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
+use understudy_placement::{Epoch, NodeId, Roles, SliceId, WorkerId};
 use understudy_rows::{ColumnId, TableShape, Value};
 use understudy_transaction::{BulkGrant, ReadView};
 
@@ -47,6 +47,29 @@ pub(crate) struct Task {
     pub pool: PriorityPool,
 }
 
+/// Where the copies of some slices are. Only a gateway follows the whole map.
+pub(crate) type Copies = BTreeMap<SliceId, Roles>;
+
+/// What is asked of all of a fragment's workers in pushback.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub view: ReadView,
+    /// The fragment's scans, encoded.
+    pub scans: Bytes,
+    /// The most that one worker may send, for all the scans together.
+    pub max_rows: usize,
+    pub workers: usize,
+}
+
+/// One worker's answer to a [`Read`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Scanned {
+    /// The rows of each scan.
+    Rows(WorkerId, Vec<ScannedRows>),
+    /// It must be sent the plan, for these slices.
+    TooMany(WorkerId, Vec<(SliceId, Epoch)>),
+}
+
 /// A task, as `datafusion-distributed` names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct StageTask {
@@ -81,12 +104,16 @@ pub(crate) struct TaskLocation {
 /// From a gateway or a worker, to a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Gives the rows of these encoded scans, unless they are more than `max_rows` in all.
+    /// Gives the rows that the scans find in these slices, if they are few.
     Read {
-        view: ReadView,
+        read: Read,
         slices: Vec<(SliceId, Epoch)>,
-        scans: Bytes,
-        max_rows: usize,
+    },
+    /// Has an intermediate aggregator send a `Read` to a copy of each of these slices.
+    ReadGroup {
+        read: Read,
+        query: QueryId,
+        copies: Copies,
     },
     /// Runs a plan that needs nothing from other workers, and gives its first page.
     Run {
@@ -137,10 +164,7 @@ pub(crate) enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Page(Page),
-    /// The rows of each scan of a `Read`.
-    Scanned(Vec<ScannedRows>),
-    /// The scans of a `Read` are to be run as part of their plan instead.
-    TooManyRows,
+    Scanned(Vec<Scanned>),
     Sample(Sample),
     Done,
 }

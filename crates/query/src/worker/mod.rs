@@ -91,13 +91,18 @@ impl Server {
     /// asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
-            Request::Read { view, slices, scans, max_rows } => {
+            Request::Read { read, slices } => {
                 self.node.host.note_short_request();
                 let server = self.clone();
                 Box::pin(async move {
-                    let Server { worker, node, .. } = &*server;
-                    read::answer(worker, &node.pools, view, slices, scans, max_rows).await
+                    let scanned =
+                        read::own(&server.worker, &server.node.pools, read, slices).await?;
+                    Ok(Reply::Scanned(vec![scanned]))
                 })
+            }
+            Request::ReadGroup { read, query, copies } => {
+                let caller = Caller { node: self.node.clone(), query, row_counts: Arc::default() };
+                read::from_group(caller, read, copies).map_ok(Reply::Scanned).boxed()
             }
             Request::Run { handle, task, plan, broadcasts, page_bytes } => {
                 match self.node.broadcast_cache.get_all(&broadcasts) {

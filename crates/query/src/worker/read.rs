@@ -5,18 +5,18 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use futures::TryStreamExt;
 use understudy_dialect::held_bytes;
 use understudy_host::codec;
 use understudy_placement::{Epoch, SliceId};
 use understudy_storage::{Allowance, Few, TableView};
-use understudy_transaction::ReadView;
 use understudy_worker::Worker;
 
+use crate::dispatch::{Caller, RetryState, Scatter};
 use crate::failure::Failure;
 use crate::operators::Scan;
 use crate::pools::{PriorityPool, PriorityPools};
-use crate::transport::{Answer, Reply, ScannedRows};
+use crate::transport::{Copies, Read, Scanned, ScannedRows};
 
 /// This many comparisons take about a tenth of a millisecond. A scan that needs more is better run
 /// as a task, whose results for each segment can be cached.
@@ -25,15 +25,25 @@ const MAX_TESTS: usize = 512 << 10;
 /// Wide rows count as several.
 const BYTES_PER_ROW: usize = 64;
 
-/// Answers a [`Request::Read`](crate::transport::Request::Read).
-pub(super) async fn answer(
+/// As an intermediate aggregator, collects the answers of a group of workers.
+pub(super) async fn from_group(
+    caller: Caller,
+    read: Read,
+    copies: Copies,
+) -> Result<Vec<Scanned>, Failure> {
+    let retry_state = RetryState::default();
+    let slices = copies.iter().map(|(&slice, roles)| (slice, roles));
+    let assignments = retry_state.choose_copies(&caller.node, slices);
+    Ok(Scatter::start(caller, read, Some(copies), assignments, &retry_state).try_concat().await?)
+}
+
+/// Reads this worker's copies of the slices.
+pub(super) async fn own(
     worker: &Worker,
     pools: &Arc<PriorityPools>,
-    view: ReadView,
+    Read { view, scans, max_rows, .. }: Read,
     slices: Vec<(SliceId, Epoch)>,
-    scans: Bytes,
-    max_rows: usize,
-) -> Answer {
+) -> Result<Scanned, Failure> {
     let scans: Vec<Scan> = codec::decode(&scans).map_err(Failure::internal)?;
     if slices.is_empty() {
         return Err(Failure::internal("a read names no slice"));
@@ -61,9 +71,10 @@ struct Reading {
 
 impl Reading {
     /// Gives `None` if the disk is needed and may not be read.
-    fn reply(&self, worker: &Worker, may_read_disk: bool) -> Result<Option<Reply>, Failure> {
+    fn reply(&self, worker: &Worker, may_read_disk: bool) -> Result<Option<Scanned>, Failure> {
         let mut allowance = Allowance { rows: self.max_rows, tests: MAX_TESTS, may_read_disk };
         let (mut scanned, mut bytes) = (Vec::with_capacity(self.opened.len()), 0);
+        let too_many = || Ok(Some(Scanned::TooMany(worker.id(), self.slices.clone())));
         for (Scan { projection, filter, indexed, .. }, views) in &self.opened {
             let few = TableView::read_few(views, projection, filter, indexed, &mut allowance);
             let failed = |(nth, error): (usize, _)| {
@@ -71,15 +82,15 @@ impl Reading {
             };
             let (rows, columns) = match few.map_err(failed)? {
                 Few::Found { rows, columns } => (rows, columns),
-                Few::TooMany => return Ok(Some(Reply::TooManyRows)),
+                Few::TooMany => return too_many(),
                 Few::Cold => return Ok(None),
             };
             bytes += columns.iter().map(|column| held_bytes(column)).sum::<usize>();
             if bytes > self.max_rows.saturating_mul(BYTES_PER_ROW) {
-                return Ok(Some(Reply::TooManyRows));
+                return too_many();
             }
             scanned.push(ScannedRows::encode(rows, &columns));
         }
-        Ok(Some(Reply::Scanned(scanned)))
+        Ok(Some(Scanned::Rows(worker.id(), scanned)))
     }
 }
