@@ -54,6 +54,9 @@ with sync_playwright() as playwright:
     shoot(page, "console")
     waiting.get_by_role("button", name="Cancel").click()
     expect(waiting).to_have_count(0)
+    cancelled = page.locator("#history-panel tbody", has_text="failed with 57014")
+    cancelled.get_by_role("button", name="Details").click(timeout=60_000)
+    expect(cancelled.locator("pre")).to_contain_text("canceling statement")
 
     page.route("**/api/map", with_3200_workers)
     expect(page.locator(".worker")).to_have_count(3200)

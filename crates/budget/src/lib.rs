@@ -32,7 +32,7 @@ pub mod threads;
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -76,6 +76,7 @@ struct Shared {
     /// What the same statement already held under another budget when this one was made.
     inherited_bytes: usize,
     is_abandoned: AtomicBool,
+    processor_nanoseconds: AtomicU64,
     watcher: Option<Watcher>,
 }
 
@@ -99,8 +100,14 @@ impl Budget {
     }
 
     fn assemble(inherited_bytes: usize, watcher: Option<Watcher>) -> Budget {
-        let is_abandoned = AtomicBool::new(false);
-        Budget(Arc::new(Shared { account: Account::new(), inherited_bytes, is_abandoned, watcher }))
+        let (account, (is_abandoned, processor_nanoseconds)) = (Account::new(), Default::default());
+        Budget(Arc::new(Shared {
+            account,
+            inherited_bytes,
+            is_abandoned,
+            processor_nanoseconds,
+            watcher,
+        }))
     }
 
     /// The budget that this thread is working under.
@@ -111,6 +118,16 @@ impl Budget {
     /// The bytes that were allocated under this budget, and have not been freed.
     pub fn bytes(&self) -> usize {
         self.0.account.bytes()
+    }
+
+    /// Notes processor time that the work has used. Only whoever schedules the work can measure it.
+    pub fn add_processor_time(&self, time: Duration) {
+        self.0.processor_nanoseconds.fetch_add(time.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    /// The processor time that has been noted since this was last called.
+    pub fn take_processor_time(&self) -> Duration {
+        Duration::from_nanos(self.0.processor_nanoseconds.swap(0, Ordering::Relaxed))
     }
 
     /// Does `work` under this budget.

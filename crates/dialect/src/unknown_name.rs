@@ -5,7 +5,7 @@
 //! [looks for the name in it](SqlError::located_in), and a wrong claim can do no harm.
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 use crate::error::UnknownName;
 use crate::{SqlError, SqlState, ast, identifier};
@@ -83,8 +83,15 @@ impl UnknownName {
         let mut tokens =
             Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
         tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
-        let places = tokens.windows(2 * self.parts.len().max(1) - 1).filter(|it| self.is(it));
-        let place = places.map(|it| it[0].span.start).min_by_key(|it| Some(*it) != self.claimed)?;
+        // A statement may have been parsed by itself, so the claim may count from where it begins.
+        let places = tokens.split(|it| it.token == Token::SemiColon).flat_map(|statement| {
+            let places =
+                statement.windows(2 * self.parts.len().max(1) - 1).filter(|it| self.is(it));
+            places.map(|it| (it[0].span.start, within(statement[0].span.start, it[0].span.start)))
+        });
+        let is_claimed = |place| Some(place) == self.claimed;
+        let (place, _) =
+            places.min_by_key(|&(place, within)| (!is_claimed(place), !is_claimed(within)))?;
         let lines_before = text.split_inclusive('\n').take(place.line as usize - 1);
         let before: usize = lines_before.map(|line| line.chars().count()).sum();
         u32::try_from(before as u64 + place.column).ok()
@@ -98,4 +105,11 @@ impl UnknownName {
             other => at % 2 == 1 && *other == Token::Period,
         })
     }
+}
+
+/// Where `place` is in a text that begins at `start`.
+fn within(start: Location, place: Location) -> Location {
+    let column =
+        if place.line == start.line { place.column + 1 - start.column } else { place.column };
+    Location { line: place.line + 1 - start.line, column }
 }

@@ -52,6 +52,16 @@ impl Excerpt {
         self.is_whole.then_some(&self.text)
     }
 
+    /// What others may be shown of the statement, and of the message of its error.
+    pub fn shown_with<'e>(&self, error: &'e SqlError) -> (String, Option<&'e str>) {
+        let (text, is_whole) = self.redacted();
+        // A message may quote the part of the statement that is withheld.
+        let is_operational =
+            OPERATIONAL_CLASSES.iter().any(|it| error.state.code().starts_with(it));
+        let reason = (is_whole || is_operational).then(|| truncated(&error.message));
+        (if is_whole { text.to_owned() } else { format!("{text} ...") }, reason)
+    }
+
     /// The part that may be logged, and whether that is the whole statement.
     fn redacted(&self) -> (&str, bool) {
         let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
@@ -76,11 +86,7 @@ pub fn record(user: &str, statement: &Excerpt, error: &SqlError) {
     let new = || Ok::<_, Infallible>(Arc::new(Mutex::new(Allowance::new(Instant::now()))));
     let Ok(allowance) = ALLOWANCES.get_or_insert_with(user, new);
     let Some(omitted) = allowance.lock().spend(Instant::now()) else { return };
-    let (text, is_whole) = statement.redacted();
-    // A message may quote the part of the statement that is withheld.
-    let reason =
-        (is_whole || OPERATIONAL_CLASSES.contains(&class)).then(|| truncated(&error.message));
-    let statement = if is_whole { text.to_owned() } else { format!("{text} ...") };
+    let (statement, reason) = statement.shown_with(error);
     tracing::warn!(user, sqlstate, statement, reason, omitted, "a statement failed");
 }
 

@@ -52,7 +52,9 @@ mod transport;
 mod users;
 mod worker;
 
-pub use gateway::{Engine, Queueing, Reuse, Rows, WriteError};
+pub use gateway::{
+    Edge, Engine, Explanation, Queueing, Reuse, Rows, Step, Usage, WriteError, milliseconds,
+};
 pub use node::Settings;
 pub use operators::{Output, exported_files, exporting};
 pub use planner::{BoundPlan, GenericPlan, StoredTable, Tuning, filter_of, reads};

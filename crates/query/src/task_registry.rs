@@ -177,7 +177,8 @@ impl TaskRegistry {
                 ended = self.inquire(gateway, &candidates) => ended,
                 () = gone => None,
             };
-            let ended = ended.unwrap_or(candidates.queries);
+            let ended =
+                ended.unwrap_or_else(|| candidates.queries.iter().map(|(id, _)| *id).collect());
             if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
                 ended.iter().for_each(|query| drop(queries.remove(query)));
             }
@@ -206,7 +207,8 @@ impl TaskRegistry {
             return None;
         }
         let old = queries.iter_mut().filter_map(|(id, query)| {
-            std::mem::replace(&mut query.outlived_an_interval, true).then_some(*id)
+            std::mem::replace(&mut query.outlived_an_interval, true)
+                .then(|| (*id, query.budget.budget().take_processor_time()))
         });
         Some(WhichEnded {
             queries: old.collect(),

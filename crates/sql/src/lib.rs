@@ -48,8 +48,8 @@ mod variables;
 
 pub use access::{ADMINISTRATOR, Account, Actor, RoleId};
 pub use activity::{
-    CancelKey, CopyReport, Histogram, LatencyHistograms, Report, SessionReport, TransactionStatus,
-    gateway_of,
+    CancelKey, CopyReport, Histogram, LatencyHistograms, PastStatement, Report, SessionReport,
+    TransactionStatus, gateway_of,
 };
 pub use database::{Database, Image, Login, NamedTable, Settings, TableChoice, Tables};
 pub use interrupt::HANG_UP_GRACE;

@@ -48,6 +48,8 @@ pub enum Request {
     Progress,
     Report(Actor),
     Plan(i32, Actor),
+    /// With the most statements that are wanted of each class.
+    History(Actor, usize),
     Signal(Signal),
     CountSessions(RoleId),
 
@@ -78,6 +80,7 @@ pub enum Reply {
     Progress(Progress),
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),
+    History(Vec<understudy_sql::PastStatement>),
     Signalled(Result<bool, SqlError>),
     SessionCount(usize),
 
@@ -181,6 +184,7 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                 Request::Plan(process_id, viewer) => {
                     Reply::Plan(database.plan_of(process_id, &viewer).await)
                 }
+                Request::History(viewer, most) => Reply::History(database.history(&viewer, most)),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),
                 Request::Signal(signal) => Reply::Signalled(database.apply_signal(signal)),
                 _ => Reply::Nothing,

@@ -144,6 +144,8 @@ impl Connection<'_> {
                 // Some statements, such as `CREATE TABLE .. AS`, are bound only when executed.
                 let error = error.located_in(self.current.whole().unwrap_or_default());
                 failures::record(self.user, &self.current, &error);
+                let (text, reason) = self.current.shown_with(&error);
+                self.session.note_failure(&error, (&text, reason.unwrap_or_default()));
                 self.session.fail().await;
                 self.put_notices()?;
                 self.outbox.put_error("ERROR", error)?;

@@ -96,6 +96,8 @@ impl Cursor {
                 let coming =
                     (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*handle)));
                 caller.row_counts.add(page.counts);
+                caller.row_counts.add_processor_time(page.processor_time);
+                page.steps.into_iter().for_each(|(step, it)| caller.row_counts.add_step(step, it));
                 let batches = futures::stream::iter(decode_batches(&page.batches)?).map(Ok);
                 datafusion::common::Result::<_>::Ok(Some((batches, (remote_task, coming))))
             },

@@ -27,6 +27,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use understudy_dialect::{SqlError, SqlState};
 
+use super::Usage;
 use super::fair_queue::{Claim, FairQueue, Permit};
 use crate::UserId;
 use crate::memory::MemoryMode;
@@ -80,6 +81,7 @@ pub struct Queueing {
     waiting: Arc<AtomicUsize>,
     holds_locks: bool,
     pub(crate) user: UserId,
+    pub(crate) usage: Option<Arc<Usage>>,
 }
 
 struct InQueue<'q>(&'q Queueing);
@@ -92,6 +94,11 @@ impl Queueing {
     /// The same, for queries that count against this user's shares.
     pub fn of_user(self, user: UserId) -> Queueing {
         Queueing { user, ..self }
+    }
+
+    /// The same, for queries whose processor time and plan are to be noted in `usage`.
+    pub fn noting(self, usage: Option<Arc<Usage>>) -> Queueing {
+        Queueing { usage, ..self }
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -1,27 +1,29 @@
 //! One try at a query: the fragments that it has planned, and the means to run them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use understudy_budget::Budget;
 use understudy_rows::TableId;
 use understudy_transaction::ReadView;
 
 use super::admission::{AdmissionSlot, Demand, Queueing};
-use super::{Gateway, Reuse, direct, stages};
+use super::{Gateway, Reuse, direct, explain, stages};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, RetryState};
 use crate::memory::MemoryMode;
 use crate::node::Node;
 use crate::operators::{
-    Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running, nodes_of,
+    Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps, for_running, measured,
+    nodes_of,
 };
-use crate::planner::{Executor, PlanContext};
-use crate::pools::{PriorityPool, leave_caller};
-use crate::transport::QueryId;
+use crate::planner::{Estimator, Executor, PlanContext};
+use crate::pools::{PriorityPool, leave_caller, take_processor_time};
+use crate::transport::{QueryId, RowCounts, StepId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
 const STEADY_WORK: f64 = 30_000.0;
@@ -40,13 +42,25 @@ pub(crate) struct Attempt {
     pub(super) small_tables: Vec<TableId>,
     queueing: Queueing,
     pub(super) context: PlanContext,
+    /// Kept only for `EXPLAIN`.
+    pub(super) estimator: OnceLock<Estimator>,
+    budget: Option<Budget>,
     progress: Mutex<Progress>,
+}
+
+/// Whether and how an attempt runs the plan that it makes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Running {
+    Not,
+    Plainly,
+    Measured,
 }
 
 #[derive(Default)]
 struct Progress {
     gathered: Vec<Fragment>,
-
+    /// The nodes that the gateway has run and measured.
+    steps: Steps,
     admitted: Option<(Demand, AdmissionSlot)>,
 }
 
@@ -58,12 +72,18 @@ impl Attempt {
         reuse: Reuse,
         retry_state: RetryState,
         small_tables: Vec<TableId>,
-        executes: bool,
+        running: Running,
     ) -> Arc<Attempt> {
         let node = gateway.node.clone();
-        let query =
-            QueryId { gateway: node.host.node, number: node.host.random(), user: queueing.user };
-        gateway.live.lock().insert(query);
+        let (executes, is_analyzed) = (running != Running::Not, running == Running::Measured);
+        let query = QueryId {
+            gateway: node.host.node,
+            number: node.host.random(),
+            user: queueing.user,
+            is_analyzed,
+        };
+        let row_counts = Arc::<RowCounts>::default();
+        gateway.live.lock().insert(query, row_counts.clone());
         let may_reuse = reuse == Reuse::Allowed;
         // A transaction that has written sees rows of its own, which no other may be shown.
         let uses_cache = may_reuse && view.own.is_none();
@@ -79,7 +99,7 @@ impl Attempt {
             table_cache: uses_cache.then(|| gateway.table_cache.clone()),
             notes: Mutex::default(),
         };
-        let caller = Caller { node, query, row_counts: Arc::default() };
+        let caller = Caller { node, query, row_counts };
         Arc::new(Attempt {
             gateway,
             caller,
@@ -88,6 +108,8 @@ impl Attempt {
             small_tables,
             queueing,
             context,
+            estimator: OnceLock::new(),
+            budget: Budget::current(),
             progress: Mutex::default(),
         })
     }
@@ -179,7 +201,41 @@ impl Attempt {
         }
         let node = self.node();
         let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
-        Ok(for_running(plan)?.execute(0, node.context(config))?.boxed())
+        self.start(plan, for_running(plan)?, node.context(config))
+    }
+
+    /// Runs at the gateway a plan that has been made `ready` from `original`.
+    pub(super) fn start(
+        &self,
+        original: &Plan,
+        mut ready: Plan,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        if self.caller.query.is_analyzed {
+            let steps = &mut self.progress.lock().steps;
+            for node in nodes_of(original) {
+                steps.push((node.clone(), StepId::AtGateway(steps.len())));
+            }
+            ready = measured(&ready, steps, &self.caller.row_counts)?;
+        }
+        Ok(ready.execute(0, context)?.boxed())
+    }
+
+    pub(super) fn steps_at_gateway(&self) -> Steps {
+        self.progress.lock().steps.clone()
+    }
+
+    /// Writes a newly made plan out for the history of queries, if it is wanted or will take long.
+    pub(super) fn note_plan(&self, plan: &Plan) {
+        let is_large = |it: &Gather| self.first_pool(&it.fragment) > PriorityPool::Quick;
+        let is_long = || {
+            self.expected_pool() > PriorityPool::Quick
+                || nodes_of(plan).filter_map(Gather::of).any(is_large)
+        };
+        if let Some(usage) = self.queueing.usage.as_ref().filter(|it| it.wants_plan() || is_long())
+        {
+            usage.note_plan(&explain::outline(self, plan));
+        }
     }
 
     pub(super) fn leave_admission(&self) {
@@ -237,6 +293,10 @@ impl RunFragment for Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         self.gateway.live.lock().remove(&self.caller.query);
+        if let Some(usage) = &self.queueing.usage {
+            let own = self.budget.as_ref().map(take_processor_time).unwrap_or_default();
+            usage.add_processor_time(own + self.caller.row_counts.take_processor_time());
+        }
         let counts = self.caller.row_counts.take();
         self.progress
             .get_mut()

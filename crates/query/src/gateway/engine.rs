@@ -1,6 +1,6 @@
 //! The entry points that the SQL layer calls.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -21,7 +21,7 @@ use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
 
 use super::stages::SpoolingRuns;
-use super::{Admission, CardinalityFeedback, Query, Queueing, Sizes};
+use super::{Admission, CardinalityFeedback, Explanation, Query, Queueing, Sizes};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
 use crate::memory::MemoryMode;
@@ -29,7 +29,7 @@ use crate::node::{Node, Settings};
 use crate::operators::{Output, Restarts, Sink};
 use crate::planner::{BoundPlan, DistributedPlans, OnePartition, TableCache, Tuning};
 use crate::pools::{InPlace, PriorityPool};
-use crate::transport::{FromGateway, QueryId, ToGateway, WhichEnded};
+use crate::transport::{FromGateway, QueryId, RowCounts, ToGateway, WhichEnded};
 
 /// The table cache may take this fraction of a gateway's memory for queries, in addition to that
 /// memory.
@@ -68,7 +68,7 @@ pub(crate) struct Gateway {
     pub feedback: Arc<CardinalityFeedback>,
 
     /// The attempts under way. When a worker asks about any other, it is told that it has ended.
-    pub live: Arc<Mutex<HashSet<QueryId>>>,
+    pub live: Arc<Mutex<HashMap<QueryId, Arc<RowCounts>>>>,
     /// Wakes whoever waits, each time that a worker says that it is short of memory.
     pub memory_pressure: Arc<Notify>,
     pub spooling_runs: Arc<SpoolingRuns>,
@@ -132,19 +132,22 @@ impl Engine {
     /// Serves [`Service::Query`], on which workers ask whether queries still run, and for
     /// replacements of lost tasks.
     pub fn new(host: Host, council: Client, settings: Settings) -> Engine {
-        let live = Arc::new(Mutex::new(HashSet::new()));
+        let live = Arc::new(Mutex::new(HashMap::<QueryId, Arc<RowCounts>>::new()));
         let memory_pressure = Arc::new(Notify::new());
         let (running, pressure) = (live.clone(), memory_pressure.clone());
         let spooling_runs = Arc::<SpoolingRuns>::default();
         let runs = spooling_runs.clone();
         host.serve(Service::Query, move |_, request| match request {
-            ToGateway::WhichEnded(WhichEnded { mut queries, is_short_of_memory }) => {
+            ToGateway::WhichEnded(WhichEnded { queries, is_short_of_memory }) => {
                 if is_short_of_memory {
                     pressure.notify_waiters();
                 }
                 let running = running.lock();
-                queries.retain(|query| !running.contains(query));
-                std::future::ready(FromGateway::Ended(queries)).boxed()
+                let has_ended = |(query, time): &(QueryId, _)| {
+                    running.get(query).map(|counts| counts.add_processor_time(*time)).is_none()
+                };
+                let ended = queries.into_iter().filter(has_ended).map(|(query, _)| query);
+                std::future::ready(FromGateway::Ended(ended.collect())).boxed()
             }
             ToGateway::Replace(request) => runs.replace(request).map(FromGateway::Replaced).boxed(),
         });
@@ -266,14 +269,13 @@ impl Engine {
         }
     }
 
-    /// The lines of `EXPLAIN`: which workers run what. To `analyze` runs the plan, and adds how
-    /// many rows moved.
+    /// For `EXPLAIN`: which workers run what. To `analyze` runs the plan, and measures each step.
     pub async fn explain(
         &self,
         plan: impl Into<BoundPlan>,
         view: ReadView,
         analyze: bool,
-    ) -> Result<Vec<String>, SqlError> {
+    ) -> Result<Explanation, SqlError> {
         Ok(self.run_until_dropped(self.query(plan, view).explain(analyze)).await?)
     }
 

@@ -37,12 +37,15 @@ mod redo;
 mod sizes;
 mod small_tables;
 mod stages;
+mod usage;
 
 use admission::Admission;
 pub use admission::Queueing;
 use attempt::Attempt;
 use engine::Gateway;
 pub use engine::{Engine, Reuse, Rows, WriteError};
+pub use explain::{Edge, Explanation, Step, milliseconds};
 use feedback::CardinalityFeedback;
 use query::Query;
 use sizes::Sizes;
+pub use usage::Usage;

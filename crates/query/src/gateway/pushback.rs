@@ -27,7 +27,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use understudy_dialect::LIKE_FUNCTIONS;
 use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -131,7 +131,8 @@ impl Pushback {
         }
         let decode = |(scan, pieces): (&Plan, Vec<_>)| ScannedRows::decode(&pieces, scan.schema());
         let rows = scans.into_iter().zip(pieces).map(decode).collect::<Result<_>>()?;
-        Ok((Some(over_rows(&fragment.plan, rows)?.execute(0, context)?.boxed()), declined))
+        let plan = over_rows(&fragment.plan, rows)?;
+        Ok((Some(attempt.start(&fragment.plan, plan, context)?), declined))
     }
 }
 

@@ -16,8 +16,9 @@ use understudy_dialect::SqlState;
 use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
 
+use super::attempt::Running;
 use super::delivery::{Delivery, Progress};
-use super::{Attempt, Gateway, Queueing, Reuse, explain, small_tables};
+use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
 use crate::memory::{MemoryMode, was_crowded_out};
@@ -73,16 +74,16 @@ struct Explain {
 }
 
 impl Consumer for Explain {
-    type Output = Vec<String>;
+    type Output = Explanation;
 
     async fn consume(
         &mut self,
         attempt: Arc<Attempt>,
         plan: Plan,
-    ) -> Result<Option<Vec<String>>, Failure> {
+    ) -> Result<Option<Explanation>, Failure> {
         let count = async |rows, batch: RecordBatch| Ok(rows + batch.num_rows());
         let rows = attempt.execute(&plan).await?.try_fold(0, count).await?;
-        Ok(Some(explain::lines(
+        Ok(Some(explain::explanation(
             &attempt,
             &plan,
             self.started.map(|started| (rows, started.elapsed())),
@@ -96,7 +97,7 @@ impl Query {
         self.with_retries(Delivery::new(&self.plan, client, &self.gateway), true).await
     }
 
-    pub async fn explain(mut self, analyze: bool) -> Result<Vec<String>, Failure> {
+    pub async fn explain(mut self, analyze: bool) -> Result<Explanation, Failure> {
         self.explains = true;
         self.with_retries(Explain { started: analyze.then(Instant::now) }, analyze).await
     }
@@ -196,7 +197,11 @@ impl Query {
             self.reuse,
             retry_state,
             small_tables::among(&tables, workers, &self.gateway.tuning),
-            executes,
+            match (executes, self.explains) {
+                (false, _) => Running::Not,
+                (true, false) => Running::Plainly,
+                (true, true) => Running::Measured,
+            },
         );
         let estimator = Estimator::new(tables, attempt.context.layout.worker_count());
         // `EXPLAIN` shows what a reusable plan has forgotten, and a plan that is run only once is
@@ -225,6 +230,10 @@ impl Query {
             && let Some(reusable) = ReusablePlan::of(&plan, &self.plan, context)?
         {
             self.gateway.plans.insert(key, reusable);
+        }
+        attempt.note_plan(&plan);
+        if self.explains {
+            attempt.estimator.get_or_init(|| estimator);
         }
         Ok((attempt, plan))
     }

@@ -11,7 +11,7 @@ use datafusion::arrow::array::{BooleanArray, RecordBatch};
 use datafusion::arrow::compute::{concat_batches, filter_record_batch};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use understudy_dialect::held_bytes;
 use understudy_host::codec;
 use understudy_rows::{Filter, TableId};
@@ -73,7 +73,7 @@ pub(super) async fn run(
         };
         rows.push(select(node, scan, &whole.projection, &columns.rows)?);
     }
-    Ok(Some(over_rows(&fragment.plan, rows)?.execute(0, context.clone())?.boxed()))
+    attempt.start(&fragment.plan, over_rows(&fragment.plan, rows)?, context.clone()).map(Some)
 }
 
 /// A scan of every row of the columns that `scan` gives or tests.

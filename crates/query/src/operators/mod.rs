@@ -19,6 +19,7 @@ mod given;
 mod intermediate;
 mod key_set;
 mod materialize;
+mod measured;
 mod nesting;
 mod parallel;
 mod per_part;
@@ -63,6 +64,7 @@ pub(crate) use from_relay::FromRelay;
 use given::Given;
 pub(crate) use key_set::KeySet;
 pub(crate) use materialize::{Location, Materialize, MaterializedScan, Partition};
+pub(crate) use measured::{Steps, measured, step_for, steps_of};
 pub(crate) use parallel::probes;
 pub(crate) use per_part::{PartCache, PerPart};
 pub(crate) use runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
@@ -176,8 +178,15 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 }
 
 /// The rewrites that a worker makes to its own copy of a plan, just before running it.
-pub(crate) fn for_this_worker(plan: &Plan, running: &RunningTask) -> Result<Plan> {
-    for_running(&parallel::with_threads(per_part::only_if_repeated(plan, running)?)?)
+/// `shown` is the part of it that is a fragment of the plan that `EXPLAIN` shows, if any part is.
+pub(crate) fn for_this_worker(
+    plan: &Plan,
+    shown: Option<&Plan>,
+    running: &RunningTask,
+) -> Result<Plan> {
+    let ready = for_running(&parallel::with_threads(per_part::only_if_repeated(plan, running)?)?)?;
+    let Some(shown) = shown.filter(|_| running.caller.query.is_analyzed) else { return Ok(ready) };
+    measured(&ready, &steps_of(shown, running.task.fragment), &running.caller.row_counts)
 }
 
 /// The rewrites that both gateways and workers make to a plan just before running it.

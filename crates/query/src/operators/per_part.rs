@@ -53,7 +53,7 @@ pub(crate) struct PerPart {
 
 impl PerPart {
     /// The partial aggregate whose results the node `plan` caches.
-    pub(super) fn partial_beneath(plan: &Plan) -> &Plan {
+    pub fn partial_beneath(plan: &Plan) -> &Plan {
         plan.children()[0].children()[0]
     }
 }

@@ -30,6 +30,8 @@ use crate::transport::FragmentId;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StageHead {
     pub fragment: FragmentId,
+    /// Whether its input is not the fragment, but a projection of it that adds columns to hash.
+    pub computes_keys: bool,
     /// For a shuffle: the input's columns that are hashed, how, and where each bucket goes.
     pub shuffle: Option<(Vec<usize>, Hashing, Routes)>,
 }
@@ -124,8 +126,10 @@ impl Operation for StageHead {
         let context = node.context(context.session_config().clone().with_batch_size(batch_rows));
         // The shuffle keeps its plan until its last reader has finished. A copy that only this
         // stream holds frees its hash tables at once.
-        let batches = for_this_worker(&reset_plan_states(inputs[0].clone())?, &running)?
-            .execute(0, context)?;
+        let plan = reset_plan_states(inputs[0].clone())?;
+        // The keys of a shuffle may have been computed by a node that was put above the fragment.
+        let shown = if self.computes_keys { plan.children()[0] } else { &plan };
+        let batches = for_this_worker(&plan, Some(shown), &running)?.execute(0, context)?;
         #[cfg(test)]
         let batches = rationed(batches.boxed(), node.settings.rows_allowed.clone());
         let layout = node.council.map().layout.clone();

@@ -23,7 +23,10 @@ use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::statistics::{ColumnSize, TableSize, magnitude};
-use crate::operators::{Expression, MaterializedScan, Operation, Plan, RuntimeFilter, Scan};
+use crate::operators::{
+    Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation, Plan,
+    RuntimeFilter, Scan,
+};
 
 /// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
 const UNSAMPLED_ROWS: f64 = 1e7;
@@ -131,7 +134,18 @@ impl Estimator {
         Estimate { rows: observed.unwrap_or(estimate.rows), ..estimate }
     }
 
+    /// About how many rows any node gives, even one of a plan that has been cut into fragments.
+    pub fn rows_of(&self, plan: &Plan) -> f64 {
+        self.of(plan).rows
+    }
+
     fn predict(&self, plan: &Plan) -> Estimate {
+        let beyond_edge = (Gather::of(plan).map(|it| &it.fragment.plan))
+            .or(Exchange::of(plan).map(|it| &it.fragment.plan))
+            .or(GatewayBroadcast::of(plan).and_then(|it| it.source.as_ref()));
+        if let Some(source) = beyond_edge {
+            return self.of(source);
+        }
         if let Some(scan) = Scan::of(plan) {
             return self.scan(scan);
         }

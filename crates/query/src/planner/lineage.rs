@@ -23,7 +23,7 @@ use crate::operators::{
 };
 
 /// Any of DataFusion's three joins.
-pub(super) struct Join<'p> {
+pub(crate) struct Join<'p> {
     pub sides: [&'p Plan; 2],
     pub kind: JoinType,
     /// Pairs of expressions, of the left side and of the right, that must be equal.
@@ -102,7 +102,7 @@ impl<'p> Join<'p> {
 
 /// The input, and its column, whose values a column of `plan` passes on unchanged, or as null in an
 /// outer join.
-pub(super) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
+pub(crate) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     if let Some(join) = Join::of(plan) {
         return join.origin(column);
     }

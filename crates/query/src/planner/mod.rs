@@ -58,6 +58,7 @@ pub(crate) use distribute::{ReusablePlan, distribute};
 pub(crate) use distributed_plans::{DistributedPlans, PlanKey};
 pub(crate) use estimate::Estimator;
 pub use generic::{BoundPlan, GenericPlan};
+pub(crate) use lineage::{Join, origin};
 pub(crate) use materialized::{Materializations, with_materializations};
 pub(crate) use repeatability::exchanges_repeat;
 pub(crate) use statistics::{TableSize, extrapolate};

@@ -12,13 +12,14 @@ use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, poll_fn};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use understudy_budget::Budget;
 
+use super::charging::{charged, wall_time};
 use super::{PriorityPool, PriorityPools, panicked};
 use crate::UserId;
 use crate::failure::Failure;
@@ -78,10 +79,11 @@ impl Future for InPlace {
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let this = self.get_mut();
         if let Some(work) = &mut this.here {
-            let (started, outer) = (Instant::now(), GUEST.replace(Guest::Running));
-            let polled = this.budget.run(|| this.user.run(|| work.poll_unpin(context)));
+            let outer = GUEST.replace(Guest::Running);
+            let poll = || this.budget.run(|| this.user.run(|| work.poll_unpin(context)));
+            let (polled, time) = charged(Some(&this.budget), wall_time, poll);
             let is_leaving = GUEST.replace(outer) == Guest::Leaving;
-            this.used += started.elapsed();
+            this.used += time;
             if polled.is_ready() || !(is_leaving || this.used > ALLOWANCE) {
                 return polled;
             }

@@ -21,6 +21,7 @@
 //! quick pool, each pool's threads are [shared](turns) between users. A pool starts its threads
 //! when it is first used, so an idle worker has none.
 
+mod charging;
 mod in_place;
 mod single_threads;
 mod spawned;
@@ -35,13 +36,15 @@ use std::time::{Duration, Instant};
 use futures::future::{AbortHandle, Abortable, BoxFuture, poll_fn};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
-use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
+use understudy_budget::Budget;
 use understudy_host::real::Priority;
 
 use crate::failure::Failure;
+use charging::{charged, charging};
+pub(crate) use charging::{processor_time, take_processor_time};
 pub(crate) use in_place::{InPlace, leave_caller};
 use single_threads::SingleThreadRuntimes;
 use spawned::under_current_budget;
@@ -123,7 +126,8 @@ impl PriorityPools {
         work: impl Future<Output = ()> + Send + 'static,
     ) -> Work {
         let (handle, registration) = AbortHandle::new_pair();
-        self.enter(pool, under_current_budget(Abortable::new(work, registration).map(drop)));
+        let work = under_current_budget(Abortable::new(work, registration).map(drop));
+        self.enter(pool, Budget::current(), work);
         Work(handle)
     }
 
@@ -182,29 +186,35 @@ impl PriorityPools {
         }
     }
 
-    fn enter(self: &Arc<Self>, pool: PriorityPool, mut work: BoxFuture<'static, ()>) {
+    fn enter(
+        self: &Arc<Self>,
+        pool: PriorityPool,
+        budget: Option<Budget>,
+        mut work: BoxFuture<'static, ()>,
+    ) {
         let (allowance, lower) = match pool {
             PriorityPool::Quick => (self.quick_allowance, PriorityPool::Steady),
             PriorityPool::Steady => (STEADY_ALLOWANCE, PriorityPool::Heavy),
             PriorityPool::Heavy | PriorityPool::Bulk => {
-                return drop(self.runtime(pool).spawn(work));
+                return drop(self.runtime(pool).spawn(charging(budget, work)));
             }
         };
         let pools = Arc::downgrade(self);
         let metered = async move {
             let mut used = Duration::ZERO;
             let unfinished = poll_fn(|context| {
-                let before = processor_time();
-                if work.poll_unpin(context).is_ready() {
+                let (polled, time) =
+                    charged(budget.as_ref(), processor_time, || work.poll_unpin(context));
+                if polled.is_ready() {
                     return Poll::Ready(false);
                 }
-                used += processor_time().saturating_sub(before);
+                used += time;
                 if used > allowance { Poll::Ready(true) } else { Poll::Pending }
             });
             if unfinished.await
                 && let Some(pools) = pools.upgrade()
             {
-                pools.enter(lower, work);
+                pools.enter(lower, budget, work);
             }
         };
         if pool == PriorityPool::Quick {
@@ -261,11 +271,6 @@ pub(crate) fn yielding<S: Stream + Send + Unpin>(
         }
         polled
     })
-}
-
-/// Unlike the time on a clock, this does not grow while the thread waits for a core.
-fn processor_time() -> Duration {
-    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
 }
 
 fn panicked(panic: &(dyn std::any::Any + Send)) -> Failure {

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use understudy_budget::Budget;
 
+use super::charging::charging;
 use super::turns::in_turns_of;
 use crate::UserId;
 
@@ -34,7 +35,7 @@ struct InheritBudget;
 
 impl JoinSetTracer for InheritBudget {
     fn trace_future(&self, work: BoxFuture<'static, Output>) -> BoxFuture<'static, Output> {
-        under_current_budget(work)
+        charging(Budget::current(), under_current_budget(work)).boxed()
     }
 
     fn trace_block(

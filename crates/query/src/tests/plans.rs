@@ -10,7 +10,7 @@ fn moved(plan: &str, edge: &str) -> Vec<u64> {
     let lines = plan.lines().filter(|line| line.trim_start().starts_with(edge));
     lines
         .map(|line| {
-            line.trim_end_matches(" rows moved").rsplit(' ').next().unwrap().parse().unwrap()
+            line.split(" rows moved").next().unwrap().rsplit(' ').next().unwrap().parse().unwrap()
         })
         .collect()
 }

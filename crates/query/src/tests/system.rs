@@ -351,7 +351,7 @@ impl System {
 
     pub async fn explain(&self, engine: &Engine, sql: &str, analyze: bool) -> String {
         let (plan, view, _transaction) = self.prepare(sql).await;
-        engine.explain(plan, view, analyze).await.unwrap().join("\n")
+        engine.explain(plan, view, analyze).await.unwrap().lines().join("\n")
     }
 
     pub async fn insert(&self, engine: &Engine, table: &str, sql: &str) -> Result<u64, WriteError> {

@@ -22,7 +22,7 @@ async fn warm(system: &System, engine: &Engine, sql: &str) {
     system.ask(engine, sql).await.unwrap();
     let plan = system.explain(engine, sql, true).await;
     assert!(
-        plan.contains("broadcast from the gateway") && plan.contains("from 0 workers"),
+        plan.contains("broadcast from the gateway") && plan.contains("from no worker"),
         "{plan}"
     );
 }
@@ -132,7 +132,7 @@ async fn cached_columns_serve_any_value_and_follow_the_table() {
     }
     let plan = system.explain(&system.engine, &of_store(4), true).await;
     let asked = plan.lines().filter(|line| line.contains("Gather from"));
-    assert_eq!(asked.filter(|line| !line.contains("from 0 workers")).count(), 1, "{plan}");
+    assert_eq!(asked.filter(|line| !line.contains("from no worker")).count(), 1, "{plan}");
 
     let (plan, old_view, _holder) = system.prepare(&of_store(21)).await;
     add_store(&system, 21).await;

@@ -10,11 +10,13 @@ use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::Result;
 use futures::{Stream, StreamExt};
 use tokio::time::{Instant, timeout_at};
+use understudy_budget::Budget;
 use understudy_placement::WorkerId;
 
 use super::{Count, FragmentId, Page, RowCounts};
 use crate::batches::{Batches, compact, in_safe_batches};
 use crate::failure::Failure;
+use crate::pools::take_processor_time;
 
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
 
@@ -58,7 +60,15 @@ pub(crate) fn paginate(
                 }
             }
             row_counts.add([(sender, Count { rows_sent, ..Count::default() })]);
-            let page = Page { batches: page.finish()?, last, counts: row_counts.take() };
+            let (encoded, own) = (page.finish()?, Budget::current());
+            let own = own.as_ref().map_or(Duration::ZERO, take_processor_time);
+            let page = Page {
+                batches: encoded,
+                last,
+                counts: row_counts.take(),
+                steps: row_counts.take_steps(),
+                processor_time: own + row_counts.take_processor_time(),
+            };
             Ok(Some((page, (!last).then_some(batches))))
         }
     })

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ pub(crate) struct QueryId {
     pub number: u64,
     /// Whose share of a worker its tasks use.
     pub user: UserId,
+    /// Whether each step of its plan is measured, for `EXPLAIN ANALYZE`.
+    pub is_analyzed: bool,
 }
 
 /// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before
@@ -195,7 +198,9 @@ pub(crate) struct Replace {
 /// Asks which of some queries have ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct WhichEnded {
-    pub queries: Vec<QueryId>,
+    /// Each with the processor time that it has used and not yet reported. A query that is
+    /// cancelled may never send a page.
+    pub queries: Vec<(QueryId, Duration)>,
     /// Whether queries hold more than half of the worker's memory for them.
     pub is_short_of_memory: bool,
 }
@@ -207,6 +212,9 @@ pub(crate) struct Page {
     pub batches: Bytes,
     pub last: bool,
     pub counts: Counts,
+    pub steps: StepCounts,
+    /// What the query has used on this worker and those that it reads from, and not yet reported.
+    pub processor_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -217,14 +225,46 @@ pub(crate) struct Count {
 
 pub(crate) type Counts = BTreeMap<(FragmentId, WorkerId), Count>;
 
+/// Names a node of a plan that is being measured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum StepId {
+    /// By its fragment, and a hash of its path from the fragment's top.
+    OnWorkers(FragmentId, u64),
+    AtGateway(usize),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StepCount {
+    pub rows: u64,
+    pub processor: Duration,
+    /// The longest that any one task has been at the step.
+    pub elapsed: Duration,
+}
+
+impl StepCount {
+    pub fn and(self, other: StepCount) -> StepCount {
+        StepCount {
+            rows: self.rows + other.rows,
+            processor: self.processor + other.processor,
+            elapsed: self.elapsed.max(other.elapsed),
+        }
+    }
+}
+
+pub(crate) type StepCounts = BTreeMap<StepId, StepCount>;
+
 /// The counts of one query that a node has made or received, and not yet passed on. Each page takes
 /// them along, so they reach the gateway with no messages of their own.
 #[derive(Default)]
-pub(crate) struct RowCounts(Mutex<Counts>);
+pub(crate) struct RowCounts {
+    fragments: Mutex<Counts>,
+    steps: Mutex<StepCounts>,
+    processor_time: Mutex<Duration>,
+}
 
 impl RowCounts {
     pub fn add(&self, counts: impl IntoIterator<Item = ((FragmentId, WorkerId), Count)>) {
-        let mut totals = self.0.lock();
+        let mut totals = self.fragments.lock();
         for (key, count) in counts {
             let total = totals.entry(key).or_default();
             total.rows_read += count.rows_read;
@@ -233,7 +273,28 @@ impl RowCounts {
     }
 
     pub fn take(&self) -> Counts {
-        std::mem::take(&mut self.0.lock())
+        std::mem::take(&mut self.fragments.lock())
+    }
+
+    pub fn add_step(&self, step: StepId, count: StepCount) {
+        self.steps
+            .lock()
+            .entry(step)
+            .and_modify(|total| *total = total.and(count))
+            .or_insert(count);
+    }
+
+    pub fn take_steps(&self) -> StepCounts {
+        std::mem::take(&mut self.steps.lock())
+    }
+
+    /// Notes time that another node has reported.
+    pub fn add_processor_time(&self, time: Duration) {
+        *self.processor_time.lock() += time;
+    }
+
+    pub fn take_processor_time(&self) -> Duration {
+        std::mem::take(&mut self.processor_time.lock())
     }
 }
 

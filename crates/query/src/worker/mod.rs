@@ -23,7 +23,10 @@ use crate::batches::Batches;
 use crate::dispatch::Caller;
 use crate::failure::Failure;
 use crate::node::{Node, Settings};
-use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask, for_this_worker};
+use crate::operators::{
+    CollectedKeys, IntermediateGather, Operation, PartCache, PlanTemplates, RunningTask,
+    for_this_worker, nodes_of,
+};
 use crate::pools::PriorityPool;
 use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
@@ -166,7 +169,9 @@ impl Server {
             let node = &server.node;
             let running = server.running(task, broadcasts, open_handle);
             let templates = server.templates.get_or_init(PlanTemplates::default);
-            let plan = for_this_worker(&templates.unpack(&plan, node.functions())?, &running)?;
+            let plan = templates.unpack(&plan, node.functions())?;
+            let is_fragment = nodes_of(&plan).all(|node| IntermediateGather::of(node).is_none());
+            let plan = for_this_worker(&plan, Some(&plan).filter(|_| is_fragment), &running)?;
             plan.execute(0, node.context(node.config().with_extension(running)))
         };
         self.start(held, fragment, pool, page_bytes, batches.try_flatten_stream().boxed())

@@ -10,6 +10,7 @@ use understudy_host::Host;
 use understudy_introspection::SystemTable;
 
 use super::Activity;
+use super::history::History;
 use super::report::gateway_of;
 use super::waits::LatencyHistograms;
 use crate::access::{Account, RoleId};
@@ -31,6 +32,7 @@ pub struct SessionRegistry {
     /// By process id, with the secret of each one's cancel key.
     sessions: Mutex<HashMap<i32, (i32, Arc<Activity>)>>,
     pub waits: LatencyHistograms,
+    pub(super) history: History,
     monitor: OnceLock<Arc<dyn SystemMonitor>>,
 }
 
@@ -41,6 +43,7 @@ impl SessionRegistry {
             max_connections,
             sessions: Mutex::default(),
             waits: LatencyHistograms::default(),
+            history: History::default(),
             monitor: OnceLock::new(),
         }
     }

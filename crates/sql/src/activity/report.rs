@@ -12,7 +12,7 @@ use understudy_transaction::OpenTransaction;
 
 use super::registry::SessionRegistry;
 use super::waits::LatencyHistograms;
-use super::{Activity, TransactionStatus, now};
+use super::{Activity, PastStatement, TransactionStatus, now};
 use crate::access::{Actor, RoleId};
 use crate::error::failed;
 use crate::plan::ExecutionPath;
@@ -158,9 +158,9 @@ impl SessionRegistry {
             self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
         let running = |activity: &Activity| {
             let state = activity.state.lock();
-            Some((state.plan.clone()?, state.query.clone()))
+            Some((state.plan.clone()?, state.query.clone(), state.running.as_ref()?.verb))
         };
-        let Some((plan, query)) = activity.as_deref().and_then(running) else {
+        let Some((plan, query, verb)) = activity.as_deref().and_then(running) else {
             return Ok(Vec::new());
         };
         let query = match &plan.path {
@@ -168,7 +168,7 @@ impl SessionRegistry {
                 return Ok(vec![CONCEALED_PLAN.to_owned()]);
             }
             ExecutionPath::Keyed(keyed) => {
-                return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]);
+                return Ok(keyed.explanation(verb).lines());
             }
             ExecutionPath::Query(_) if let Some(query) = query => query,
             ExecutionPath::Bulk(write) => write.query.plan.clone().into(),
@@ -177,6 +177,12 @@ impl SessionRegistry {
         let mut transaction = services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         let view = transaction.view(&[]).await.map_err(failed)?;
-        services.engine().explain(query, view, false).await
+        Ok(services.engine().explain(query, view, false).await?.lines())
+    }
+
+    /// The statements that have ended here and that `viewer` may see: at most the latest `most` of
+    /// the failed ones, and as many of each other class.
+    pub fn history(&self, services: &Services, viewer: &Actor, most: usize) -> Vec<PastStatement> {
+        self.history.report(services.host().node, viewer, most)
     }
 }

@@ -80,6 +80,7 @@ impl StatementContext<'_> {
         };
         let queueing =
             self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
+        let queueing = queueing.noting(Some(self.client.activity.usage()));
         engine.watched(&queueing.of_user(UserId(self.client.identity.role.oid.0))).with_reuse(reuse)
     }
 

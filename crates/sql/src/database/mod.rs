@@ -212,6 +212,12 @@ impl Database {
         self.0.registry.report(&self.0.services, viewer)
     }
 
+    /// The statements that have ended on this gateway and that `viewer` may see, with at most
+    /// `most` of each class.
+    pub fn history(&self, viewer: &Actor, most: usize) -> Vec<crate::PastStatement> {
+        self.0.registry.history(&self.0.services, viewer, most)
+    }
+
     /// The plan of a session's running statement, if it has one and `viewer` acts for its user.
     pub async fn plan_of(&self, process_id: i32, viewer: &Actor) -> Result<Vec<String>> {
         self.0.registry.plan_of(&self.0.services, process_id, viewer).await

@@ -29,6 +29,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use understudy_dialect::Result;
+use understudy_query::{Explanation, Step};
 use understudy_rows::Row;
 use understudy_transaction::Transaction;
 
@@ -104,12 +105,18 @@ impl Keyed {
     }
 
     /// How the rows are found, for `EXPLAIN`.
-    pub fn explain(&self) -> String {
-        match self {
+    pub fn explanation(&self, verb: &str) -> Explanation {
+        let how = match self {
             Keyed::Select(select) => select.lookup.explain(),
             Keyed::Insert(insert) => format!("Rows: {}", insert.rows.len()),
             Keyed::Update(update) => update.lookup.explain(),
-        }
+        };
+        let on = format!("on {}", self.table().name);
+        Explanation::of(Step::new(
+            format!("Keyed {verb}"),
+            on,
+            vec![Step::new(how, "", Vec::new())],
+        ))
     }
 }
 

@@ -11,8 +11,8 @@
 
 mod cache;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
@@ -49,6 +49,8 @@ pub struct Plan {
     pub bytes: usize,
     /// Whether a literal in it, such as `'today'`, depends on the time or the zone.
     pub has_session_literals: bool,
+    /// Its text for the history of queries, as it was when it was first run.
+    pub shown: OnceLock<Arc<str>>,
 }
 
 /// How a statement is run.
@@ -203,6 +205,7 @@ impl Plan {
             path,
             pause: compiler.binder.pause(),
             bytes: 0,
+            shown: OnceLock::new(),
             has_session_literals: compiler.binder.has_session_literals(),
         })
     }

@@ -71,7 +71,7 @@ impl Session {
             Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => {
                 plan.as_ref().and_then(|plan| plan.columns.clone())
             }
-            Command::Explain { .. } => Some(explain_columns()),
+            Command::Explain { options, .. } => Some(explain_columns(*options)),
             Command::Show(name) => Some(self.show(name.as_deref())?.columns),
             Command::ShowCreate(..) => Some(text_columns(&[CREATE_STATEMENT])),
             Command::Fetch { name, send: true, .. } => self.cursor_columns(name),
@@ -170,16 +170,16 @@ impl Session {
                 let count = export(&mut self.statement_context().await?, statement).boxed().await?;
                 return Ok(Response::Done(format!("COPY {count}")));
             }
-            Command::Explain { statement, analyze, asks_for_detail } => {
-                if *asks_for_detail {
+            Command::Explain { statement, options } => {
+                if options.asks_for_detail {
                     self.client.notice(
-                        "EXPLAIN has one level of detail, which counts rows and no costs or buffers"
+                        "EXPLAIN has one level of detail, which has rows and times but no buffers"
                             .to_owned(),
                     );
                 }
                 let mut context = self.statement_context().await?;
                 let plan = current_plan(&mut context, statement, plan).await?;
-                return explain(&mut context, statement, &plan, values, *analyze).await;
+                return explain(&mut context, statement, &plan, values, *options).await;
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Response::Rows),
             Command::ShowCreate(kind, name) => {

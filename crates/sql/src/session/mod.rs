@@ -135,6 +135,7 @@ impl Session {
     /// Call this before decoding parameters. It fails if the session has no room for another
     /// portal.
     pub fn start_binding(&mut self, portal: &str, prepared: &Prepared) -> Result<()> {
+        self.activity().end_statement(&self.registry, None);
         self.start_clock();
         if portal.is_empty() && prepared.statement.command.may_free_memory() {
             Ok(())
@@ -146,8 +147,17 @@ impl Session {
     /// Call this when telling the client that it may send its next request.
     pub fn become_idle(&mut self) {
         self.client.memory.become_idle();
-        self.activity().end_statement(&self.registry.waits);
+        self.activity().end_statement(&self.registry, None);
         self.activity().become_idle(self.status(), &self.client.variables);
+    }
+
+    /// Enters a failure in the history of queries. If no statement was running, it is that of one
+    /// that could not be parsed or prepared, and `excerpt` gives what may be shown of its text and
+    /// of the error's message.
+    pub fn note_failure(&self, error: &SqlError, excerpt: (&str, &str)) {
+        if !self.activity().end_statement(&self.registry, Some((error.state, &error.message))) {
+            self.activity().note_refusal(&self.registry, excerpt.0, (error.state, excerpt.1));
+        }
     }
 
     /// How long the client may now be silent before the session is ended.
@@ -181,6 +191,7 @@ impl Session {
 
     /// Splits and parses a query string. Gives at least one statement, which may be the empty one.
     pub fn parse(&mut self, sql: &str) -> Result<Vec<Parsed>> {
+        self.activity().end_statement(&self.registry, None);
         self.start_clock();
         let statements = self.plans.statements(sql, self.client.variables.plan_cache_mode())?;
         self.client.memory.use_trees(statements.iter().map(|statement| statement.bytes).sum());
@@ -223,7 +234,7 @@ impl Session {
         let interrupt = self.start_statement(parsed)?;
         let plan = prepared.and_then(|prepared| self.resume(prepared));
         let transaction_began = self.open.as_ref().map(|open| open.started);
-        self.activity().begin_statement(parsed, transaction_began, &self.registry.waits);
+        self.activity().begin_statement(parsed, transaction_began, &self.registry);
         if let Command::Control(control) = &*parsed.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
@@ -327,6 +338,8 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        let cut_short = (SqlState::new("08006"), "the session ended before the statement did");
+        self.activity().end_statement(&self.registry, Some(cut_short));
         self.registry.disconnect(self.cancel_key);
         (self.copy, self.open) = (None, None);
         self.discard_at_commit();

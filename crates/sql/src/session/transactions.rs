@@ -320,7 +320,7 @@ impl Session {
             return Ok(());
         };
         let held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
-        self.activity().end_statement(&self.registry.waits);
+        self.activity().count_wait(&self.registry.waits);
         let began = Instant::now();
         let outcome = transaction.commit().await;
         if outcome.as_ref().is_ok_and(Option::is_some) {

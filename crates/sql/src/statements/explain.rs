@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{Result, ResultColumn, SqlError};
-use understudy_query::BoundPlan;
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+use understudy_query::{BoundPlan, Explanation, Step, milliseconds};
 
 use super::execute::execute;
 use super::planning::bind_values;
@@ -12,39 +12,34 @@ use super::response::Response;
 use crate::context::StatementContext;
 use crate::error::{failed, no_parameter};
 use crate::plan::{ExecutionPath, Plan};
-use crate::results::text_columns;
 use crate::scope::{CONCEALED_PLAN, Concealment};
-use crate::syntax::{Change, Parsed};
+use crate::syntax::{Change, ExplainOptions, Parsed};
 
 pub async fn explain(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
     plan: &Arc<Plan>,
     values: &[ScalarValue],
-    analyze: bool,
+    options: ExplainOptions,
 ) -> Result<Response> {
+    let analyze = options.analyze;
     let verb = statement.command.change().map_or("SELECT", Change::verb);
-    let heading = |path| plan.table().map(|table| format!("{path} {verb} on {}", table.name));
     let forbidding = if analyze { Concealment::Execution } else { Concealment::Everything };
     let is_concealed = plan.dependencies.concealment >= forbidding;
-    let mut lines = match &plan.path {
+    let mut explanation = match &plan.path {
         ExecutionPath::Unbound if plan.parameter_types.len() > values.len() => {
             return Err(no_parameter(values.len() + 1));
         }
         ExecutionPath::Unbound | ExecutionPath::Rejected => {
             let bound = bind_values(context, statement, plan, values).await?;
-            return Box::pin(explain(context, statement, &bound, values, analyze)).await;
+            return Box::pin(explain(context, statement, &bound, values, options)).await;
         }
-        _ if is_concealed => vec![CONCEALED_PLAN.to_owned()],
-        ExecutionPath::Keyed(keyed) => {
-            heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect()
-        }
+        _ if is_concealed => Explanation::of(Step::new(CONCEALED_PLAN, "", Vec::new())),
+        ExecutionPath::Keyed(keyed) => keyed.explanation(verb),
         ExecutionPath::Bulk(write) => {
-            let below = explain_query(context, write.query.plan.clone().into(), false)
-                .await?
-                .into_iter()
-                .map(|line| format!("  {line}"));
-            heading("Bulk").into_iter().chain(below).collect()
+            let below = explain_query(context, write.query.plan.clone().into(), false).await?.plan;
+            let on = format!("on {}", write.table().name);
+            Explanation::of(Step::new(format!("Bulk {verb}"), on, vec![below]))
         }
         ExecutionPath::Query(custom) => explain_query(context, custom.as_custom(), analyze).await?,
         ExecutionPath::ModifyingWith(_) => {
@@ -53,18 +48,27 @@ pub async fn explain(
     };
     if analyze && (is_concealed || !matches!(plan.path, ExecutionPath::Query(_))) {
         let started = tokio::time::Instant::now();
-        let tag = execute(context, statement, plan, values).await?.drain().await?;
-        lines.push(format!("Result: {tag}"));
-        lines.push(format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3));
+        explanation.result = Some(execute(context, statement, plan, values).await?.drain().await?);
+        explanation.execution_time = Some(milliseconds(started.elapsed()));
     }
-    context.client.text_rows(explain_columns(), vec![lines], "EXPLAIN").map(Response::Rows)
+    explanation.plan.for_each(&|step| {
+        step.estimated_rows.take_if(|_| !options.shows_estimates);
+        step.processor_time.take_if(|_| !options.shows_times);
+        step.elapsed_time.take_if(|_| !options.shows_times);
+    });
+    explanation.execution_time.take_if(|_| !options.shows_summary);
+    let lines = match options.is_json {
+        true => vec![serde_json::to_string_pretty(&[explanation]).map_err(SqlError::internal)?],
+        false => explanation.lines(),
+    };
+    context.client.text_rows(explain_columns(options), vec![lines], "EXPLAIN").map(Response::Rows)
 }
 
 async fn explain_query(
     context: &mut StatementContext<'_>,
     query: BoundPlan,
     analyze: bool,
-) -> Result<Vec<String>> {
+) -> Result<Explanation> {
     let view = context
         .transaction
         .view(if analyze { query.reads() } else { &[] })
@@ -73,6 +77,7 @@ async fn explain_query(
     context.engine().explain(query, view, analyze).await
 }
 
-pub fn explain_columns() -> Arc<[ResultColumn]> {
-    text_columns(&["QUERY PLAN"])
+pub fn explain_columns(options: ExplainOptions) -> Arc<[ResultColumn]> {
+    let sql_type = if options.is_json { SqlType::Json } else { SqlType::Text };
+    Arc::new([ResultColumn { name: "QUERY PLAN".to_owned(), sql_type }])
 }

@@ -175,16 +175,31 @@ impl Reader<'_> {
     }
 
     fn explain(&mut self) -> Result<Command> {
-        let mut analyze = self.take_any(&["ANALYZE", "ANALYSE"]).is_some();
-        let mut asks_for_detail = self.take("VERBOSE");
+        let mut options = super::ExplainOptions {
+            analyze: self.take_any(&["ANALYZE", "ANALYSE"]).is_some(),
+            asks_for_detail: self.take("VERBOSE"),
+            is_json: false,
+            shows_estimates: true,
+            shows_times: true,
+            shows_summary: true,
+        };
         if !self.sees_ahead(1, "SELECT") {
             self.optional_list(|reader| {
                 match reader.identifier()?.as_str() {
-                    "analyze" | "analyse" => analyze = reader.switch("analyze")?,
-                    "format" if reader.value()? == "text" => {}
-                    detail @ ("verbose" | "costs" | "buffers" | "timing" | "summary"
-                    | "settings" | "wal") => {
-                        asks_for_detail |= reader.switch(detail)?;
+                    "analyze" | "analyse" => options.analyze = reader.switch("analyze")?,
+                    "costs" => options.shows_estimates = reader.switch("costs")?,
+                    "timing" => options.shows_times = reader.switch("timing")?,
+                    "summary" => options.shows_summary = reader.switch("summary")?,
+                    "format" => match reader.value()?.to_lowercase().as_str() {
+                        format @ ("text" | "json") => options.is_json = format == "json",
+                        other => {
+                            return Err(SqlError::unsupported(format!(
+                                "EXPLAIN format \"{other}\""
+                            )));
+                        }
+                    },
+                    detail @ ("verbose" | "buffers" | "settings" | "wal") => {
+                        options.asks_for_detail |= reader.switch(detail)?;
                     }
                     other => {
                         return Err(SqlError::unsupported(format!("EXPLAIN option \"{other}\"")));
@@ -194,11 +209,7 @@ impl Reader<'_> {
             })?;
         }
         self.refuse(&["CREATE", "DECLARE", "EXECUTE"], "EXPLAIN")?;
-        Ok(Command::Explain {
-            statement: self.parsed(Self::data_command)?,
-            analyze,
-            asks_for_detail,
-        })
+        Ok(Command::Explain { statement: self.parsed(Self::data_command)?, options })
     }
 
     /// Readers are never blocked, so each mode comes down to what it denies to writers.

@@ -116,8 +116,7 @@ pub enum Command {
     Export(Box<Export>),
     Explain {
         statement: Parsed,
-        analyze: bool,
-        asks_for_detail: bool,
+        options: ExplainOptions,
     },
     Lock {
         tables: Vec<Name>,
@@ -204,6 +203,18 @@ pub struct Templated {
     /// For a prepared statement, the types that the template's parameters had when it was
     /// prepared, and the literals as values of those types.
     pub converted: Option<(Arc<[SqlType]>, Vec<ScalarValue>)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ExplainOptions {
+    pub analyze: bool,
+    pub is_json: bool,
+    /// `COSTS`. Rows are all that is estimated.
+    pub shows_estimates: bool,
+    pub shows_times: bool,
+    pub shows_summary: bool,
+    /// Whether it asks for something that is never shown, such as `BUFFERS`.
+    pub asks_for_detail: bool,
 }
 
 /// Isolation levels are accepted and not kept, since every transaction gets the strongest.

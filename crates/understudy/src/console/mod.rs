@@ -1,6 +1,6 @@
 //! The console: what a gateway tells browsers and Prometheus.
 //!
-//! The page is three static files that poll two addresses. Every request but a health
+//! The page is three static files that poll three addresses. Every request but a health
 //! check passes the `guard` first, which names the user, and what that user may see or stop is
 //! decided as it is in SQL.
 
@@ -20,13 +20,17 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use understudy_dialect::{SqlError, SqlState};
 use understudy_gateway::{Access, LoginLimits, Throttle};
-use understudy_sql::{Actor, Database, SessionReport, Signal};
+use understudy_sql::{Actor, Database, PastStatement, SessionReport, Signal};
 
 use crate::monitor::{Monitor, SystemStatus};
 use crate::outage::Outage;
 
 /// The longest-running are the ones that are listed.
 const MAX_QUERIES: usize = 100;
+/// Of the history, each gateway is asked for so many failed statements, so many slow ones and so
+/// on.
+const PAST_OF_A_CLASS: usize = 5;
+const HISTORY_REFRESH: Duration = Duration::from_secs(3);
 /// However many are watching, a gateway asks no more workers than this in a second.
 const POLLED_PER_SECOND: u64 = 800;
 
@@ -58,6 +62,7 @@ pub async fn serve(listener: TcpListener, limits: LoginLimits, console: Arc<Cons
         .route("/metrics", get(metrics))
         .route("/api/map", get(map))
         .route("/api/activity", get(activity))
+        .route("/api/history", get(history))
         .route("/api/sessions/{pid}/plan", get(plan))
         .route("/api/sessions/{pid}/cancel", post(cancel))
         .layer(axum::middleware::from_fn_with_state(console.clone(), guard::guard))
@@ -146,6 +151,27 @@ async fn activity(State(console): Shared, Extension(user): Extension<Actor>) -> 
         "active": active.len(),
         "queries": Value::from_iter(active.iter().take(MAX_QUERIES).map(query)),
         "waits": Value::from_iter(waits),
+    }))
+}
+
+async fn history(State(console): Shared, Extension(user): Extension<Actor>) -> Json<Value> {
+    let past = console.monitor.history(&user, PAST_OF_A_CLASS).await;
+    let statement = |it: &PastStatement| {
+        json!({
+            "pid": it.process_id,
+            "began": it.began,
+            "user": it.role.name,
+            "seconds": it.wait.as_secs_f64(),
+            "processor_seconds": it.processor_time.map(|time| time.as_secs_f64()),
+            "sqlstate": it.failure.as_ref().map(|(state, _)| state.code()),
+            "error": it.failure.as_ref().map(|(_, message)| message),
+            "text": it.text,
+            "plan": it.plan,
+        })
+    };
+    Json(json!({
+        "refresh_seconds": HISTORY_REFRESH.as_secs(),
+        "statements": Value::from_iter(past.iter().take(MAX_QUERIES).map(statement)),
     }))
 }
 

@@ -18,7 +18,7 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_placement::{Map, NodeId, SliceId, WorkerId};
-use understudy_sql::{Actor, Report, RoleId, Signal, Viewer, gateway_of};
+use understudy_sql::{Actor, PastStatement, Report, RoleId, Signal, Viewer, gateway_of};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
@@ -123,6 +123,19 @@ impl Monitor {
                 |reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None },
             )
             .collect()
+    }
+
+    /// From the gateways that answer, the latest first. Each gives up to `most` of each class.
+    pub async fn history(&self, viewer: &Actor, most: usize) -> Vec<PastStatement> {
+        let ask = |&gateway| {
+            admin::ask(&self.host, gateway, Request::History(viewer.clone(), most), SILENCE_LIMIT)
+        };
+        let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
+        let statements =
+            |reply| if let Some(Reply::History(all)) = reply { all } else { Vec::new() };
+        let mut all = Vec::from_iter(replies.flat_map(statements));
+        all.sort_by_key(|statement| std::cmp::Reverse(statement.began));
+        all
     }
 
     pub async fn plan_of(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use understudy_dialect::SqlType::{Bool, Float8, Int4, Int8, Name, Oid, Text, TimestampTz};
 use understudy_introspection::{SystemTable, Table};
 use understudy_placement::TransactionId;
-use understudy_sql::{SessionReport, Viewer};
+use understudy_sql::{PastStatement, SessionReport, Viewer};
 
 use super::Monitor;
 
@@ -15,6 +15,7 @@ pub fn all(monitor: &Arc<Monitor>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>>
     vec![
         source.activity(),
         source.queries(),
+        source.history(),
         source.transactions(),
         source.lock_waits(),
         source.copies(),
@@ -115,6 +116,26 @@ impl Source<'_> {
         .column("tuples_processed", Int8, |(_, copy)| copy.done.rows)
         .fixed("tuples_excluded", Int8, 0)
         .column("tuples_skipped", Int8, |(_, copy)| copy.done.rejected_rows)
+        .finish()
+    }
+
+    fn history(&self) -> Arc<dyn SystemTable> {
+        let (monitor, viewer) = (self.0.clone(), self.1.clone());
+        Table::awaited("understudy.query_history", move |_| {
+            let (monitor, actor) = (monitor.clone(), viewer.actor());
+            async move { Ok(monitor.history(&actor?, usize::MAX).await) }
+        })
+        .column("pid", Int4, |it: &PastStatement| it.process_id)
+        .column("gateway", Text, |it| it.gateway.to_string())
+        .column("user_name", Name, |it| it.role.name.clone())
+        .column("started_at", TimestampTz, |it| instant(Some(it.began)))
+        .column("state", Text, |it| if it.failure.is_some() { "failed" } else { "finished" })
+        .column("wait_seconds", Float8, |it| it.wait.as_secs_f64())
+        .column("processor_seconds", Float8, |it| it.processor_time.map(|time| time.as_secs_f64()))
+        .column("sqlstate", Text, |it| it.failure.as_ref().map(|(state, _)| state.to_string()))
+        .column("error", Text, |it| it.failure.as_ref().map(|(_, message)| message.clone()))
+        .column("query", Text, |it| it.text.clone())
+        .column("plan", Text, |it| it.plan.clone())
         .finish()
     }
 

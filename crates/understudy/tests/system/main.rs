@@ -14,6 +14,7 @@ mod fair_shares;
 mod faults;
 mod files;
 mod fills;
+mod history;
 mod isolation;
 mod layouts;
 mod logins;

@@ -47,6 +47,8 @@ pub(super) struct Lowering<'a> {
 struct Producer {
     id: FragmentId,
     plan: Plan,
+    /// See [`StageHead::computes_keys`].
+    computes_keys: bool,
     tasks: Vec<Assignment>,
     /// The cached broadcasts that its own fragment names.
     broadcasts: Vec<Arc<CachedBroadcast>>,
@@ -98,7 +100,8 @@ impl<'a> Lowering<'a> {
         let plan = plan.transform_up(lower).data()?;
         assert_eq!(plan.output_partitioning().partition_count(), 1);
         let broadcasts = GatewayBroadcast::cached_in(&fragment.plan);
-        Ok(Producer { id: fragment.id, plan, tasks, broadcasts })
+        let computes_keys = plan.schema().fields().len() > fragment.plan.schema().fields().len();
+        Ok(Producer { id: fragment.id, plan, computes_keys, tasks, broadcasts })
     }
 
     fn route(&self, fragment: &Fragment) -> Vec<Assignment> {
@@ -201,13 +204,23 @@ impl<'a> Lowering<'a> {
     }
 
     fn relay(&self, plan: Plan, tasks: Vec<Assignment>) -> Producer {
-        Producer { id: self.attempt.context.next_fragment(), plan, tasks, broadcasts: Vec::new() }
+        Producer {
+            id: self.attempt.context.next_fragment(),
+            plan,
+            computes_keys: false,
+            tasks,
+            broadcasts: Vec::new(),
+        }
     }
 
     /// The boundary at which each of `readers` gets a partition from each producer of its group.
     fn coalesced(&mut self, producer: Producer, readers: usize) -> Result<Plan> {
         let (tasks, width) = (producer.tasks.len(), producer.plan.schema().fields().len());
-        let head = StageHead { fragment: producer.id, shuffle: None };
+        let head = StageHead {
+            fragment: producer.id,
+            computes_keys: producer.computes_keys,
+            shuffle: None,
+        };
         let head = head.over(producer.plan.clone(), width);
         let boundary = NetworkCoalesceExec::try_new(head.clone(), tasks, readers)?;
         self.close(producer, head, &boundary, tasks.div_ceil(readers))
@@ -240,7 +253,7 @@ impl<'a> Lowering<'a> {
     /// task has at most so many `streams` of it.
     fn close(
         &mut self,
-        Producer { id, tasks, plan: own, broadcasts }: Producer,
+        Producer { id, tasks, plan: own, broadcasts, .. }: Producer,
         plan: Plan,
         boundary: &dyn NetworkBoundary,
         streams: usize,
@@ -272,7 +285,11 @@ impl Division {
         let shuffle = self.shuffle.clone().map(|(keys, hashing, ranges)| {
             Routes::new(self.readers, ranges).map(|routes| (keys, hashing, routes))
         });
-        let head = StageHead { fragment: producer.id, shuffle: shuffle.transpose()? };
+        let head = StageHead {
+            fragment: producer.id,
+            computes_keys: producer.computes_keys,
+            shuffle: shuffle.transpose()?,
+        };
         Ok(head.over(producer.plan.clone(), self.width))
     }
 

@@ -250,6 +250,43 @@ function drawActivity({ sessions, active, queries, waits }) {
   find("#no-queries").hidden = active > 0;
 }
 
+// The history. A row that has been opened stays, even when newer statements have taken its place.
+
+const pastRows = new Map();
+
+function pastRow(past) {
+  const details = [past.text, past.error, past.plan].filter(Boolean).join("\n\n");
+  const below = make("tr", Object.assign(make("td", make("pre", details)), { colSpan: 7 }));
+  const button = make("button", "Details");
+  button.onclick = () => {
+    button.ariaExpanded = !below.isConnected;
+    below.isConnected ? below.remove() : body.append(below);
+  };
+  const cells = [
+    make("td", new Date(past.began / 1000).toLocaleTimeString()),
+    make("td", past.user),
+    past.sqlstate ? make("td.one_copy", `failed with ${past.sqlstate}`) : make("td", "finished"),
+    make("td", duration(past.seconds)),
+    make("td", past.processor_seconds === null ? "" : duration(past.processor_seconds)),
+    make("td.statement", past.text),
+    make("td", button),
+  ];
+  const body = make("tbody", make("tr", ...cells));
+  return { body, began: past.began, isOpen: () => below.isConnected };
+}
+
+function drawHistory({ statements }) {
+  const latest = new Map(statements.map((past) => [`${past.pid} ${past.began}`, past]));
+  for (const [key, row] of pastRows) {
+    if (!latest.has(key) && !row.isOpen() && pastRows.delete(key)) row.body.remove();
+  }
+  for (const [key, past] of latest) {
+    if (!pastRows.has(key)) pastRows.set(key, pastRow(past));
+  }
+  const rows = [...pastRows.values()].sort((a, b) => b.began - a.began);
+  find("#history-panel table").append(...rows.map((row) => row.body));
+}
+
 async function poll(path, draw) {
   const answer = await ask(path).catch((error) => drawVerdict("refusing", `No news from the gateway: ${error.message}`));
   document.body.classList.toggle("stale", !answer);
@@ -259,3 +296,4 @@ async function poll(path, draw) {
 
 poll("api/map", drawSystem);
 poll("api/activity", drawActivity);
+poll("api/history", drawHistory);
