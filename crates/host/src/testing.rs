@@ -22,6 +22,8 @@ pub enum Bug {
     KeepSnapshotOnAdding,
     /// A transaction commits its addition although it has left the queue for that row's lock.
     CommitOutOfTurn,
+    /// A provisional snapshot is not moved to the transaction's own timestamp.
+    KeepProvisionalSnapshot,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed
@@ -43,7 +45,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 20] = [
+    pub const ALL: [Bug; 21] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
@@ -56,6 +58,7 @@ impl Bug {
         Bug::SkipPendingAmounts,
         Bug::KeepSnapshotOnAdding,
         Bug::CommitOutOfTurn,
+        Bug::KeepProvisionalSnapshot,
         Bug::IgnoreReadSets,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,

@@ -123,6 +123,7 @@ async fn count(
     (are_new, locks): (bool, bool),
 ) -> Result<()> {
     let row = |key: &Key, count| [&key[..], &[Value::Integer(count)]].concat();
+    transaction.start_provisionally();
     transaction.next_statement().await?;
     let operation = |key: &Key| match are_new {
         true => Operation::Insert(row(key, 1)),
@@ -132,12 +133,12 @@ async fn count(
     let (columns, rows) = (columns.into_iter().collect(), keys.iter().map(operation).collect());
     let operations = Arc::new(Operations { table: table.clone(), columns, rows });
     if !locks && transaction.try_operations(&operations, &ReadBack::default()).await?.is_some() {
-        return Ok(());
+        return transaction.confirm_snapshot().await;
     }
     for (key, found) in keys.iter().zip(transaction.lock(&table, keys).await?) {
         transaction.put(&table, row(key, found.map_or(0, |row| number(&row[2])) + 1));
     }
-    Ok(())
+    transaction.confirm_snapshot().await
 }
 
 fn number(value: &Value) -> i64 {

@@ -160,6 +160,11 @@ fn catches_a_settlement_whose_position_is_not_recorded() {
 }
 
 #[test]
+fn catches_keeping_a_provisional_snapshot() {
+    catches(Bug::KeepProvisionalSnapshot);
+}
+
+#[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
 }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{TableId, TableShape};
 
-use crate::escrow::{Addition, Address};
-use crate::journal::Effect;
+use crate::escrow::Address;
+use crate::journal::{Addition, Effect};
 use crate::key::IndexKey;
 use crate::part::Part;
 use crate::part_id::PartId;

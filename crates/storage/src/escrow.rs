@@ -38,7 +38,7 @@ use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::{ColumnId, Filter, TableShape, Value};
 
 use crate::column::row_bytes;
-use crate::journal::Effect;
+use crate::journal::{Addition, Amounts, Effect, UndoJournal};
 use crate::key::{IndexKey, Keys};
 use crate::part_id::PartId;
 use crate::recent::SharedRow;
@@ -48,27 +48,6 @@ const ADDITION_BYTES: u64 = 160;
 
 /// A part, and a position in it.
 pub(crate) type Address = (PartId, u32);
-
-/// By how much some columns change. A numeric's amount is in units of its last digit.
-pub(crate) type Amounts = SmallVec<[(ColumnId, i128); 1]>;
-
-/// What one statement adds to one row. With no amounts, it only keeps the row from being changed in
-/// any other way.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Addition {
-    pub key: IndexKey,
-    pub statement: Statement,
-    pub amounts: Amounts,
-    /// It was rolled back to a savepoint. It keeps its place in escrow, as a lock would be kept,
-    /// because its client has learned that the row exists and has room for the amounts.
-    pub is_undone: bool,
-}
-
-impl Addition {
-    pub fn changes_the_row(&self) -> bool {
-        !self.is_undone && !self.amounts.is_empty()
-    }
-}
 
 /// One tablet's rows in escrow, and its late additions.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -176,6 +155,27 @@ impl Escrow {
         let index = row.adders.iter().position(|other| *other == adder);
         row.adders.remove(index.expect("a pending addition is counted in its row"));
         row.count(&addition.amounts, -1);
+    }
+
+    /// The journal's additions that change their rows, among the statements `before` one or among
+    /// all. If the transaction has gone on to replace a row, its new version includes the amounts.
+    pub fn effective<'j>(
+        &self,
+        journal: &'j UndoJournal,
+        before: Option<Statement>,
+    ) -> impl Iterator<Item = &'j Addition> {
+        let counts = move |statement: &Statement| before.is_none_or(|before| *statement < before);
+        let is_replaced = move |(part, position): Address| {
+            let entries = journal.parts.get(&part);
+            let entries = entries.filter(|entries| entries.total.replaced.contains(position));
+            let mut effects = entries.into_iter().flat_map(|entries| &entries.by_statement);
+            effects.any(|(statement, it)| counts(statement) && it.replaced.contains(position))
+        };
+        journal.additions.iter().filter(move |addition| {
+            addition.changes_the_row()
+                && counts(&addition.statement)
+                && (journal.parts.is_empty() || !is_replaced(self.rows[&addition.key].address))
+        })
     }
 
     /// Makes a new version for each addition, at the addresses from `first` on.

@@ -21,9 +21,11 @@ use std::collections::BTreeMap;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use understudy_placement::Statement;
+use understudy_rows::ColumnId;
 
-use crate::escrow::{Addition, Address, Escrow};
+use crate::key::IndexKey;
 use crate::part_id::PartId;
 
 /// An operation on two bitmaps rewrites a whole container of up to 4,096 positions. For up to this
@@ -120,6 +122,27 @@ impl Effect {
     }
 }
 
+/// By how much some columns change. A numeric's amount is in units of its last digit.
+pub(crate) type Amounts = SmallVec<[(ColumnId, i128); 1]>;
+
+/// What one statement adds to one row. With no amounts, it only keeps the row from being changed in
+/// any other way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Addition {
+    pub key: IndexKey,
+    pub statement: Statement,
+    pub amounts: Amounts,
+    /// It was rolled back to a savepoint. It keeps its place in escrow, as a lock would be kept,
+    /// because its client has learned that the row exists and has room for the amounts.
+    pub is_undone: bool,
+}
+
+impl Addition {
+    pub fn changes_the_row(&self) -> bool {
+        !self.is_undone && !self.amounts.is_empty()
+    }
+}
+
 /// One unresolved transaction's changes to one table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UndoJournal {
@@ -161,27 +184,6 @@ impl UndoJournal {
         });
         let undone = self.additions.iter_mut().filter(|addition| addition.statement >= first);
         undone.for_each(|addition| addition.is_undone = true);
-    }
-
-    /// The additions that change their rows, among the statements `before` one or among all. If
-    /// the transaction has gone on to replace a row, its new version includes the amounts.
-    pub fn effective_additions<'j>(
-        &'j self,
-        escrow: &Escrow,
-        before: Option<Statement>,
-    ) -> impl Iterator<Item = &'j Addition> {
-        let counts = move |statement: &Statement| before.is_none_or(|before| *statement < before);
-        let is_replaced = move |(part, position): Address| {
-            let entries = self.parts.get(&part);
-            let entries = entries.filter(|entries| entries.total.replaced.contains(position));
-            let mut effects = entries.into_iter().flat_map(|entries| &entries.by_statement);
-            effects.any(|(statement, it)| counts(statement) && it.replaced.contains(position))
-        };
-        self.additions.iter().filter(move |addition| {
-            addition.changes_the_row()
-                && counts(&addition.statement)
-                && (self.parts.is_empty() || !is_replaced(escrow.rows[&addition.key].address))
-        })
     }
 }
 

@@ -147,7 +147,7 @@ impl Tablet {
         at: Timestamp,
     ) -> Option<(PartId, Vec<FoldedVersion>)> {
         let journal = self.journals.get(&transaction)?.clone();
-        let additions = Vec::from_iter(journal.effective_additions(&self.escrow, None));
+        let additions = Vec::from_iter(self.escrow.effective(&journal, None));
         if additions.is_empty() {
             return None;
         }

@@ -28,6 +28,7 @@
 //! - snapshots and optimistic validation, in `coordinator/reading.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
 //! - inserts and additions in one visit, in `coordinator/operations.rs`;
+//! - starting a write before its snapshot has come, in `coordinator/provisional.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
 //! - backdating, in `coordinator/backdating.rs`;
 //! - the resolution of orphans, in `participant/orphans.rs`.

@@ -160,6 +160,10 @@ impl Catalog {
         self.latest.version()
     }
 
+    pub fn last_change(&self) -> Timestamp {
+        self.latest.newest
+    }
+
     pub fn at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
         self.reaches(snapshot)?;
         if snapshot >= self.latest.newest {

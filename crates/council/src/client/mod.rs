@@ -288,6 +288,11 @@ impl Client {
         self.cache.catalog.read().backdated_changes(snapshot)
     }
 
+    /// The timestamp of the newest change to the catalog that this client has heard of.
+    pub fn last_catalog_change(&self) -> Timestamp {
+        self.cache.catalog.read().last_change()
+    }
+
     /// The catalog as of a timestamp no later than one that this client has obtained.
     pub fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
         self.cache.catalog.read().at(snapshot)

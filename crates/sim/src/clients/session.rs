@@ -114,9 +114,23 @@ impl Session {
     }
 
     pub async fn lock(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
-        self.transaction.next_statement().await?;
-        let rows = self.transaction.lock(&shape(table), &keys_of(keys)).await?;
-        Ok(self.note_keyed(table, keys, rows))
+        self.transaction.start_provisionally();
+        loop {
+            self.transaction.next_statement().await?;
+            let rows = self.transaction.lock(&shape(table), &keys_of(keys)).await;
+            if !self.must_restart().await {
+                return Ok(self.note_keyed(table, keys, rows?));
+            }
+        }
+    }
+
+    /// Ends a statement that may have been the first, and so may have started provisionally.
+    async fn must_restart(&mut self) -> bool {
+        let has_failed = self.transaction.confirm_snapshot().await.is_err();
+        if has_failed {
+            self.transaction = self.gateway.begin();
+        }
+        has_failed
     }
 
     /// As an `UPDATE` does. Now and then it follows a plain read, which changes how it commits.
@@ -160,8 +174,15 @@ impl Session {
         };
         let rows = statement.items.iter().map(operation).collect();
         let operations = Arc::new(Operations { table: shape(table), columns, rows });
-        self.transaction.next_statement().await?;
-        match self.transaction.try_operations(&operations, &ReadBack::default()).await? {
+        self.transaction.start_provisionally();
+        let applied = loop {
+            self.transaction.next_statement().await?;
+            let applied = self.transaction.try_operations(&operations, &ReadBack::default()).await;
+            if !self.must_restart().await {
+                break applied?;
+            }
+        };
+        match applied {
             Some(applied) => self.note(Step::Operated(statement, applied.existing as usize)),
             None => {
                 let keys = Vec::from_iter(statement.items.iter().map(|item| item.key));

@@ -240,8 +240,14 @@ impl Session {
         }
         let mut restarts = 0..MAX_RESTARTS;
         loop {
+            let may_start_early = restarts.start == 0
+                && matches!(*parsed.command, Command::Change(_) | Command::Templated(_));
             let answering = async {
+                if may_start_early {
+                    self.start_provisionally()?;
+                }
                 let answer = self.dispatch(parsed, plan, values).await;
+                self.confirm_snapshot().await?;
                 self.declare_catalog_reads().await.and(answer)
             };
             let answer = interrupt.guard(answering).await;

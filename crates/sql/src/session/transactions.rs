@@ -183,6 +183,21 @@ impl Session {
         })
     }
 
+    /// Lets a write that begins a transaction go ahead while its timestamp is fetched. That needs a
+    /// transaction which can be [restarted](Self::restart_transaction).
+    pub(super) fn start_provisionally(&mut self) -> Result<()> {
+        let open = self.open()?;
+        if !open.has_snapshot && open.savepoints.is_empty() {
+            open.transaction.start_provisionally();
+        }
+        Ok(())
+    }
+
+    pub(super) async fn confirm_snapshot(&mut self) -> Result<()> {
+        let Some(open) = &mut self.open else { return Ok(()) };
+        open.transaction.confirm_snapshot().await.map_err(failed)
+    }
+
     /// Replaces the transaction with a new one if the client has seen nothing from it, and returns
     /// whether it did.
     pub(super) fn restart_transaction(&mut self) -> bool {

@@ -16,8 +16,8 @@ use understudy_rows::{Filter, Row, rows_of};
 use super::TableView;
 use crate::Result;
 use crate::column::check_types;
-use crate::escrow::{Addition, Address, EscrowRow, add_amounts};
-use crate::journal::UndoJournal;
+use crate::escrow::{Address, EscrowRow, add_amounts};
+use crate::journal::{Addition, UndoJournal};
 use crate::part::{Body, Part};
 use crate::recent::{Run, project};
 
@@ -122,7 +122,7 @@ impl TableView {
         journal: &'v UndoJournal,
         before: Option<Statement>,
     ) -> impl Iterator<Item = (&'v Addition, &'v EscrowRow)> {
-        let additions = journal.effective_additions(&self.escrow, before);
+        let additions = self.escrow.effective(journal, before);
         additions.map(|addition| (addition, &*self.escrow.rows[&addition.key]))
     }
 

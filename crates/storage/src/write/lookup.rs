@@ -146,7 +146,7 @@ impl SliceRows {
             && let Some(own) = tablet.journals.get(&transaction)
             && !findings.in_escrow.is_empty()
         {
-            for addition in own.effective_additions(&tablet.escrow, None) {
+            for addition in tablet.escrow.effective(own, None) {
                 let key = lookup.search.keys.position(&addition.key);
                 if let Some(row) = key.and_then(|key| found[key].row.as_mut()) {
                     add_amounts(&lookup.shape, row, &addition.amounts);

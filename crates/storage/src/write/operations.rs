@@ -14,7 +14,8 @@ use understudy_rows::{ColumnId, ColumnType, Filter, Key, Row, TableId, TableShap
 use super::plan::WriteBuilder;
 use super::{Attempt, Lookup};
 use crate::column::check_types;
-use crate::escrow::{Addition, Amounts, EscrowRow, may_pass};
+use crate::escrow::{EscrowRow, may_pass};
+use crate::journal::{Addition, Amounts};
 use crate::key::{self, IndexKey};
 use crate::{Change, Result, SliceRows};
 

@@ -279,7 +279,7 @@ impl Transaction {
         Some(Completion {
             id: self.id.take()?,
             participants: self.slices.keys().copied().collect(),
-            is_urgent: self.has_locked || self.has_early_stamp || self.backdating.wrote_in_bulk,
+            is_urgent: self.is_contended || self.has_early_stamp || self.backdating.wrote_in_bulk,
             is_listed: self.has_early_stamp,
         })
     }

@@ -93,6 +93,7 @@ impl Transaction {
         }
         assert!(self.open_call.is_none(), "a lock call is complete before its rows are used");
         if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
+            self.is_contended = true;
             self.move_snapshot_past(newest).await?;
         }
         Ok(locked)
@@ -118,7 +119,6 @@ impl Transaction {
         is_shared: bool,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.ensure_id();
-        self.has_locked |= !is_shared;
         let (mut times_out_of_order, mut met_range) = (0, false);
         loop {
             let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot);
@@ -222,7 +222,7 @@ impl Transaction {
             return Ok(());
         }
         let id = self.ensure_id();
-        self.has_locked = true;
+        self.is_contended = true;
         self.coordinator.registry().update(id, |active| active.heavy |= !is_narrow(filter, table));
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let (call, lock_order) = (self.next_request(), self.coordinator.next_lock_order());

@@ -11,6 +11,7 @@ mod commit;
 mod deadlock;
 mod locking;
 mod operations;
+mod provisional;
 mod reading;
 mod registry;
 mod settling;
@@ -19,10 +20,12 @@ mod writing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use understudy_council::Client;
 use understudy_host::{Host, Service, codec};
 use understudy_placement::{Incarnation, NodeId, Timestamp};
@@ -51,7 +54,8 @@ struct Shared {
     router: Router,
     registry: Mutex<Registry>,
     unsettled: settling::Queue,
-    newest_timestamp: AtomicU64,
+    /// With the moment at which it arrived.
+    newest_timestamp: Mutex<Option<(Timestamp, Instant)>>,
     last_lock_order: AtomicU64,
 }
 
@@ -63,7 +67,7 @@ impl Coordinator {
             router: Router::new(host.clone(), council),
             registry: Mutex::new(Registry::new(gateway, incarnation)),
             unsettled: settling::Queue::default(),
-            newest_timestamp: AtomicU64::default(),
+            newest_timestamp: Mutex::default(),
             last_lock_order: AtomicU64::default(),
         }));
         host.answer_pings();
@@ -152,13 +156,20 @@ impl Coordinator {
 
     async fn timestamp(&self) -> Result<Timestamp> {
         let timestamp = self.council().timestamp().await?.timestamp;
-        self.0.newest_timestamp.fetch_max(timestamp.0, Ordering::Relaxed);
+        let mut newest = self.0.newest_timestamp.lock();
+        *newest = Some((timestamp, Instant::now())).max(*newest);
         self.0.last_lock_order.fetch_max(timestamp.0, Ordering::Relaxed);
         Ok(timestamp)
     }
 
     fn newest_timestamp(&self) -> Timestamp {
-        Timestamp(self.0.newest_timestamp.load(Ordering::Relaxed))
+        self.timestamp_within(Duration::MAX).unwrap_or_default()
+    }
+
+    /// The newest timestamp that a transaction here has had, unless that was longer ago.
+    fn timestamp_within(&self, max_age: Duration) -> Option<Timestamp> {
+        let (timestamp, arrived) = (*self.0.newest_timestamp.lock())?;
+        (arrived.elapsed() <= max_age).then_some(timestamp)
     }
 
     fn next_lock_order(&self) -> LockOrder {

@@ -17,7 +17,8 @@
 //!
 //! The invariants are these:
 //!
-//! 1. The buffer is empty when operations are sent, so the slices get statements in their order.
+//! 1. The buffer leaves with the operations or before them, so each slice gets the statements in
+//!    their order.
 //! 2. A transaction that reads by key a row that it has added to locks it first. It then sees every
 //!    addition that will commit before its own.
 //! 3. Such a lock does not wait for those other adders that are queued behind it, or any two of
@@ -34,7 +35,7 @@ use understudy_storage::{Applied, Operation, Operations};
 
 use super::Transaction;
 use super::reading::KeysBySlice;
-use crate::protocol::{Answer, OperationsRequest, Prepared, Request};
+use crate::protocol::{Answer, OperationsRequest, Prepared, Request, WriteRequest};
 use crate::router::unexpected;
 use crate::{Result, TransactionError};
 
@@ -106,10 +107,6 @@ impl Transaction {
         }
         let table = &operations.table;
         self.declare_reads(&[table.id]).await?;
-        if self.buffer.first_statement().is_some() {
-            let (edits, prepare) = (self.buffered_edits()?, self.provisional_prepare());
-            Box::pin(self.send_edits(edits, Some(prepare), BTreeMap::new())).await?;
-        }
         let mut answer = self.send_operations(operations).await?;
         if matches!(answer, Err(Answer::Obstructed)) && !operations.columns.is_empty() {
             answer = Box::pin(self.send_in_turn(operations)).await?;
@@ -127,16 +124,14 @@ impl Transaction {
     }
 
     /// A prepare that will do for the commit, unless that has reads to validate.
-    fn provisional_prepare(&self) -> Prepared {
+    fn early_prepare(&self) -> Prepared {
         Prepared { takes_early_stamp: false, statement: self.statement }
     }
 
     fn may_send(&self, Operations { table, columns, rows }: &Operations) -> bool {
         let is_worthwhile = if columns.is_empty() {
-            // An insert loses nothing by joining a prepare that is needed anyway.
-            self.sent.statements < MAX_STATEMENTS_BEFORE_INSERT
-                && self.slices.values().all(|progress| progress.is_prepared)
-                && self.buffer.first_statement().is_none()
+            // With reads to validate it will be prepared again, which an insert may as well join.
+            self.sent.statements < MAX_STATEMENTS_BEFORE_INSERT && self.reads.is_empty()
         } else {
             self.sent.statements < MAX_STATEMENTS_BEFORE_ADDITION
         };
@@ -164,16 +159,29 @@ impl Transaction {
             shares.entry(slice).or_default().push(operation.clone());
         }
         self.note_write(table.id);
-        let (statement, prepare) = (self.advance_statement(), self.provisional_prepare());
+        // The rest of the transaction is prepared meanwhile, so that the commit has nothing to do.
+        let mut edits = self.buffered_edits()?;
+        for (slice, _) in self.slices.iter().filter(|(_, progress)| !progress.is_prepared) {
+            if !shares.contains_key(slice) {
+                edits.entry(*slice).or_default();
+            }
+        }
+        if edits.keys().any(|slice| shares.contains_key(slice)) {
+            let prepare = Some(self.early_prepare());
+            Box::pin(self.send_edits(std::mem::take(&mut edits), prepare, BTreeMap::new())).await?;
+        }
+        let (statement, prepare) = (self.advance_statement(), self.early_prepare());
         shares.keys().for_each(|&slice| self.note_rows_sent(slice, statement));
-        self.doubtful_from = Some(statement);
-        let snapshot = self.snapshot;
-        let queued_as = self.open_call.as_ref().map(|(call, _)| *call);
-        let requests = self.make_requests(shares, |caller, rows| {
+        self.doubtful_from = self.buffer.first_statement().or(Some(statement));
+        let (snapshot, queued_as) = (self.snapshot, self.open_call.as_ref().map(|(call, _)| *call));
+        let mut requests = self.make_requests(edits, |caller, edits| {
+            Request::Write(WriteRequest { caller, edits, prepare: Some(prepare), read_set: None })
+        });
+        requests.append(&mut self.make_requests(shares, |caller, rows| {
             let (table, columns) = (table.clone(), operations.columns.clone());
             let operations = Operations { table, columns, rows };
             Request::Operate(OperationsRequest { caller, snapshot, operations, prepare, queued_as })
-        });
+        }));
         let (call, mut total) = (self.last_request, Applied::default());
         let answers = match self.send_until_granted(requests).await {
             Err(TransactionError::FetchTooLarge) => vec![(SliceId(0), Answer::Refused)],
@@ -181,6 +189,7 @@ impl Transaction {
         };
         for (_, answer) in answers {
             match answer {
+                Answer::Durable(_) => {}
                 Answer::Applied(applied, _) => total += applied,
                 Answer::Obstructed | Answer::Refused => {
                     probe!("transaction: a statement's operations are withdrawn");
@@ -190,7 +199,7 @@ impl Transaction {
                 other => return Err(unexpected(other)),
             }
         }
-        (self.doubtful_from, self.open_call) = (None, None);
+        (self.buffer, self.doubtful_from, self.open_call) = Default::default();
         self.advance_statement();
         Ok(Ok(total))
     }

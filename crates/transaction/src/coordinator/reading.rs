@@ -209,6 +209,7 @@ impl Transaction {
     }
 
     async fn ready_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
+        self.confirm_snapshot().await?;
         self.prepare_snapshot_for(tables).await?;
         if self.snapshot_is_behind {
             self.refresh_snapshot().await?;

@@ -3,8 +3,8 @@
 //! The client does not wait for this, and nor does any reader, since a read carries the council's
 //! list of unsettled commits. So transactions are settled in batches. One message to each worker,
 //! and one log entry on each slice, settle all that have ended since the last batch. Only a
-//! transaction that others may be waiting for is settled at once: one that has taken locks, or one
-//! whose operations a slice has found to be in somebody's way.
+//! transaction that others may be waiting for is settled at once: one that has met
+//! contention, or one that a slice has found to be in somebody's way.
 //!
 //! The invariants are these:
 //!

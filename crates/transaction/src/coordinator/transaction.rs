@@ -17,6 +17,7 @@ use understudy_rows::{Filter, TableId, TableShape};
 use super::backdating::Backdating;
 use super::buffer::Buffer;
 use super::operations::Sent;
+use super::provisional::Provisional;
 use super::reading::Reads;
 use super::{Catalog, Coordinator};
 use crate::protocol::{Advice, Answer, Caller, LockMode, LockOrder, Request, RequestNumber};
@@ -39,7 +40,8 @@ pub struct Transaction {
     pub(super) snapshot: Timestamp,
     /// Keeps the first snapshot readable, since a cursor may still be using it after the snapshot
     /// has moved.
-    hold: Option<Hold>,
+    pub(super) hold: Option<Hold>,
+    pub(super) provisional: Option<Provisional>,
     /// It has locked a range whose rows may be newer than the snapshot, which must then move before
     /// the next read.
     pub(super) snapshot_is_behind: bool,
@@ -65,8 +67,8 @@ pub struct Transaction {
     pub(super) has_savepoint: bool,
     pub(super) buffer: Buffer,
     pub(super) sent: Sent,
-    /// It has asked for an exclusive key lock or for a range.
-    pub(super) has_locked: bool,
+    /// It has locked a range, or a row that had just changed, so others are likely to wait for it.
+    pub(super) is_contended: bool,
     pub(super) slices: BTreeMap<SliceId, SliceProgress>,
     /// The version of the map under which it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
@@ -119,6 +121,7 @@ impl Transaction {
             start_order: LockOrder::default(),
             snapshot: Timestamp::default(),
             hold: None,
+            provisional: None,
             snapshot_is_behind: false,
             unrecorded: Positions::default(),
             has_unrecorded_batches: false,
@@ -132,7 +135,7 @@ impl Transaction {
             has_savepoint: false,
             buffer: Buffer::default(),
             sent: Sent::default(),
-            has_locked: false,
+            is_contended: false,
             slices: BTreeMap::new(),
             last_request: RequestNumber::default(),
             open_call: None,

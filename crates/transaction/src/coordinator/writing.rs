@@ -47,6 +47,7 @@ impl Transaction {
     /// may, unless it writes only private tables.
     pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
         self.require_snapshot()?;
+        self.confirm_snapshot().await?;
         self.flush().await?;
         self.note_write(table.id);
         self.reads_lock |= self.wrote_shared;

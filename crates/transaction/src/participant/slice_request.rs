@@ -42,7 +42,7 @@ pub enum StepResult<T> {
 pub struct Blocked {
     blockers: Vec<Blocker>,
     change: watch::Receiver<()>,
-    /// The blockers that would be settled only with a batch, and that nobody has waited for yet.
+    /// The blockers that nobody has waited for yet, and that may be settled only with a batch.
     to_hurry: Vec<TransactionId>,
 }
 
@@ -62,7 +62,7 @@ impl Blocked {
         blockers.sort();
         blockers.dedup();
         let mut to_hurry = Vec::from_iter(blockers.iter().map(|blocker| blocker.transaction));
-        to_hurry.retain(|&it| state.transactions.has_operated(it) && !state.is_awaited(it));
+        to_hurry.retain(|&it| !state.is_awaited(it));
         to_hurry.iter().for_each(|&it| drop(state.watch(it)));
         Blocked { blockers, change: state.watch(next), to_hurry }
     }

@@ -1,0 +1,73 @@
+//! Provisional snapshots: starting a write while its timestamp is still on the way.
+//!
+//! A statement that locks its rows or sends operations works on the newest rows, and needs its
+//! snapshot only for the catalog. So a transaction that begins with one may start from the last
+//! timestamp that its gateway had, and ask for its own at the same time. That takes the council's
+//! two round trips off the path of a small write.
+//!
+//! The invariants are these:
+//!
+//! 1. Nothing is read without a lock, and the client is told nothing, until the snapshot has been
+//!    *confirmed*: moved to a timestamp that was asked for after the statement arrived.
+//! 2. Confirming fails if the catalog has changed at all, and the statement then starts afresh.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use understudy_council::CouncilError;
+use understudy_host::{Bug, probe};
+use understudy_placement::Timestamp;
+
+use super::Transaction;
+use crate::{CatalogVersion, Result};
+
+/// Well within the time for which the council's client keeps a timestamp readable without a hold.
+const MAX_AGE: Duration = Duration::from_millis(250);
+
+/// What it takes to confirm a provisional snapshot.
+pub(super) struct Provisional {
+    timestamp: Shared<BoxFuture<'static, Result<Timestamp>>>,
+    catalog: Option<CatalogVersion>,
+}
+
+impl Transaction {
+    /// Gives a new transaction a provisional snapshot, if its gateway has a recent one. The caller
+    /// must [confirm](Self::confirm_snapshot) it before answering the statement, even with an
+    /// error, and must be able to run the statement again in another transaction.
+    pub fn start_provisionally(&mut self) {
+        let recent = self.coordinator.timestamp_within(MAX_AGE).filter(|_| self.hold.is_none());
+        let council = self.coordinator.council();
+        // A change that is known of already would only make the statement run twice.
+        let is_current = |recent: &Timestamp| council.last_catalog_change() <= *recent;
+        let Some(snapshot) = recent.filter(is_current) else { return };
+        let hold = council.hold(snapshot);
+        if self.catalog.advance(council, snapshot).is_ok() {
+            let coordinator = self.coordinator.clone();
+            let timestamp = async move { coordinator.timestamp().await }.boxed().shared();
+            // Polling it once sends the request.
+            timestamp.clone().now_or_never();
+            self.provisional = Some(Provisional { timestamp, catalog: self.catalog.version() });
+            (self.snapshot, self.hold) = (snapshot, Some(hold));
+        }
+    }
+
+    /// Makes a provisional snapshot a real one. After an error, the transaction must be rolled
+    /// back.
+    pub async fn confirm_snapshot(&mut self) -> Result<()> {
+        let Some(Provisional { timestamp, catalog }) = &self.provisional else { return Ok(()) };
+        let (catalog, now) = (*catalog, timestamp.clone().await?);
+        if self.coordinator.host().planted(Bug::KeepProvisionalSnapshot) {
+            return Ok(());
+        }
+        let newest = self.coordinator.council().catalog_at(now.max(self.snapshot))?;
+        if newest.has_gaps() || catalog != Some(newest.version()) {
+            probe!("transaction: the catalog has changed since a provisional snapshot");
+            return Err(CouncilError::Conflict { key: "*".to_owned() }.into());
+        } else if now > self.snapshot {
+            Box::pin(self.move_snapshot(now)).await?;
+        }
+        self.provisional = None;
+        Ok(())
+    }
+}
