@@ -15,9 +15,10 @@
 //!
 //! Left out: locks, the horizon, files and compaction, and the council's own replication.
 //! The simulator has them. Locks, a second slice and the catalog have a model of their own, in
-//! [`isolation`].
+//! [`isolation`], and so have additions that share a row, in [`escrow`].
 
 mod commit;
+pub mod escrow;
 mod failover;
 pub mod isolation;
 mod log;

@@ -8,7 +8,7 @@
 //! The model has no timeouts, so a wait that only a timeout would end shows as a stuck state. The
 //! deadlock detector is a step that is open to any transaction on a cycle of *reported* waits.
 //!
-//! Left out: range locks, early lock release, and the death of gateways. The simulator has them.
+//! Left out: range locks, additions, and the death of gateways. The simulator has them.
 
 mod commit;
 mod guarantees;
