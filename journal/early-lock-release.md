@@ -1,5 +1,7 @@
 # Early lock release for hot rows
 
+This was deleted in `c764229`, and [additions that share a row](additions.md) took its place.
+
 **Problem.** At `box`, the baseline (`c50fd27`) did not keep up with the feed. Baskets had a p50 of
 80 to 424 ms and a p99 of 52 to 66 s, and only 43,000 to 47,000 changes a second got through. With a
 fifth of the history, the median fell to 21 ms but the p99 was still 27 s, so the queries were not

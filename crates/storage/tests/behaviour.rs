@@ -17,8 +17,8 @@ use understudy_rows::{
     ColumnId, ColumnType, Condition, Filter, Row, TableId, TableShape, Test, batch_of, rows_of,
 };
 use understudy_storage::{
-    BulkAction, Change, Edit, Maintenance, Planned, Result, Settings, SliceRows, StorageError,
-    Store, TableView, Write,
+    AddedColumn, Admission, Applicant, Attempt, BulkAction, Change, Edit, Maintenance, Operation,
+    Operations, Planned, Result, Settings, SliceRows, StorageError, Store, TableView, Write,
 };
 
 /// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing ever
@@ -75,6 +75,27 @@ impl Sales {
             Write::edits(self.shape.clone(), vec![(Statement(1), Edit::Put(row(values)))]).unwrap();
         let planned = support::plan(&self.rows, &mut write, transaction(self.now), None).unwrap();
         self.rows.apply(&planned.change);
+    }
+
+    /// Says whether the addition to the receipt's amount was admitted.
+    fn add(&mut self, adder: u64, receipt: i64, amount: i128) -> bool {
+        let columns = vec![AddedColumn { position: 2, bounds: i128::MIN..=i128::MAX }];
+        let rows = vec![Operation::Add(vec![Integer(receipt)], vec![amount])];
+        let operations = Operations { table: self.shape.clone(), columns, rows };
+        let mut lookup = operations.lookup().unwrap();
+        loop {
+            let (statement, snapshot) = (Statement(1), Timestamp(self.now));
+            let applicant =
+                Applicant { transaction: transaction(adder), statement, snapshot, ranges: &[] };
+            match self.rows.plan_operations(&operations, &mut lookup, applicant).unwrap() {
+                Attempt::Cold => lookup.fetch().unwrap(),
+                Attempt::Ready(Admission::Admitted { change, .. }) => {
+                    self.rows.apply(&change);
+                    return true;
+                }
+                Attempt::Ready(_) => return false,
+            }
+        }
     }
 
     fn commit(&mut self) {
@@ -396,4 +417,45 @@ fn a_tablet_index_is_built_only_where_it_helps_and_goes_with_its_segments() {
     unordered.forget_the_past();
     unordered.maintain(0);
     assert_eq!(index_files(&unordered), 0);
+}
+
+#[test]
+fn a_row_that_never_leaves_escrow_is_flushed_compacted_and_restored_like_any_other() {
+    let mut sales = Sales::new();
+    sales.bulk(BulkAction::Insert, (0..200).map(|n| [n, n / 10, 0])).unwrap();
+    sales.commit();
+    assert!(sales.add(1_000, 7, 10_000));
+    for _ in 0..500 {
+        assert!(sales.add(sales.now, 7, 1));
+        sales.commit();
+        sales.maintain(0);
+    }
+    let recent_rows = sales.rows.size(sales.shape.id).recent_rows;
+    assert!(recent_rows <= Settings::tiny().flush_rows as u64, "{recent_rows}");
+
+    let outcome = Outcome::Committed(Timestamp(100));
+    sales.rows.apply(&Change::Resolve { transaction: transaction(1_000), outcome });
+    let saved = sales.rows.snapshot();
+    sales.rows = SliceRows::restore(sales.store.clone(), SLICE, &saved.encode()).unwrap();
+    for (snapshot, amount) in [(99, 98), (100, 10_099), (500, 10_499), (501, 10_500)] {
+        let mut view = sales.view(snapshot).unwrap();
+        view.add_amounts(&[Filter::default()]).unwrap();
+        let mut rows = view.rows(&Filter::default()).unwrap();
+        rows.sort();
+        assert_eq!((rows.len(), &rows[7]), (200, &row([7, 0, amount])));
+    }
+    sales.forget_the_past();
+    assert_eq!(sales.rows.undo_bytes(), 0);
+}
+
+#[test]
+fn an_addition_is_refused_if_a_fold_could_overflow_or_lose_a_column() {
+    let mut sales = Sales::new();
+    sales.put([1, 0, 0]);
+    sales.commit();
+    assert!(sales.add(1, 1, i32::MAX.into()) && sales.add(2, 1, -5));
+    assert!(!sales.add(3, 1, 1) && !sales.add(3, 1, i128::MIN));
+    let wider = support::columns(&[ColumnType::Text; 4]).remove(3);
+    Arc::make_mut(&mut sales.shape).columns.push(wider);
+    assert!(!sales.add(3, 1, -1));
 }
