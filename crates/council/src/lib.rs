@@ -41,9 +41,9 @@ pub use catalog::{
 };
 pub use client::{Client, Hold};
 pub use error::CouncilError;
-pub use member::{Config, fuzzing, serve};
+pub use member::{Config, fuzzing, serve, serve_with_history};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Outcomes,
-    Positions, Proposal, Refusal, Resource, Settled, Stamp, When,
+    Positions, Proposal, Refusal, Resource, Settled, Stamp, TooEarly, When,
 };

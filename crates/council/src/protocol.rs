@@ -77,6 +77,10 @@ pub(crate) enum Question {
     GatewaysActiveSince(Timestamp),
     /// Gives whether the transaction could be backdated to this snapshot just now.
     CanBackdate(TransactionId, Timestamp),
+    /// Gives a `Result<Timestamp, TooEarly>` for a time of day.
+    TimestampAt(i64),
+    /// Gives a `Result<Option<CatalogEntry>, CouncilError>`.
+    TableEntryAt(String, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),
     /// Gives the encoding of what the command gives, and an `Update` from after it was applied.

@@ -30,7 +30,7 @@ pub use barrier::Barrier;
 pub use bind::{
     Binder, BoundQuery, Catalog, ForeignFunction, NoTables, Relation, RelationColumn, ResultColumn,
     SessionLiteral, Typed, assign_value, assignment_cast, check_collation, column_name,
-    computed_once, sort_key, subquery_result,
+    computed_once, explicit_cast, sort_key, subquery_result,
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};

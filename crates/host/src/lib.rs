@@ -1,8 +1,8 @@
 //! Everything that a node gets from its machine: a disk, a network, tasks and randomness.
 //!
 //! Code that takes these from a [`Host`], and time from `tokio::time`, runs unchanged on a real
-//! machine and in the seeded simulator. No protocol here depends on a clock for safety, so there is
-//! no wall clock.
+//! machine and in the seeded simulator. No protocol here depends on a clock for safety. The time of
+//! day serves only to find the timestamp that a user means.
 
 pub mod codec;
 mod disk;
@@ -52,6 +52,11 @@ pub trait Tasks: Send + Sync {
     fn note_short_request(&self) {}
 
     fn make_way(&self) {}
+
+    /// See [`Host::time_of_day`].
+    fn time_of_day(&self) -> i64 {
+        std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+    }
 
     /// Ends the node, as a crash would.
     fn halt(&self);
@@ -158,6 +163,11 @@ impl Host {
         tracing::error!(node = %self.node, %reason, "halting");
         self.tasks.halt();
         std::future::pending().await
+    }
+
+    /// Microseconds since 1970. It may jump either way, and differs between machines.
+    pub fn time_of_day(&self) -> i64 {
+        self.tasks.time_of_day()
     }
 
     pub fn random(&self) -> u64 {

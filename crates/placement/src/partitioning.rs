@@ -175,6 +175,7 @@ mod tests {
             key: vec![0, 1],
             distribution: vec![0, 1],
             spread: Some(Spread { leading, workers }),
+            as_of: None,
             order: vec![0],
         }
     }

@@ -134,6 +134,9 @@ pub struct TableShape {
     pub spread: Option<Spread>,
     /// The columns by which a segment's rows are sorted. Ties are broken by the key.
     pub order: Vec<usize>,
+    /// For `FOR SYSTEM_TIME AS OF`: the timestamp at which the rows are read, in place of the
+    /// reader's snapshot. Such rows cannot change, so they are neither locked nor validated.
+    pub as_of: Option<u64>,
 }
 
 crate::checked_when_decoded!(TableShape);

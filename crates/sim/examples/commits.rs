@@ -94,6 +94,7 @@ fn table(id: u64, distributed_by: usize) -> Arc<TableShape> {
         distribution: (0..distributed_by).collect(),
         order: vec![0, 1],
         spread: None,
+        as_of: None,
     })
 }
 

@@ -139,6 +139,14 @@ impl Record {
     }
 }
 
+/// All the rows that a table was said to have had at an earlier timestamp.
+#[derive(Clone, Debug)]
+pub struct PastRead {
+    pub table: TableId,
+    pub as_of: Timestamp,
+    pub items: Vec<Item>,
+}
+
 /// One small uncontended request, from start to finish.
 #[derive(Clone, Copy, Debug)]
 pub struct Wait {
@@ -169,6 +177,11 @@ impl History {
 
     pub fn now(&self) -> Moment {
         self.0.lock().1
+    }
+
+    /// The timestamps of the commits that clients have heard of.
+    pub fn commits(&self) -> Vec<Timestamp> {
+        self.0.lock().0.iter().filter_map(|record| record.timestamp(|_| None)).collect()
     }
 
     pub fn set_kind(&self, number: usize, kind: Kind) {

@@ -72,7 +72,8 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             // A wrong answer matters more than the stall or the disorder that may have come with
             // it.
             let kept_rows = check::unchanged(&history, &system.unchanged.lock());
-            check::answers(&history, lived.is_ok()).and(kept_rows).and(lived).and(check::service(
+            let answers = check::answers(&history, &system.past_reads.lock(), lived.is_ok());
+            answers.and(kept_rows).and(lived).and(check::service(
                 &history,
                 &system.plan,
                 &system.stalls.lock(),

@@ -90,6 +90,7 @@ pub struct Plan {
     pub log_bytes: u64,
     pub missed_change_budget: u64,
     pub undo_budget: u64,
+    pub history_retention: Duration,
     pub scrub_rest: Duration,
 }
 
@@ -97,7 +98,9 @@ impl Plan {
     pub const AMPLE_BYTES: u64 = 1 << 30;
 
     pub fn of_seed(seed: u64, dice: &Dice) -> Plan {
-        let plan = Plan::draw(dice);
+        // No history, history that expires during the run, or all of it.
+        let history_retention = Duration::from_secs([0, 10, 3_600][(seed % 3) as usize]);
+        let plan = Plan { history_retention, ..Plan::draw(dice) };
         if seed < FIRST_LOSSY_SEED {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
@@ -168,6 +171,7 @@ impl Plan {
             } else {
                 Plan::AMPLE_BYTES
             },
+            history_retention: Duration::ZERO,
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
         }
     }

@@ -12,14 +12,14 @@ use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
 use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{Epoch, Slice, SliceId, WorkerId};
-use understudy_rows::{Filter, TableId, batch_of};
+use understudy_rows::{Filter, TableShape, batch_of};
 use understudy_transaction::{
     BulkAction, BulkGrant, BulkWriter, Coordinator, ReadView, Result, TransactionError,
 };
 use understudy_worker::Worker;
 
 use crate::dice::Dice;
-use crate::tables::{Item, shape};
+use crate::tables::Item;
 
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 const WATCH_AFTER: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ const PRODUCER_SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Scan { slice: SliceId, epoch: Epoch, view: ReadView, table: TableId, filter: Filter },
+    Scan { slice: SliceId, epoch: Epoch, view: ReadView, table: Arc<TableShape>, filter: Filter },
     Produce(Batch),
 }
 
@@ -57,7 +57,7 @@ async fn answer(worker: Worker, request: Request) -> Reply {
             Reply::Produced(produce(worker.host(), worker.council(), batch).await)
         }
         Request::Scan { slice, epoch, view, table, filter } => {
-            let opened = worker.open_view(slice, epoch, view, shape(table), &filter).await;
+            let opened = worker.open_view(slice, epoch, view, table, &filter).await;
             // A real scan takes time, in which its segments may be compacted away.
             sleep(Duration::from_millis(worker.host().random() % 4)).await;
             let rows = opened.and_then(|view| {
@@ -111,7 +111,7 @@ pub struct Scan<'s> {
     pub gateway: &'s Coordinator,
     pub dice: &'s Dice,
     pub view: ReadView,
-    pub table: TableId,
+    pub table: Arc<TableShape>,
     pub filter: Filter,
     pub copies: Copies,
     /// Only then may a scan take longer than a refusal would.
@@ -121,7 +121,7 @@ pub struct Scan<'s> {
 impl Scan<'_> {
     pub async fn run(self) -> Result<Vec<Item>> {
         let layout = self.gateway.council().map().layout.clone();
-        let slices = layout.slices_for_filter(&shape(self.table), &self.filter);
+        let slices = layout.slices_for_filter(&self.table, &self.filter);
         Ok(try_join_all(slices.into_iter().map(|slice| self.slice(*layout.slice(slice))))
             .await?
             .concat())
@@ -148,7 +148,8 @@ impl Scan<'_> {
         while self.is_worth_waiting_for(slice, start.elapsed()) {
             for &worker in &workers {
                 let epoch = self.gateway.council().map().roles(slice).epoch;
-                let (view, table, filter) = (self.view.clone(), self.table, self.filter.clone());
+                let (view, table, filter) =
+                    (self.view.clone(), self.table.clone(), self.filter.clone());
                 let request = Request::Scan { slice, epoch, view, table, filter };
                 let call = self.gateway.host().call(worker.into(), Service::Query, &request);
                 match timeout(patience, call).await {

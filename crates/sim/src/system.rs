@@ -21,7 +21,7 @@ use understudy_worker::Worker;
 
 use crate::check::{Stalls, Unchanged, Violation};
 use crate::dice::Dice;
-use crate::history::History;
+use crate::history::{History, PastRead};
 use crate::plan::Plan;
 use crate::query;
 use crate::tempo::Tempo;
@@ -41,6 +41,7 @@ pub struct System {
     pub tempo: Tempo,
     pub stalls: Mutex<Stalls>,
     pub unchanged: Mutex<Vec<Unchanged>>,
+    pub past_reads: Mutex<Vec<PastRead>>,
     /// An operator's line to the council.
     pub operator: Client,
     start_clients: StartClients,
@@ -60,6 +61,7 @@ impl System {
             tempo: Tempo::default(),
             stalls: Mutex::default(),
             unchanged: Mutex::default(),
+            past_reads: Mutex::default(),
             operator: Client::new(&world.boot(NodeId::Operator), plan.council()),
             workers: Mutex::default(),
             gateways: Mutex::default(),
@@ -102,7 +104,10 @@ impl System {
         tracing::info!(%node, "boot");
         let host = self.world.boot(node);
         match node {
-            NodeId::Council(_) => understudy_council::serve(&host, self.plan.council()),
+            NodeId::Council(_) => {
+                let retention = self.plan.history_retention;
+                understudy_council::serve_with_history(&host, self.plan.council(), retention)
+            }
             NodeId::Worker(id) => {
                 self.workers.lock().remove(&id);
                 host.spawn(self.clone().run_worker(host.clone()));

@@ -80,6 +80,7 @@ pub fn shape(id: TableId) -> Arc<TableShape> {
         key: vec![0],
         distribution: vec![0],
         spread: None,
+        as_of: None,
         order: vec![1],
     })
 }

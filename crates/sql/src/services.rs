@@ -149,6 +149,18 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 ) -> Result<T> {
     let stop = Budget::until_dropped();
     let budget = stop.budget();
-    let outcome = tokio::task::spawn_blocking(move || budget.run(work)).await;
+    let outcome =
+        tokio::task::spawn_blocking(move || MAY_WAIT.sync_scope((), || budget.run(work))).await;
     outcome.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
+}
+
+tokio::task_local! {
+    /// Set while [`run_blocking`] runs its work.
+    static MAY_WAIT: ();
+}
+
+/// Waits for an answer in the middle of planning. On a thread that also carries commits it does not
+/// ask, and gives `None`.
+pub(crate) fn wait_for<T>(answer: impl Future<Output = T>) -> Option<T> {
+    MAY_WAIT.try_with(|()| tokio::runtime::Handle::current().block_on(answer)).ok()
 }

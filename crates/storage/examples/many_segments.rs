@@ -53,6 +53,7 @@ fn main() {
         key: vec![0],
         distribution: vec![0],
         spread: None,
+        as_of: None,
         order: vec![1],
     });
     let rows = SliceRows::new(store.clone(), SLICE);

@@ -45,6 +45,7 @@ fn main() {
         key: vec![0, 1],
         distribution: vec![0],
         spread: None,
+        as_of: None,
         order: vec![2, 4],
     });
     let columns = support::columns(&[Int32, Int32, Int32, Moment]);
@@ -54,6 +55,7 @@ fn main() {
         key: vec![0, 1],
         distribution: vec![0, 1],
         spread: None,
+        as_of: None,
         order: vec![0, 1],
     });
 

@@ -58,6 +58,14 @@ pub enum Change {
     /// Discards the history that only snapshots older than this timestamp need. The horizon never
     /// moves back, so an earlier timestamp is ignored.
     AdvanceHorizon(Timestamp),
+    /// Like `AdvanceHorizon`, but what snapshots from `history_horizon` on would see is kept for
+    /// reads `AS OF` them. That horizon never moves back either.
+    AdvanceHorizons {
+        /// The oldest snapshot that transactions may still read or validate.
+        horizon: Timestamp,
+        /// If it is later than `horizon`, it is taken to be that.
+        history_horizon: Timestamp,
+    },
     /// Removes a table at once, with its history and journals. The caller must know that no
     /// snapshot will read it again.
     DropTable(TableId),
@@ -88,6 +96,11 @@ pub struct Rewritten {
     pub(crate) entries: Vec<(TransactionId, PartId, Statement, Effect)>,
     /// The new addresses of the rows in escrow that were in the inputs.
     pub(crate) in_escrow: Vec<(IndexKey, Address)>,
+    /// The versions of the inputs that only `AS OF` can see.
+    pub(crate) archived: Vec<(PartId, Part)>,
+    /// These files hold the archive's late additions up to the number `late_upto`.
+    pub(crate) late_files: Vec<Arc<Segment>>,
+    pub(crate) late_upto: u64,
 }
 
 /// A step in building a section of one table's tablet index. It changes no row.
@@ -111,7 +124,8 @@ impl Change {
         match self {
             Change::Write(written) => written.segments.iter().map(|(_, segment)| segment).collect(),
             Change::Rewrite(rewritten) => {
-                rewritten.outputs.iter().filter_map(|(_, part)| part.segment()).collect()
+                let parts = rewritten.outputs.iter().chain(&rewritten.archived);
+                parts.filter_map(|(_, part)| part.segment()).chain(&rewritten.late_files).collect()
             }
             _ => Vec::new(),
         }

@@ -82,7 +82,7 @@ pub(crate) struct PendingAmounts {
 }
 
 /// An addition that was folded at a later timestamp than its own.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LateAddition {
     pub committed_at: Timestamp,
     pub addition: Addition,
@@ -212,10 +212,14 @@ impl Escrow {
         latest_first.take_while(move |((at, ..), _)| *at > snapshot).map(|(_, late)| &**late)
     }
 
-    pub fn trim(&mut self, horizon: Timestamp) {
+    /// Gives the late additions that the horizon has passed, each after the time of its fold.
+    pub fn trim(&mut self, horizon: Timestamp) -> Vec<(Timestamp, Arc<LateAddition>)> {
+        let mut passed = Vec::new();
         while let Some((name, _)) = self.late.get_min().filter(|((at, ..), _)| *at <= horizon) {
-            self.late.remove(&name.clone());
+            let name = name.clone();
+            passed.extend(self.late.remove(&name).map(|late| (name.0, late)));
         }
+        passed
     }
 
     pub fn late_bytes(&self) -> u64 {

@@ -29,7 +29,8 @@
 //! ```
 //!
 //! The *horizon* is the oldest snapshot that may still be read. History behind it is discarded, and
-//! compaction then reclaims the versions that only that history could show.
+//! compaction then reclaims the versions that only that history could show. Those that
+//! `FOR SYSTEM_TIME AS OF` may still want go to the `archive`, which other readers never look at.
 //!
 //! A change that only adds to some columns of a row is journaled as the amounts, and gets its
 //! version when it commits. Any number of transactions can therefore add to one row at once. The
@@ -66,6 +67,7 @@
 
 #![warn(missing_docs)]
 
+mod archive;
 mod change;
 mod column;
 mod error;
@@ -79,6 +81,7 @@ mod part_id;
 mod parts;
 mod read;
 mod recent;
+mod retired;
 mod segment;
 mod settings;
 mod slice;

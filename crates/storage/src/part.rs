@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::journal::Effect;
 use crate::recent::Run;
+use crate::retired::Retired;
 use crate::segment::{CREATED, REPLACED, Segment};
 use crate::settings::weight;
 
@@ -56,6 +57,8 @@ pub(crate) struct History {
     /// How many versions the commits in the history replaced.
     pub before_images: u64,
     pub memory_bytes: u64,
+    /// What has been trimmed, for as long as `AS OF` may need it. Most parts have none.
+    pub retired: Option<Box<Retired>>,
 }
 
 impl History {
@@ -79,13 +82,17 @@ impl History {
         self.commits.get_min().is_some_and(|((at, _), _)| *at <= horizon)
     }
 
-    pub fn trim(&mut self, horizon: Timestamp) {
+    /// Commits that are ahead of `history_horizon` are retired, and the others are forgotten.
+    pub fn trim(&mut self, horizon: Timestamp, history_horizon: Timestamp) {
         while let Some((key, effect)) =
             self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned()
         {
             self.before_images -= effect.replaced.len();
             self.memory_bytes -= effect.memory_bytes();
             self.commits.remove(&key);
+            if key.0 > history_horizon {
+                self.retired.get_or_insert_default().push(key.0, key.1, &effect);
+            }
         }
     }
 
@@ -168,6 +175,12 @@ impl Part {
                 .filter(|column| ![CREATED, REPLACED].contains(column))
                 .collect(),
         }
+    }
+
+    /// The latest commit that its file or its retired commits record.
+    pub fn newest_change(&self) -> Timestamp {
+        let stamped = self.segment().map(|segment| segment.newest_stamp);
+        stamped.max(self.history.retired.as_ref().map(|retired| retired.newest)).unwrap_or_default()
     }
 
     /// Whether its file records commits after `snapshot`.

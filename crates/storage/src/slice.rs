@@ -27,6 +27,8 @@ const BACKLOG_RUNS: usize = 8;
 pub(crate) struct State {
     pub tablets: BTreeMap<TableId, Tablet>,
     pub horizon: Timestamp,
+    /// The oldest timestamp that can be read `AS OF`. It is not ahead of the horizon.
+    pub history_horizon: Timestamp,
 }
 
 impl State {
@@ -34,6 +36,7 @@ impl State {
     pub fn files(&self) -> Vec<String> {
         let parts = || self.tablets.values().map(|tablet| &tablet.parts);
         let mut files = paths(parts().flat_map(|it| it.values()).filter_map(|part| part.segment()));
+        files.extend(paths(self.tablets.values().flat_map(|tablet| tablet.archive.segments())));
         files.extend(paths(parts().flat_map(|it| it.index().files())));
         files
     }
@@ -107,6 +110,7 @@ impl SliceRows {
                     Body::Segment(segment) => store.note_user(segment),
                 }
             }
+            tablet.archive.segments().for_each(|segment| store.note_user(segment));
             tablet.parts.index().files().for_each(|file| store.note_user(file));
             for transaction in tablet.journals.keys() {
                 written.entry(*transaction).or_default().insert(*table);
@@ -166,21 +170,14 @@ impl SliceRows {
                     self.alter(table, |tablet| tablet.withdraw(transaction, from, horizon));
                 }
             }
-            Change::AdvanceHorizon(to) if to > horizon => {
-                self.state.horizon = to;
-                for table in self.tables() {
-                    let Some(tablet) = self.state.tablets.get_mut(&table) else { continue };
-                    if tablet.parts.active().any(|(_, part)| part.history.reaches_back_to(to)) {
-                        self.changed_tables.get_mut().insert(table);
-                    }
-                    let removed = tablet.trim_history(to);
-                    self.retire(table, removed);
-                }
+            Change::AdvanceHorizon(to) => self.advance_horizons(to, to),
+            Change::AdvanceHorizons { horizon, history_horizon } => {
+                self.advance_horizons(horizon, history_horizon)
             }
-            Change::AdvanceHorizon(_) => {}
             Change::DropTable(table) => {
                 self.changed_tables.get_mut().remove(&table);
                 if let Some(tablet) = self.state.tablets.remove(&table) {
+                    self.store.note_dropped(tablet.archive.segments().map(|it| it.file));
                     self.store.note_dropped(tablet.parts.index().files().map(|it| it.file));
                     self.retire(
                         table,
@@ -188,6 +185,23 @@ impl SliceRows {
                     );
                 }
             }
+        }
+    }
+
+    fn advance_horizons(&mut self, horizon: Timestamp, history_horizon: Timestamp) {
+        let horizon = horizon.max(self.state.horizon);
+        let history_horizon = history_horizon.min(horizon).max(self.state.history_horizon);
+        (self.state.horizon, self.state.history_horizon) = (horizon, history_horizon);
+        for table in self.tables() {
+            let Some(tablet) = self.state.tablets.get_mut(&table) else { continue };
+            if tablet.parts.active().any(|(_, part)| part.history.reaches_back_to(horizon)) {
+                self.changed_tables.get_mut().insert(table);
+            }
+            let is_temporary = table.temporary_owner().is_some();
+            let expired = tablet.expire(if is_temporary { horizon } else { history_horizon });
+            self.store.note_dropped(expired.iter().map(|segment| segment.file));
+            let removed = tablet.trim_history(horizon);
+            self.retire(table, removed);
         }
     }
 
@@ -237,6 +251,22 @@ impl SliceRows {
     /// The oldest snapshot that can be read.
     pub fn horizon(&self) -> Timestamp {
         self.state.horizon
+    }
+
+    /// The oldest timestamp that can be read `AS OF`.
+    pub fn history_horizon(&self) -> Timestamp {
+        self.state.history_horizon
+    }
+
+    /// Whether advancing the history horizon could free anything.
+    pub fn has_history(&self) -> bool {
+        self.state.tablets.values().any(|tablet| tablet.latest_commit > self.state.history_horizon)
+    }
+
+    /// The size of each file that is kept only for `AS OF`, after the history horizon at which it
+    /// would be dropped.
+    pub fn archived_files(&self) -> impl Iterator<Item = (Timestamp, u64)> {
+        self.state.tablets.values().flat_map(|tablet| tablet.archive.files())
     }
 
     /// The tables that have been written here and not dropped, in order of id.

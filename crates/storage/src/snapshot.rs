@@ -122,12 +122,13 @@ mod tests {
             key: vec![0],
             distribution: vec![0],
             spread: None,
+            as_of: None,
             order: vec![1],
         };
         let mut tablet = Tablet { next_part: PartId(1), ..Tablet::new(Arc::new(shape)) };
         tablet.parts.add(PartId(0), Arc::new(Part::new(Body::Recent(Default::default()))));
         spoil(&mut tablet);
-        let state = State { tablets: [(id, tablet)].into(), horizon: Timestamp(0) };
+        let state = State { tablets: [(id, tablet)].into(), ..State::default() };
         postcard::from_bytes::<State>(&postcard::to_stdvec(&state).unwrap()).is_err()
     }
 

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
 
+use crate::archive::Archive;
 use crate::change::{Rewritten, Written};
 use crate::escrow::{Escrow, EscrowRow, FoldedVersion};
 use crate::journal::{Effect, Entries, UndoJournal, common, insert_all};
@@ -29,6 +30,7 @@ use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::parts::Parts;
 use crate::recent::Run;
+use crate::segment::Segment;
 
 /// The parts that a change took out of a tablet.
 pub(crate) type Removed = Vec<(PartId, Arc<Part>)>;
@@ -41,6 +43,7 @@ pub(crate) struct Tablet {
     pub parts: Parts,
     pub journals: BTreeMap<TransactionId, Arc<UndoJournal>>,
     pub escrow: Escrow,
+    pub archive: Archive,
     pub next_part: PartId,
     /// The only run that may still grow.
     pub open_run: Option<PartId>,
@@ -101,6 +104,7 @@ impl Tablet {
             parts,
             journals,
             escrow,
+            archive: Archive::default(),
             next_part,
             open_run: None,
             writes: 0,
@@ -230,14 +234,40 @@ impl Tablet {
         self.undo(transaction, from, horizon)
     }
 
+    /// Advances the history horizon, and gives the files of the archive that are dropped. Call it
+    /// before [`trim_history`](Self::trim_history).
+    pub fn expire(&mut self, history_horizon: Timestamp) -> Vec<Arc<Segment>> {
+        if history_horizon <= self.archive.horizon {
+            return Vec::new();
+        }
+        // This visits every part, but the history horizon moves only a few times in its period.
+        if self.archive.oldest_retired.take_if(|oldest| *oldest <= history_horizon).is_some() {
+            let having = self.parts.iter().filter(|(_, part)| part.history.retired.is_some());
+            for id in Vec::from_iter(having.map(|(id, _)| *id)) {
+                let retired = &mut self.parts.change(id).history.retired;
+                retired.iter_mut().for_each(|retired| retired.expire(history_horizon));
+                retired.take_if(|retired| retired.len() == 0);
+                self.note_retired(id);
+            }
+        }
+        self.archive.expire(history_horizon)
+    }
+
+    fn note_retired(&mut self, id: PartId) {
+        let oldest = self.parts[&id].history.retired.as_ref().and_then(|retired| retired.oldest());
+        self.archive.oldest_retired = oldest.into_iter().chain(self.archive.oldest_retired).min();
+    }
+
     pub fn trim_history(&mut self, horizon: Timestamp) -> Removed {
         let ids: Vec<PartId> = self.parts.active().map(|(id, _)| id).collect();
         for id in &ids {
             if self.parts[id].history.reaches_back_to(horizon) {
-                self.parts.change(*id).history.trim(horizon);
+                self.parts.change(*id).history.trim(horizon, self.archive.horizon);
+                self.note_retired(*id);
             }
         }
-        self.escrow.trim(horizon);
+        let late = self.escrow.trim(horizon);
+        self.archive.late.extend(late.into_iter().filter(|(at, _)| *at > self.archive.horizon));
         self.parts.forget_inactive(horizon);
         self.remove_dead_parts(ids, horizon)
     }
@@ -262,6 +292,12 @@ impl Tablet {
         for (id, part) in &rewritten.outputs {
             self.add(*id, part.clone());
         }
+        for (id, part) in &rewritten.archived {
+            self.next_part = PartId(id.0 + 1);
+            self.archive.parts.push_back((*id, Arc::new(part.clone())));
+        }
+        self.archive.late_files.extend(rewritten.late_files.iter().cloned());
+        self.archive.forget_late(rewritten.late_upto);
         rewritten.inputs.iter().map(|id| self.remove(*id)).collect()
     }
 
@@ -287,15 +323,25 @@ impl Tablet {
 
     /// Removes those of `candidates` that hold nothing but garbage. This is how the files of an
     /// aborted bulk insert, and the old files of a committed bulk update, are reclaimed without a
-    /// compaction.
+    /// compaction. One that `AS OF` may still read goes to the archive, or else stays until a
+    /// rewrite has put its versions there.
     fn remove_dead_parts(&mut self, mut candidates: Vec<PartId>, horizon: Timestamp) -> Removed {
         candidates.retain(|id| {
             let part = &self.parts[id];
             part.hidden.len() == u64::from(part.rows())
                 && part.retained_before_images(horizon) == 0
                 && self.entries_of(*id).next().is_none()
+                && (part.newest_change() <= self.archive.horizon || can_be_archived(part))
         });
-        candidates.into_iter().map(|id| self.remove(id)).collect()
+        let removed: Removed = candidates.into_iter().map(|id| self.remove(id)).collect();
+        let horizon = self.archive.horizon;
+        let wanted = removed.iter().filter(|(_, part)| part.newest_change() > horizon);
+        self.archive.parts.extend(wanted.map(|(id, part)| {
+            let mut part = Part::clone(part);
+            Arc::make_mut(&mut part.hidden).optimize();
+            (*id, Arc::new(part))
+        }));
+        removed
     }
 
     /// The run with this id, which is started unless it is the open one.
@@ -323,4 +369,11 @@ impl Tablet {
     fn journal_mut(&mut self, transaction: TransactionId) -> &mut UndoJournal {
         Arc::make_mut(self.journals.entry(transaction).or_default())
     }
+}
+
+/// An archived part is never rewritten, so it must hold little in memory.
+fn can_be_archived(part: &Part) -> bool {
+    const MAX_RETIRED: usize = 64;
+    let retired = part.history.retired.as_ref().map_or(0, |retired| retired.len());
+    part.segment().is_some() && retired <= MAX_RETIRED
 }

@@ -51,6 +51,7 @@ impl Sales {
             key: vec![0],
             distribution: vec![0],
             spread: None,
+            as_of: None,
             order: vec![1],
         });
         let rows = SliceRows::new(store.clone(), SLICE);

@@ -65,7 +65,11 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
         admin::serve_starting(&host, lifecycle.clone());
         match node {
-            NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
+            NodeId::Council(_) => understudy_council::serve_with_history(
+                &host,
+                system.council_config()?,
+                system.topology.settings.history_retention(),
+            ),
             NodeId::Gateway(_) => admin::serve_gateway(
                 &host,
                 lifecycle,

@@ -67,6 +67,8 @@ pub struct WorkerFacts {
     /// The two parts of `undo_bytes`.
     pub journal_bytes: u64,
     pub pinned_bytes: u64,
+    /// Kept only for `AS OF`, within what `undo_bytes` leaves of the budget.
+    pub history_bytes: u64,
     pub undecided_bytes: u64,
     pub unswept_files: u64,
     pub unswept_bytes: u64,
@@ -272,6 +274,7 @@ impl StatusPoller {
             undo_bytes: status.undo_bytes,
             journal_bytes: status.undo_space.journal_bytes,
             pinned_bytes: status.undo_space.pinned_bytes,
+            history_bytes: status.history_bytes,
             undecided_bytes: status.undo_space.undecided_bytes,
             unswept_files: status.unswept_files,
             unswept_bytes: status.unswept_bytes,

@@ -16,6 +16,7 @@ const DEFAULT_UNDO_BUDGET: ByteSize = ByteSize::gib(16);
 const DEFAULT_TEMPORARY_QUOTA: ByteSize = ByteSize::gib(2);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
 const DEFAULT_DISK_RESERVE: ByteSize = ByteSize::mib(64);
+const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 const DEFAULT_MAX_CONNECTIONS: usize = 10_000;
 /// Longer than a login waits for a council that is down, so that the client is told of that.
 const DEFAULT_LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,7 +31,7 @@ pub enum SettingError {
     #[error(
         "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
          temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, \
-         login_timeout, file_locations, \
+         login_timeout, file_locations, history_retention, \
          statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
     )]
     Unknown(String),
@@ -59,6 +60,7 @@ pub struct Settings {
     /// Prefixes, with commas between them.
     file_locations: Option<String>,
     // Times are written as in SQL's `SET`.
+    history_retention: Option<String>,
     login_timeout: Option<String>,
     statement_timeout: Option<String>,
     lock_timeout: Option<String>,
@@ -103,6 +105,7 @@ impl Settings {
                     Some(value.parse().map_err(|_| SettingError::NotPositive("max_connections"))?);
             }
             "file_locations" => self.file_locations = Some(value.to_owned()),
+            "history_retention" => self.history_retention = time(),
             "login_timeout" => self.login_timeout = time(),
             "statement_timeout" => self.statement_timeout = time(),
             "lock_timeout" => self.lock_timeout = time(),
@@ -145,7 +148,8 @@ impl Settings {
 
     /// Whether a gateway must be restarted to take a new value of this setting.
     pub fn concerns_gateways(name: &str) -> bool {
-        !["undo_budget", "missed_change_budget", "temporary_quota"].contains(&name)
+        !["undo_budget", "missed_change_budget", "temporary_quota", "history_retention"]
+            .contains(&name)
     }
 
     pub fn validate(&self) -> Result<(), SettingError> {
@@ -163,6 +167,9 @@ impl Settings {
         }
         Locations::parse(self.file_locations.as_deref().unwrap_or_default())
             .map_err(|error| SettingError::NotALocation(error.message))?;
+        if let Some(value) = self.history_retention.clone().filter(|it| long_time(it).is_none()) {
+            return Err(SettingError::NotATime { name: "history_retention".to_owned(), value });
+        }
         let login_timeout =
             self.login_timeout.clone().map(|value| ("login_timeout".to_owned(), value));
         for (name, value) in self.default_variables().into_iter().chain(login_timeout) {
@@ -194,6 +201,11 @@ impl Settings {
             .as_deref()
             .and_then(parse_milliseconds)
             .map_or(DEFAULT_LOGIN_TIMEOUT, Duration::from_millis)
+    }
+
+    /// How far back `FOR SYSTEM_TIME AS OF` reaches.
+    pub fn history_retention(&self) -> Duration {
+        self.history_retention.as_deref().and_then(long_time).unwrap_or(DEFAULT_HISTORY_RETENTION)
     }
 
     /// Where `COPY` may read and write files.
@@ -247,6 +259,12 @@ impl Settings {
         self.worker_memory
             .map_or_else(|| fair_share().max(64 * bytesize::MIB), |size| size.0.as_u64())
     }
+}
+
+/// A time as in SQL's `SET`, but of up to ten years, where that stops at 24 days.
+fn long_time(text: &str) -> Option<Duration> {
+    let time = parse_milliseconds(text).map(Duration::from_millis);
+    time.or_else(|| humantime::parse_duration(text).ok()).filter(|it| it.as_secs() <= 3660 * 86400)
 }
 
 /// The machine's memory, or the container's if that is less.

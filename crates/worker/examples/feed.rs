@@ -43,6 +43,7 @@ fn table(id: u64, distributed_by: usize) -> Arc<TableShape> {
         key: vec![0, 1],
         distribution,
         spread: None,
+        as_of: None,
         order: vec![0, 1],
     })
 }

@@ -58,7 +58,8 @@ impl Worker {
     /// Waits for the council, for as long as that takes, recovers from the disk and starts serving.
     pub async fn start(host: Host, settings: Settings) -> Result<Worker, StartError> {
         let NodeId::Worker(id) = host.node else { return Err(StartError::NotAWorker(host.node)) };
-        let layout = settings.council.layout.clone();
+        let (layout, disk_reserve) =
+            (settings.council.layout.clone(), settings.fallback.disk_reserve);
         let council = Client::new(&host, settings.council);
         let incarnation = loop {
             match council.register().await {
@@ -93,7 +94,7 @@ impl Worker {
         for copy in worker.fallback.copies() {
             worker.host.spawn(worker.clone().maintain(copy.clone()));
         }
-        worker.host.spawn(worker.clone().trim_history(store, settings.undo_budget));
+        worker.host.spawn(worker.clone().trim_history(store, settings.undo_budget, disk_reserve));
         Ok(worker)
     }
 

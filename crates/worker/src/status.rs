@@ -15,6 +15,8 @@ pub struct Status {
     pub fallback: understudy_fallback::Status,
     pub undo_bytes: u64,
     pub undo_space: UndoSpace,
+    /// The files that are kept only for `AS OF`. They share the undo budget, and give way first.
+    pub history_bytes: u64,
     /// Files that a rollback, a commit or a compaction has left to be deleted.
     pub unswept_files: u64,
     pub unswept_bytes: u64,
@@ -39,6 +41,7 @@ impl Worker {
 
     pub fn status(&self) -> Status {
         let mut status = Status { fallback: self.fallback.status(), ..Status::default() };
+        status.history_bytes = self.history().iter().map(|(_, bytes)| bytes).sum();
         let mut open = BTreeSet::new();
         for copy in self.fallback.copies() {
             for bytes in understudy_fallback::unswept_files(copy) {

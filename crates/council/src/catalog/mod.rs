@@ -151,6 +151,17 @@ pub(crate) struct CatalogDelta {
     commits: Vec<Commit>,
 }
 
+/// A commit's change of an entry that owned rows to one that owns others, or none.
+pub(crate) struct Replacement {
+    pub key: String,
+    pub entry: CatalogEntry,
+    pub table: TableId,
+    pub has_successor: bool,
+    pub decided: Timestamp,
+    /// The first snapshot that sees the change.
+    pub until: Timestamp,
+}
+
 impl Catalog {
     pub fn latest(&self) -> &CatalogView {
         &self.latest
@@ -272,6 +283,25 @@ impl Catalog {
             owned.for_each(|table| _ = disowned.remove(&table));
         }
         disowned.into_iter().collect()
+    }
+
+    /// Those among the commits ahead of the horizon, oldest first.
+    pub fn replacements(&self) -> impl Iterator<Item = Replacement> {
+        self.recent.iter().zip(&self.before_images).flat_map(|(commit, before_images)| {
+            commit.changes.iter().zip(before_images.iter()).filter_map(|(change, before)| {
+                let (entry, _) = before.as_ref()?;
+                let successor = change.entry.as_ref().and_then(|new| new.table);
+                let table = entry.table.filter(|table| Some(*table) != successor)?;
+                Some(Replacement {
+                    key: change.key.clone(),
+                    entry: entry.clone(),
+                    table,
+                    has_successor: successor.is_some(),
+                    decided: commit.timestamp,
+                    until: commit.visible_from,
+                })
+            })
+        })
     }
 
     pub fn delta_since(&self, known: CatalogVersion) -> Option<CatalogDelta> {

@@ -27,6 +27,8 @@ pub(super) struct StateCache {
 #[derive(Default)]
 pub(super) struct OtherState {
     pub horizon: Timestamp,
+    pub history_horizon: Timestamp,
+    pub former: BTreeMap<understudy_rows::TableId, Timestamp>,
     pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     pub dropped: RoaringTreemap,
     pub quarantine: Quarantine,
@@ -35,6 +37,7 @@ pub(super) struct OtherState {
     own_slices: MapVersion,
     gateway_changes: u64,
     dropped_count: usize,
+    replacements: u64,
 }
 
 impl StateCache {
@@ -67,6 +70,7 @@ impl StateCache {
             reservations,
             gateways: rest.gateway_changes,
             dropped: rest.dropped_count,
+            replacements: rest.replacements,
             quarantine,
             unsettled,
         }
@@ -90,6 +94,7 @@ impl StateCache {
         }
         let mut rest = self.rest.write();
         rest.horizon = rest.horizon.max(horizon);
+        rest.history_horizon = rest.history_horizon.max(update.history_horizon);
         if cursor.gateways > rest.gateway_changes {
             rest.gateway_changes = cursor.gateways;
             rest.gateways.extend(gateways);
@@ -101,6 +106,9 @@ impl StateCache {
             rest.own_slices = rest.own_slices.max(cursor.map);
             rest.dropped_count = rest.dropped_count.max(cursor.dropped);
             rest.dropped.extend(update.dropped.iter().map(|table| table.0));
+            rest.replacements = rest.replacements.max(cursor.replacements);
+            rest.former.extend(update.former);
+            update.dropped.iter().for_each(|table| _ = rest.former.remove(table));
         }
     }
 

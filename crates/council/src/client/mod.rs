@@ -6,6 +6,7 @@
 mod cache;
 mod commits;
 mod fast_path;
+mod history;
 mod holds;
 mod link;
 mod reservations;

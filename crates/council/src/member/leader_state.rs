@@ -107,13 +107,20 @@ impl LeaderState {
     async fn begin(context: &Arc<MemberContext>, raft: &Raft, vote: Vote) -> Option<LeaderState> {
         let proposals = Batcher::start(&context.host, {
             let (host, raft) = (context.host.clone(), raft.clone());
-            move |commands| on_host(&host, append(raft.clone(), vote, commands))
+            let keeps_history = !context.retention.is_zero();
+            move |commands| {
+                let now = keeps_history.then(|| host.time_of_day());
+                on_host(&host, append(raft.clone(), vote, commands, now))
+            }
         });
         let confirmations = Batcher::start(&context.host, {
             let context = context.clone();
             move |callers| confirm(context.clone(), vote, callers)
         });
         proposals.call(Command::NewTimestampRange).await?;
+        if context.machine.state().history.retention != context.retention {
+            proposals.call(Command::SetRetention(context.retention)).await?;
+        }
         let (proposals, members) =
             (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
         let detector =
@@ -176,6 +183,15 @@ impl LeaderState {
             Question::CanBackdate(transaction, snapshot) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().usage.can_backdate(transaction, snapshot)))
+            }
+            Question::TimestampAt(time) => {
+                self.confirmations.call(()).await?;
+                let now = self.context.host.time_of_day();
+                Some(encode(&machine.state().history.timestamp_at(time, now)))
+            }
+            Question::TableEntryAt(ref key, timestamp) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().table_entry_at(key, timestamp)))
             }
             Question::Report { gateway, incarnation, oldest } => {
                 self.gateways.lock().report(gateway, incarnation, oldest);
@@ -304,7 +320,11 @@ impl LeaderState {
     async fn review_gateways(self: &Arc<LeaderState>) {
         let review = {
             let state = self.context.machine.state();
-            self.gateways.lock().review(&state, self.last_issued(&state))
+            let mut review = self.gateways.lock().review(&state, self.last_issued(&state));
+            // An idle system has no other entry that would let its history expire.
+            let expired = state.history.expired(self.context.host.time_of_day());
+            review.commands.extend(expired.map(Command::ForgetHistory));
+            review
         };
         for (gateway, incarnation) in review.missing {
             let leader_state = self.clone();
@@ -324,9 +344,19 @@ impl LeaderState {
 }
 
 /// Gives no answers unless the entry was committed under `vote`.
-async fn append(raft: Raft, vote: Vote, commands: Vec<Command>) -> Vec<Bytes> {
+async fn append(
+    raft: Raft,
+    vote: Vote,
+    mut commands: Vec<Command>,
+    now: Option<i64>,
+) -> Vec<Bytes> {
+    let count = commands.len();
+    commands.extend(now.map(Command::NoteTime));
     match raft.client_write(Commands(commands)).await {
-        Ok(written) if written.log_id.leader_id == vote.leader_id => written.data,
+        Ok(mut written) if written.log_id.leader_id == vote.leader_id => {
+            written.data.truncate(count);
+            written.data
+        }
         _ => Vec::new(),
     }
 }

@@ -60,9 +60,14 @@ pub struct Config {
 
 /// Starts the member that `host.node` names, and returns at once. It runs until the node dies.
 pub fn serve(host: &Host, config: Config) {
+    serve_with_history(host, config, Duration::ZERO);
+}
+
+/// Like [`serve`]. While this member leads, the system keeps its history for `retention`.
+pub fn serve_with_history(host: &Host, config: Config, retention: Duration) {
     let member = host.clone();
     host.spawn(on_host(host, async move {
-        let Err(failure) = run(&member, config).await;
+        let Err(failure) = run(&member, config, retention).await;
         member.halt(failure).await
     }));
 }
@@ -101,6 +106,7 @@ struct MemberContext {
     host: Host,
     id: CouncilId,
     members: u32,
+    retention: Duration,
     store: Store,
     machine: StateMachine,
     fences: Fences,
@@ -111,7 +117,11 @@ struct MemberContext {
     leader: watch::Sender<Leader>,
 }
 
-async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallible, Failure> {
+async fn run(
+    host: &Host,
+    Config { members, layout }: Config,
+    retention: Duration,
+) -> Result<Infallible, Failure> {
     let NodeId::Council(id) = host.node else {
         return Err("only a council node can be a member".into());
     };
@@ -130,6 +140,7 @@ async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallib
         host: host.clone(),
         id,
         members,
+        retention,
         machine: StateMachine::new(State::initial(layout.clone()), store.clone()),
         store,
         fences: Fences::default(),

@@ -7,6 +7,7 @@
 mod changes;
 mod counters;
 mod decisions;
+mod history;
 mod nodes;
 mod positions;
 mod proposals;
@@ -18,6 +19,7 @@ mod usage;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,8 @@ pub use self::counters::Counter;
 use self::counters::Counters;
 use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
+pub use self::history::TooEarly;
+use self::history::{FormerTable, History};
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
 pub use self::positions::{Claim, Positions};
@@ -49,7 +53,7 @@ pub(crate) use self::usage::Reservation;
 pub use self::usage::Resource;
 use self::usage::Usage;
 use crate::CouncilError;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, CatalogEntry, Replacement};
 use crate::quarantine::Quarantine;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +103,11 @@ pub(crate) enum Command {
         expired: bool,
     },
     AdvanceHorizon(Timestamp),
+    /// The leader's time of day, which ends each entry while history is kept.
+    NoteTime(i64),
+    SetRetention(Duration),
+    /// Advances the history horizon.
+    ForgetHistory(Timestamp),
     AdvanceMapVersion,
     SetQuarantined {
         workers: Vec<WorkerId>,
@@ -117,6 +126,7 @@ pub(crate) struct State {
     pub changes: Changes,
     pub usage: Usage,
     pub horizon: Timestamp,
+    pub history: History,
     pub timestamps: TimestampRange,
     last_id: u64,
     counters: Counters,
@@ -136,6 +146,7 @@ impl State {
             changes: Changes::default(),
             usage: Usage::default(),
             horizon: Timestamp::default(),
+            history: History::default(),
             timestamps: TimestampRange::default(),
             last_id: 0,
             counters: Counters::default(),
@@ -205,10 +216,57 @@ impl State {
                 self.horizon = self.horizon.max(horizon);
                 self.usage.forget_before(self.horizon);
                 self.counters.forget_before(&self.catalog, self.horizon);
-                self.dropped.extend(self.catalog.advance_horizon(self.horizon));
+                self.fold_catalog();
+            }
+            Command::NoteTime(now) => {
+                self.dropped.extend(self.history.note_time(now, Timestamp(self.timestamps.floor)))
+            }
+            Command::SetRetention(retention) => {
+                let now = self.timestamps.stamp();
+                if retention.is_zero() || self.history.retention.is_zero() {
+                    self.dropped.extend(self.history.forget_before(now));
+                }
+                self.history.retention = retention;
+            }
+            Command::ForgetHistory(horizon) => {
+                // Later readings must not be below the horizon.
+                let horizon = horizon.min(Timestamp(self.timestamps.floor));
+                self.dropped.extend(self.history.forget_before(horizon));
             }
         }
         encode(&())
+    }
+
+    /// Forgets the catalog's versions behind the horizon. The rows that they owned are dropped,
+    /// unless they are the past of a table that still exists.
+    fn fold_catalog(&mut self) {
+        let horizon = self.horizon;
+        let replaced = self.catalog.replacements().take_while(|it| it.decided <= horizon);
+        let replaced = Vec::from_iter(replaced);
+        let mut disowned = BTreeSet::from_iter(self.catalog.advance_horizon(horizon));
+        for Replacement { key, entry, table, until, has_successor, .. } in replaced {
+            if !has_successor {
+                self.dropped.extend(self.history.release(|former| former.key == key));
+            } else if disowned.remove(&table) {
+                self.dropped.extend(self.history.keep(FormerTable { key, entry, table, until }));
+            }
+        }
+        self.dropped.extend(disowned);
+    }
+
+    /// See [`Client::table_entry_at`](crate::Client::table_entry_at).
+    pub fn table_entry_at(
+        &self,
+        key: &str,
+        snapshot: Timestamp,
+    ) -> Result<Option<CatalogEntry>, CouncilError> {
+        if snapshot < self.history.horizon {
+            return Err(CouncilError::SnapshotTooOld { snapshot, horizon: self.history.horizon });
+        }
+        let recent = || self.catalog.replacements().find(|it| it.key == key && it.until > snapshot);
+        Ok((self.history.former_entry(key, snapshot).cloned())
+            .or_else(|| recent().map(|replacement| replacement.entry))
+            .or_else(|| self.catalog.latest().get(key).cloned()))
     }
 
     pub fn cursor(&self) -> Cursor {
@@ -218,6 +276,7 @@ impl State {
             reservations: self.usage.version(),
             gateways: self.nodes.gateway_changes(),
             dropped: self.dropped.len(),
+            replacements: self.history.replacements,
             quarantine: self.quarantine.version,
             unsettled: self.unsettled.version(),
         }
@@ -231,6 +290,11 @@ impl State {
         Update {
             cursor: self.cursor(),
             horizon: self.horizon,
+            history_horizon: match self.history.retention.is_zero() {
+                true => self.history.horizon.max(self.horizon),
+                false => self.history.horizon,
+            },
+            former: worker.map_or(Vec::new(), |_| self.history.replaced_since(known.replacements)),
             roles: self.slices.changed_since(known.map, worker),
             catalog: wants_catalog.then(|| self.catalog.delta_since(known.catalog)).flatten(),
             reservations: if wants_catalog {

@@ -36,6 +36,8 @@ pub(crate) struct Cursor {
     pub gateways: u64,
     /// Counts the tables dropped.
     pub dropped: usize,
+    /// Counts the tables that have been replaced and kept as history.
+    pub replacements: u64,
     /// The version of the [`Quarantine`].
     pub quarantine: u64,
     /// Counts the changes to the list of unsettled transactions.
@@ -64,6 +66,9 @@ impl GatewayStatus {
 pub(crate) struct Update {
     pub cursor: Cursor,
     pub horizon: Timestamp,
+    pub history_horizon: Timestamp,
+    /// For a worker: the tables that are now kept only as history, and when each was replaced.
+    pub former: Vec<(TableId, Timestamp)>,
     pub roles: Vec<(SliceId, Roles)>,
     pub catalog: Option<CatalogDelta>,
     /// Those that have changed. One that has ended has no resources.
@@ -82,6 +87,7 @@ impl Update {
             && self.catalog.is_none()
             && self.gateways.is_empty()
             && self.dropped.is_empty()
+            && self.former.is_empty()
             && self.quarantine.is_none()
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{ScalarUDF, TableSource};
+use datafusion::logical_expr::{Expr, ScalarUDF, TableSource};
 
 use crate::{Result, SqlType, ast};
 
@@ -17,6 +17,11 @@ pub trait Catalog {
     /// suggest one of them.
     fn relations_beside(&self, _name: &[String]) -> Vec<String> {
         Vec::new()
+    }
+
+    /// The same, with the rows that it had at `time`, a `timestamptz` that reads no column.
+    fn relation_as_of(&self, _name: &[String], _time: &Expr) -> Result<Option<Relation>> {
+        Err(crate::SqlError::unsupported("FOR SYSTEM_TIME in this place"))
     }
 
     /// A function in `FROM` that the dialect does not know, given its constant arguments (a string

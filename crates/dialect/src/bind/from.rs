@@ -74,6 +74,7 @@ impl Binder<'_> {
                 name,
                 alias,
                 args: Some(ast::TableFunctionArgs { args, settings: None }),
+                version: None,
                 with_ordinality,
                 ..
             }
@@ -97,15 +98,19 @@ impl Binder<'_> {
                 alias,
                 args: None,
                 with_hints,
-                version: None,
+                version: version @ (None | Some(ast::TableVersion::ForSystemTimeAsOf(_))),
                 with_ordinality: false,
                 partitions,
                 sample,
                 ..
             } => {
                 refuse(&[(!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table")])?;
+                let time = match version {
+                    Some(ast::TableVersion::ForSystemTimeAsOf(time)) => Some(self.moment(time)?),
+                    _ => None,
+                };
                 let (plan, scope) =
-                    self.named_table(&crate::name_parts(name)).map_err(|error| {
+                    self.named_table(&crate::name_parts(name), time).map_err(|error| {
                         error.written_as(name.0.iter().filter_map(|part| part.as_ident()))
                     })?;
                 (
@@ -149,10 +154,19 @@ impl Binder<'_> {
         Ok((super::volatility::with_effects_kept(rows.plan)?, scope))
     }
 
-    fn named_table(&mut self, name: &[String]) -> Result<Source> {
+    /// The time of an `AS OF`, which is one for the whole statement and so sees no outer query.
+    fn moment(&mut self, time: &ast::Expr) -> Result<Expr> {
+        let outer = std::mem::take(&mut self.scopes);
+        let bound = self.within(Scope::default(), Clause::SingleRow, |binder| binder.bind(time));
+        self.scopes = outer;
+        Ok(self.coerce(bound?.0, crate::SqlType::TimestampTz)?.expr)
+    }
+
+    fn named_table(&mut self, name: &[String], time: Option<Expr>) -> Result<Source> {
         if let [bare] = name
             && let Some(rows) = self.common_table(bare)?
         {
+            refuse(&[(time.is_some(), "FOR SYSTEM_TIME on a WITH query")])?;
             let scope = rows.scope(Some(bare));
             return Ok((rows.plan, scope));
         }
@@ -166,7 +180,11 @@ impl Binder<'_> {
             _ => SqlError::no_relation(name, &self.catalog.relations_beside(name)),
         };
         self.relation(
-            self.catalog.relation(name)?.ok_or_else(missing)?,
+            match time {
+                Some(time) => self.catalog.relation_as_of(name, &time)?,
+                None => self.catalog.relation(name)?,
+            }
+            .ok_or_else(missing)?,
             name.last().map_or("", String::as_str),
         )
     }

@@ -370,6 +370,12 @@ pub fn assignment_cast(expr: Expr, from: SqlType, to: SqlType, context: Context)
     Ok(Binder::new(&NoTables, context, &[]).assign(Typed::new(expr, from), &target)?.expr)
 }
 
+/// Converts an expression as `CAST` does.
+pub fn explicit_cast(expr: Expr, from: SqlType, to: SqlType, context: Context) -> Result<Expr> {
+    let value = Typed::new(expr, from);
+    Ok(Binder::new(&NoTables, context, &[]).cast(value, to, Coercion::Explicit)?.expr)
+}
+
 /// Converts a stored value as an assignment to a column does.
 pub fn assign_value(value: Value, from: SqlType, to: SqlType, context: Context) -> Result<Value> {
     // These are made for nearly every row of a keyed write, and need no array.

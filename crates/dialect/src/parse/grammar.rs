@@ -20,6 +20,9 @@ pub struct Grammar {
     /// Whether `a JOIN b JOIN c ON .. ON ..` can be read. If so, the join after a `NATURAL` one is
     /// misread as such.
     pub nests_joins: bool,
+    /// Whether `FOR SYSTEM_TIME AS OF` can be read. If so, `at`, `before` and `changes` are aliases
+    /// of tables only after `AS`.
+    pub reads_history: bool,
 }
 
 macro_rules! as_in_postgresql {
@@ -84,6 +87,10 @@ impl Dialect for Grammar {
     /// Every join asks, before it recurses for the next.
     fn supports_left_associative_joins_without_parens(&self) -> bool {
         !take_step() || !self.nests_joins
+    }
+
+    fn supports_table_versioning(&self) -> bool {
+        self.reads_history
     }
 
     fn prec_value(&self, prec: Precedence) -> u8 {

@@ -136,8 +136,8 @@ impl fmt::Display for SqlText {
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let mut tokens =
-        Tokenizer::new(&Grammar { nests_joins: true }, text).tokenize_with_location()?;
+    let mut tokens = Tokenizer::new(&Grammar { nests_joins: true, reads_history: false }, text)
+        .tokenize_with_location()?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     Ok(tokens)
 }

@@ -37,14 +37,16 @@ impl<'t> Tokens<'t> {
         }
         let may_be_misread = precedence::may_be_misread(&tokens);
         let effort = Effort::for_tokens(tokens.len());
-        let is_natural = |token: &TokenWithSpan| {
-            matches!(&token.token, Token::Word(word)
-                if word.keyword == Keyword::NATURAL)
+        let has = |keyword| {
+            tokens
+                .iter()
+                .any(|it| matches!(&it.token, Token::Word(word) if word.keyword == keyword))
         };
-        let grammar = if tokens.iter().any(is_natural) {
-            &Grammar { nests_joins: false }
-        } else {
-            &Grammar { nests_joins: true }
+        let grammar = match (has(Keyword::NATURAL), has(Keyword::SYSTEM_TIME)) {
+            (false, false) => &Grammar { nests_joins: true, reads_history: false },
+            (false, true) => &Grammar { nests_joins: true, reads_history: true },
+            (true, false) => &Grammar { nests_joins: false, reads_history: false },
+            (true, true) => &Grammar { nests_joins: false, reads_history: true },
         };
         let parser = Parser::new(grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
         Ok(Tokens {
@@ -93,7 +95,7 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         count += 1;
         token
     };
-    let mut tokenizer = Tokenizer::new(&Grammar { nests_joins: true }, text);
+    let mut tokenizer = Tokenizer::new(&Grammar { nests_joins: true, reads_history: false }, text);
     catch_stop(|| tokenizer.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted))?
         .map_err(|error| with_position(error.into(), text))?;
     Ok(tokens)

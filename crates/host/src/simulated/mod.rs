@@ -64,6 +64,7 @@ pub fn run<Scenario: Future>(
 /// The machines and the wires between them. Clones share everything.
 #[derive(Clone)]
 pub struct World {
+    epoch: tokio::time::Instant,
     state: Arc<Mutex<State>>,
     dice: Dice,
     panics: Panics,
@@ -122,7 +123,13 @@ impl World {
             eavesdropper: None,
         };
         let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));
-        World { state: Arc::new(Mutex::new(state)), dice, panics, cuts: watch::Sender::default() }
+        World {
+            state: Arc::new(Mutex::new(state)),
+            dice,
+            panics,
+            cuts: watch::Sender::default(),
+            epoch: tokio::time::Instant::now(),
+        }
     }
 
     /// Starts a process for `node` on whatever its disk holds, killing any that was running. Start
@@ -131,7 +138,8 @@ impl World {
         let node = node.into();
         self.kill(node);
         let scheduling = self.state.lock().scheduling.clone();
-        let process = Process::new(node, self.panics.clone(), scheduling, self.dice.clone());
+        let process =
+            Process::new(node, self.panics.clone(), scheduling, self.dice.clone(), self.epoch);
         let disk = self.disk(node).mount(process.clone());
         let network = SimulatedNetwork::new(self.clone(), node, process.clone());
         let mut host =

@@ -42,6 +42,8 @@ pub struct Process {
     panics: Panics,
     scheduling: Scheduling,
     dice: Dice,
+    /// When the simulation began, which its clocks take for 1970.
+    epoch: tokio::time::Instant,
 }
 
 /// How far a node's tasks stray from running at once and in order, as they would on several busy
@@ -79,8 +81,9 @@ impl Process {
         panics: Panics,
         scheduling: Scheduling,
         dice: Dice,
+        epoch: tokio::time::Instant,
     ) -> Arc<Process> {
-        Arc::new(Process { node, state: Mutex::default(), panics, scheduling, dice })
+        Arc::new(Process { node, state: Mutex::default(), panics, scheduling, dice, epoch })
     }
 
     pub fn enter<T>(&self, code: impl FnOnce() -> T) -> T {
@@ -144,6 +147,10 @@ impl Process {
 }
 
 impl Tasks for Arc<Process> {
+    fn time_of_day(&self) -> i64 {
+        self.epoch.elapsed().as_micros() as i64
+    }
+
     fn spawn(&self, mut task: BoxFuture<'static, ()>) -> AbortHandle {
         let process = self.clone();
         let mut held: Option<Pin<Box<Sleep>>> = None;

@@ -50,6 +50,10 @@ impl Sizes {
         table: &Arc<TableShape>,
         view: ReadView,
     ) -> Option<Arc<TableSize>> {
+        // The size is kept for every reader of the table, so it must be today's.
+        let today =
+            table.as_of.map(|_| Arc::new(TableShape { as_of: None, ..TableShape::clone(table) }));
+        let table = today.as_ref().unwrap_or(table);
         let (latest, before) = {
             let mut entries = self.0.lock();
             if entries.get(&table.id).is_none_or(|entry| entry.asked_at.elapsed() > REFRESH_AFTER) {

@@ -296,6 +296,7 @@ impl System {
             key: key.into(),
             distribution: distribution.into(),
             spread: None,
+            as_of: None,
             order: key.into(),
         };
         let shape = Arc::new(shape);

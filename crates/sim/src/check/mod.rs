@@ -10,7 +10,7 @@ mod unchanged;
 pub use service::{Stalls, service};
 pub use unchanged::{Unchanged, unchanged};
 
-use crate::history::{Record, Step};
+use crate::history::{PastRead, Record, Step};
 use crate::observer;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, OPENING_BALANCE, Selection};
 
@@ -39,10 +39,14 @@ pub enum Violation {
 
 /// Checks all that the clients read. Commits in doubt have known outcomes only if the system
 /// `settled`.
-pub fn answers(history: &[Record], settled: bool) -> Result<(), Violation> {
+pub fn answers(
+    history: &[Record],
+    past_reads: &[PastRead],
+    settled: bool,
+) -> Result<(), Violation> {
     totals(history)?;
     cycles::check(history)?;
-    serial::check(history, observer::commit_of).or_else(|violation| {
+    serial::check(history, past_reads, observer::commit_of).or_else(|violation| {
         let explained = !settled && history.iter().any(Record::is_in_doubt);
         if explained { Ok(()) } else { Err(violation) }
     })

@@ -15,7 +15,7 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Violation;
-use crate::history::{Kind, Moment, Record, Step};
+use crate::history::{Kind, Moment, PastRead, Record, Step};
 use crate::tables::{CATALOG, Item, Selection};
 
 type State = OrdMap<(TableId, i64), Item>;
@@ -23,6 +23,7 @@ type State = OrdMap<(TableId, i64), Item>;
 /// `commit_of` tells the outcomes that clients did not hear.
 pub fn check(
     history: &[Record],
+    past_reads: &[PastRead],
     commit_of: impl Fn(TransactionId) -> Option<Timestamp>,
 ) -> Result<(), Violation> {
     let timestamp = |record: &Record| record.timestamp(&commit_of);
@@ -39,6 +40,13 @@ pub fn check(
         }
         places.insert(record.number, states.len());
         states.push(after);
+    }
+
+    for PastRead { table, as_of, items } in past_reads {
+        let place = commits.partition_point(|record| timestamp(record) <= Some(*as_of));
+        if let Some(misread) = difference(&states[place], 0, *table, &Selection::All, items) {
+            return Err(Violation::WrongAnswer(format!("as of {as_of:?}, {misread}")));
+        }
     }
 
     // The place of each transaction that has ended, by the moment at which it did.

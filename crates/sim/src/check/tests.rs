@@ -39,7 +39,7 @@ fn accepted<const N: usize>(transactions: [(u64, u64, Vec<Step>, Ending); N]) ->
         ending,
     };
     let history: Vec<_> = transactions.into_iter().enumerate().map(record).collect();
-    (serial::check(&history, |_| None).is_ok(), cycles::check(&history).is_ok())
+    (serial::check(&history, &[], |_| None).is_ok(), cycles::check(&history).is_ok())
 }
 
 #[test]

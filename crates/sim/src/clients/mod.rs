@@ -17,14 +17,15 @@ use tokio::time::{Instant, timeout};
 use understudy_council::Resource;
 use understudy_placement::SliceId;
 use understudy_rows::{TableId, Value};
-use understudy_transaction::{Coordinator, Result};
+use understudy_transaction::{Coordinator, Result, TransactionError};
 
 use crate::check::{Unchanged, Violation};
 use crate::history::{Kind, Wait};
+use crate::observer;
 use crate::query::Copies;
 use crate::system::{System, TIMEOUT, eventually, run_on};
 use crate::tables::{
-    ACCOUNT_COUNT, ACCOUNTS, CANARIES, FIXED, Item, OPENING_BALANCE, Selection, shape,
+    ACCOUNT_COUNT, ACCOUNTS, CANARIES, COUNTERS, FIXED, Item, OPENING_BALANCE, Selection, shape,
 };
 use crate::tempo::Pace;
 use session::Session;
@@ -154,6 +155,21 @@ async fn read_everything(session: &mut Session) -> Result<()> {
     for table in tables {
         session.query(table, Selection::All, Copies::Primary).await?;
         session.query(table, Selection::All, Copies::Fallback).await?;
+    }
+    read_the_past(session).await
+}
+
+/// Reads tables as they were just after some commits, whatever has befallen them since.
+async fn read_the_past(session: &mut Session) -> Result<()> {
+    for as_of in session.dice.shuffled(session.system.history.commits()).into_iter().take(6) {
+        // Only the counters have additions that commit out of order.
+        for table in [COUNTERS, session.dice.pick(&FIXED)] {
+            match session.query_as_of(table, as_of).await {
+                Err(TransactionError::SnapshotTooOld { .. }) => break,
+                read => read?,
+            }
+            observer::count("clients: a table is read as it was");
+        }
     }
     Ok(())
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use tokio::time::timeout;
 use understudy_host::Host;
-use understudy_placement::WorkerId;
-use understudy_rows::{Key, Row, TableId, Value};
+use understudy_placement::{Timestamp, WorkerId};
+use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
     AddedColumn, BulkAction, CatalogEntry, Coordinator, LockMode, LockPolicy, Operation,
     Operations, ReadBack, Result, Savepoint, Transaction,
 };
 
 use crate::dice::Dice;
-use crate::history::{Ending, Kind, Operated, Step, WhenTaken};
+use crate::history::{Ending, Kind, Operated, PastRead, Step, WhenTaken};
 use crate::observer;
 use crate::query::{self, Batch, Copies, Scan};
 use crate::system::System;
@@ -234,8 +234,28 @@ impl Session {
         selection: Selection,
         copies: Copies,
     ) -> Result<Vec<Item>> {
+        let items = self.scan(shape(table), &selection, copies).await?;
+        Ok(self.note_read(table, selection, items))
+    }
+
+    /// As `FOR SYSTEM_TIME AS OF` does.
+    pub async fn query_as_of(&mut self, table: TableId, as_of: Timestamp) -> Result<()> {
+        let earlier = TableShape { as_of: Some(as_of.0), ..(*shape(table)).clone() };
+        let copies = self.dice.pick(&[Copies::Primary, Copies::Fallback]);
+        let mut items = self.scan(Arc::new(earlier), &Selection::All, copies).await?;
+        items.sort();
+        self.system.past_reads.lock().push(PastRead { table, as_of, items });
+        Ok(())
+    }
+
+    async fn scan(
+        &mut self,
+        table: Arc<TableShape>,
+        selection: &Selection,
+        copies: Copies,
+    ) -> Result<Vec<Item>> {
         self.transaction.next_statement().await?;
-        let view = self.transaction.view(&[(shape(table), selection.filter())]).await?;
+        let view = self.transaction.view(&[(table.clone(), selection.filter())]).await?;
         let scan = Scan {
             gateway: &self.gateway,
             dice: &self.dice,
@@ -245,8 +265,7 @@ impl Session {
             copies,
             network_is_lossy: self.system.plan.regime == crate::plan::Regime::LossyMachine,
         };
-        let items = scan.run().await?;
-        Ok(self.note_read(table, selection, items))
+        scan.run().await
     }
 
     /// One bulk statement. If the worker that produces its rows is lost, the gateway runs it again.

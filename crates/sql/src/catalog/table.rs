@@ -17,7 +17,7 @@ use super::objects::{Body, Check, ColumnDefinition, Oid, Relation, TableDefiniti
 use crate::syntax::{Distribution, Kind, Name, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Table {
     pub oid: Oid,
     pub schema: String,
@@ -55,6 +55,7 @@ impl Table {
             key: positions(&definition.key),
             distribution: positions(&definition.distribution),
             spread: definition.spread,
+            as_of: None,
             order: positions(&definition.order),
         });
         let described = |column: &ColumnDefinition| RelationColumn {
@@ -64,6 +65,12 @@ impl Table {
         };
         let columns = definition.columns.iter().map(described).collect();
         Ok(Arc::new(Table { oid, schema, name, is_temporary, definition, shape, columns }))
+    }
+
+    /// The same table, for reading the rows that it had at `timestamp`.
+    pub fn as_of(&self, timestamp: understudy_placement::Timestamp) -> Table {
+        let shape = TableShape { as_of: Some(timestamp.0), ..TableShape::clone(&self.shape) };
+        Table { shape: Arc::new(shape), ..self.clone() }
     }
 
     pub fn source(&self) -> Arc<dyn TableSource> {

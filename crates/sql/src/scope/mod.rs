@@ -7,6 +7,7 @@
 
 mod checks;
 mod functions;
+mod history;
 mod introspection;
 mod live;
 mod sequence_functions;
@@ -19,13 +20,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use understudy_dialect::{
     self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
 };
 use understudy_introspection::SystemCatalog;
+use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 use understudy_transaction::{Catalog, Transaction};
 
@@ -123,6 +125,8 @@ impl Dependencies {
 pub struct Scope {
     pub services: Services,
     pub catalog: Catalog,
+    /// The transaction's, when the scope was made.
+    pub snapshot: Timestamp,
     pub identity: Arc<Identity>,
     pub environment: Environment,
     pub variables: Variables,
@@ -146,6 +150,8 @@ pub struct Notes {
     /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
+    /// The times that it reads tables as of, and their timestamps.
+    times: Vec<(i64, Timestamp)>,
     pub(super) inventory: Option<Arc<SystemCatalog>>,
 }
 
@@ -161,6 +167,7 @@ impl Scope {
         Scope {
             services: self.services.clone(),
             catalog: self.catalog.clone(),
+            snapshot: self.snapshot,
             identity: self.identity.clone(),
             environment: self.environment.clone(),
             variables: self.variables.clone(),
@@ -383,6 +390,22 @@ impl Scope {
         }
     }
 
+    /// A table or a view that the statement names, now or as of `time`.
+    fn relation_to_read(
+        &self,
+        name: &[String],
+        time: Option<&Expr>,
+    ) -> Result<Option<dialect::Relation>> {
+        let Some(relation) = self.find(name)? else { return Ok(None) };
+        let binding =
+            Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
+        let as_of = time.map(|time| self.timestamp_at(time)).transpose()?;
+        let described = self.describe(relation.clone(), &binding.columns, &[], as_of)?;
+        self.may_read(&relation)?;
+        self.notes.lock().bindings.push(binding);
+        Ok(Some(described))
+    }
+
     pub fn entry(&self, key: String) -> Option<Bytes> {
         let value = self.catalog.get(&key).map(|entry| entry.value.clone());
         let entries = &mut self.notes.lock().dependencies.entries;
@@ -427,13 +450,14 @@ impl dialect::Catalog for Scope {
         if let Some(table) = self.system_table(name)? {
             return Ok(Some(table));
         }
-        let Some(relation) = self.find(name)? else { return Ok(None) };
-        let binding =
-            Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
-        let described = self.describe(relation.clone(), &binding.columns, &[])?;
-        self.may_read(&relation)?;
-        self.notes.lock().bindings.push(binding);
-        Ok(Some(described))
+        self.relation_to_read(name, None)
+    }
+
+    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
+        match self.system_table(name)? {
+            Some(_) => Err(SqlError::unsupported("AS OF for a system table")),
+            None => self.relation_to_read(name, Some(time)),
+        }
     }
 
     fn table_function(

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use understudy_dialect::{
     self as dialect, Barrier, Binder, RelationColumn, Result, SqlState, SqlType,
 };
+use understudy_placement::Timestamp;
 use understudy_rows::ColumnId;
 
 use super::{Concealment, Scope, computed};
@@ -23,18 +24,19 @@ const MAX_VIEW_DEPTH: usize = 24;
 
 impl Scope {
     /// A relation, with its columns named as in `known`. `owners` are those of the views through
-    /// which it is being read, outermost first.
+    /// which it is being read, outermost first. With `as_of`, all its tables are read then.
     pub fn describe(
         &self,
         relation: Relation,
         known: &[(ColumnId, String)],
         owners: &[RoleId],
+        as_of: Option<Timestamp>,
     ) -> Result<dialect::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
             Body::View(view) => {
                 let within = [owners, &[self.owner_of(&relation)?]].concat();
-                let (mut plan, columns) = self.bind_view(&relation.name, view, &within)?;
+                let (mut plan, columns) = self.bind_view(&relation.name, view, &within, as_of)?;
                 // The owners count too: one may have put a function over this view for another user
                 // to run.
                 let is_restricted = !self.could_read_directly(view, owners)?;
@@ -66,6 +68,9 @@ impl Scope {
                 let primary_key =
                     if table.row_id().is_none() { table.shape.key.clone() } else { Vec::new() };
                 let columns = as_known(table.columns.clone(), ids, known);
+                if let Some(timestamp) = as_of {
+                    return self.table_as_of(&table, columns, timestamp);
+                }
                 Ok(dialect::Relation::Table { source: table.source(), columns, primary_key })
             }
         }
@@ -77,12 +82,13 @@ impl Scope {
         name: &str,
         view: &ViewDefinition,
         owners: &[RoleId],
+        as_of: Option<Timestamp>,
     ) -> Result<(LogicalPlan, Vec<RelationColumn>)> {
         if owners.len() > MAX_VIEW_DEPTH {
             return Err(SqlState::new("42P17")
                 .error(format!("view \"{name}\" is recursive, or nested too deeply")));
         }
-        let names = ViewScope { scope: self, bindings: &view.bindings, owners };
+        let names = ViewScope { scope: self, bindings: &view.bindings, owners, as_of };
         let mut binder = Binder::new(&names, self.context, &[]);
         let planned = binder.query(&*view.query.query()?)?;
         self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
@@ -118,17 +124,33 @@ struct ViewScope<'s> {
     scope: &'s Scope,
     bindings: &'s [Binding],
     owners: &'s [RoleId],
+    as_of: Option<Timestamp>,
+}
+
+impl ViewScope<'_> {
+    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<dialect::Relation>> {
+        let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
+            return match (self.scope.system_table(name)?, as_of) {
+                (Some(_), Some(_)) => {
+                    Err(dialect::SqlError::unsupported("AS OF for a system table"))
+                }
+                (found, _) => Ok(found),
+            };
+        };
+        let relation = self.scope.find_oid(binding.oid)?;
+        relation
+            .map(|relation| self.scope.describe(relation, &binding.columns, self.owners, as_of))
+            .transpose()
+    }
 }
 
 impl dialect::Catalog for ViewScope<'_> {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
-        let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
-            return self.scope.system_table(name);
-        };
-        let relation = self.scope.find_oid(binding.oid)?;
-        relation
-            .map(|relation| self.scope.describe(relation, &binding.columns, self.owners))
-            .transpose()
+        self.read(name, self.as_of)
+    }
+
+    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
+        self.read(name, Some(self.scope.timestamp_at(time)?))
     }
 
     fn table_function(

@@ -220,7 +220,13 @@ pub fn is_plain(select: &ast::Select) -> bool {
 /// The name and alias of a table that is in `FROM` by itself, with no clause of its own.
 pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
     let TableFactor::Table {
-        name, alias, args: None, sample: None, with_ordinality: false, ..
+        name,
+        alias,
+        args: None,
+        version: None,
+        sample: None,
+        with_ordinality: false,
+        ..
     } = &from.relation
     else {
         return None;

@@ -63,6 +63,7 @@ impl Maintenance {
         let state = State {
             tablets: tables.into_iter().filter_map(tablet).collect(),
             horizon: rows.horizon(),
+            history_horizon: rows.history_horizon(),
         };
         StateSnapshot { store: rows.store.clone(), slice: rows.slice, state }
     }
@@ -160,8 +161,10 @@ impl<'a> TabletPolicy<'a> {
             // A segment whose rows have all been replaced will be dropped when the horizon passes,
             // so rewriting it would be wasted. The old versions of frequently updated rows are
             // merged all the same, or their segments would pile up for as long as an old snapshot
-            // is held.
+            // is held. So is one that the horizon has passed, and that is still here for the sake
+            // of `AS OF`.
             let replaced = part.hidden.len() == rows
+                && garbage < rows
                 && !long_history
                 && segment.before_images * 2 < segment.rows;
             let obsolete = !undecided && (replaced || being_replaced * 2 > rows);

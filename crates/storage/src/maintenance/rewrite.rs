@@ -6,7 +6,8 @@
 //! 2. Without the slice's lock, [`Rewrite::run`] writes every version that a reader could still
 //!    come to see: the current ones, the uncommitted ones, and the before-images ahead of the
 //!    horizon. The history that it knows goes into the new files as stamps. It remembers the new
-//!    address of each version.
+//!    address of each version. The versions that only `AS OF` can see go to files of the
+//!    [archive](crate::archive).
 //! 3. Under the lock, [`SliceRows::finish`] translates whatever refers to the inputs by then into
 //!    addresses in the outputs: the hidden sets, the commits that arrived meanwhile, and the undo
 //!    journals.
@@ -29,6 +30,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 
+use crate::archive::{Archive, write_late};
 use crate::change::paths;
 use crate::journal::Effect;
 use crate::key::{self, Keys};
@@ -41,6 +43,9 @@ use crate::{Change, Result, Rewritten, SliceRows, StateSnapshot, Store};
 
 /// The offset of a version that was garbage, and so is in no output.
 const DROPPED: u32 = u32::MAX;
+/// Fewer than one in this many versions are not worth a file of the archive. They stay among the
+/// others, as garbage with stamps, until a later rewrite finds more.
+const MIN_ARCHIVED_SHARE: usize = 16;
 
 /// A flush or a compaction that [`Maintenance`](crate::Maintenance) has chosen, and that has yet to
 /// run.
@@ -50,6 +55,7 @@ pub(super) struct Rewrite {
     instance: Arc<()>,
     shape: TableShape,
     horizon: Timestamp,
+    archive: Archive,
     inputs: Vec<Input>,
 }
 
@@ -66,6 +72,9 @@ pub(super) struct FinishedRewrite {
     instance: Arc<()>,
     moves: Vec<Relocation>,
     segments: Vec<Arc<Segment>>,
+    archived: Vec<Arc<Segment>>,
+    late_files: Vec<Arc<Segment>>,
+    late_upto: u64,
 }
 
 /// What became of one input.
@@ -90,6 +99,7 @@ impl Rewrite {
             instance: tablet.instance.clone(),
             shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
             horizon: rows.state.horizon,
+            archive: tablet.archive.clone(),
             inputs: ids.iter().map(input).collect(),
         }
     }
@@ -128,7 +138,7 @@ impl Rewrite {
             "a job reads exactly the versions that it keeps"
         );
 
-        let built = self.write(joined.columns(), &stamps)?;
+        let (built, archived) = self.write(joined.columns(), &stamps)?;
         for offset in moves
             .iter_mut()
             .flat_map(|moves| &mut moves.offsets)
@@ -136,7 +146,15 @@ impl Rewrite {
         {
             *offset = built.offsets[*offset as usize];
         }
+        let Archive { late, late_removed, .. } = &self.archive;
+        let (late_files, late_upto) = match late.len() > self.store.settings.flush_rows / 16 {
+            true => (write_late(&self.store, self.slice, late)?, late_removed + late.len() as u64),
+            false => (Vec::new(), 0),
+        };
         Ok(FinishedRewrite {
+            archived,
+            late_files,
+            late_upto,
             table: self.shape.id,
             instance: self.instance,
             moves,
@@ -144,7 +162,12 @@ impl Rewrite {
         })
     }
 
-    fn write(&self, arrays: &[ArrayRef], stamps: &[Stamps]) -> Result<segment::Built> {
+    /// Gives the new parts' files, and the archive's. An archived version has no offset.
+    fn write(
+        &self,
+        arrays: &[ArrayRef],
+        stamps: &[Stamps],
+    ) -> Result<(segment::Built, Vec<Arc<Segment>>)> {
         let key_arrays =
             key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
         let keys = Keys::of_columns(key_arrays, stamps.len());
@@ -159,17 +182,26 @@ impl Rewrite {
                 (replaced != Timestamp(0), Reverse(replaced))
             });
         }
-        segment::build(
-            &self.store,
-            self.slice,
-            &Unsorted { shape: &self.shape, arrays, keys: &keys, by_key: &by_key, stamps },
-        )
+        let is_past = |row: &u32| (1..=self.horizon.0).contains(&stamps[*row as usize].replaced.0);
+        let past = by_key.iter().filter(|row| is_past(row)).count();
+        let (shape, keys, horizon) = (&self.shape, &keys, self.horizon);
+        let build = |by_key: &[u32]| {
+            let rows = Unsorted { shape, arrays, keys, by_key, stamps, horizon };
+            segment::build(&self.store, self.slice, &rows)
+        };
+        if past * MIN_ARCHIVED_SHARE <= by_key.len() {
+            return Ok((build(&by_key)?, Vec::new()));
+        }
+        let (past, present): (Vec<_>, Vec<_>) = by_key.into_iter().partition(is_past);
+        Ok((build(&present)?, build(&past)?.segments))
     }
 
-    /// Each version's stamps that are ahead of the horizon, from the file and from the history.
+    /// Each version's stamps that are ahead of the history horizon, from the file and from the
+    /// history.
     fn stamps_of(&self, part: &Arc<Part>) -> Result<Vec<Stamps>> {
-        let mut stamps = Vec::with_capacity(part.rows() as usize);
-        if part.has_stamps_after(self.horizon) {
+        let (mut stamps, horizon) =
+            (Vec::with_capacity(part.rows() as usize), self.archive.horizon);
+        if part.has_stamps_after(horizon) {
             let (columns, key) = (vec![CREATED, REPLACED], vec![0]);
             let shape = TableShape {
                 id: self.shape.id,
@@ -177,10 +209,11 @@ impl Rewrite {
                 key,
                 distribution: Vec::new(),
                 spread: None,
+                as_of: None,
                 order: Vec::new(),
             };
             let kept = |stamp: &i64| {
-                Some(Timestamp(*stamp as u64)).filter(|at| *at > self.horizon).unwrap_or_default()
+                Some(Timestamp(*stamp as u64)).filter(|at| *at > horizon).unwrap_or_default()
             };
             for batch in self.query(&shape).read(part, Visible::AllBut(Arc::default()))? {
                 let [created, replaced] =
@@ -190,7 +223,8 @@ impl Rewrite {
             }
         }
         stamps.resize(part.rows() as usize, Stamps::default());
-        for (at, effect) in part.history.after(self.horizon) {
+        part.history.retired.iter().for_each(|retired| retired.stamp(horizon, &mut stamps));
+        for (at, effect) in part.history.after(horizon) {
             effect.created.iter().for_each(|position| stamps[position as usize].created = at);
             effect.replaced.iter().for_each(|position| stamps[position as usize].replaced = at);
         }
@@ -210,7 +244,7 @@ impl Rewrite {
 impl FinishedRewrite {
     /// The files that must be synced on both copies before [`SliceRows::finish`].
     pub fn files(&self) -> Vec<String> {
-        paths(&self.segments)
+        paths(self.segments.iter().chain(&self.archived).chain(&self.late_files))
     }
 
     /// Where some positions of an input now are, as a set for each output.
@@ -267,7 +301,12 @@ impl SliceRows {
             {
                 *Arc::make_mut(&mut output.hidden) |= hidden;
             }
-            for (at, effect) in input.history.arrived_since(moves.arrivals) {
+            // The horizon may have passed a commit that arrived while the job ran.
+            let retired =
+                input.history.retired.iter().flat_map(|it| it.arrived_since(moves.arrivals));
+            let retired = Vec::from_iter(retired);
+            let retired = retired.iter().map(|(at, effect)| (*at, effect));
+            for (at, effect) in retired.chain(input.history.arrived_since(moves.arrivals)) {
                 for (index, moved) in job.relocate_effect(moves, effect) {
                     outputs[index].1.history.record(at, moved);
                 }
@@ -290,7 +329,16 @@ impl SliceRows {
             }
         }
         let inputs = job.moves.iter().map(|moves| moves.id).collect();
+        let first = tablet.next_part.0 + outputs.len() as u64;
+        let archived = (first..).zip(&job.archived).map(new_part).map(|(id, mut part)| {
+            let rows = part.rows();
+            Arc::make_mut(&mut part.hidden).insert_range(0..rows);
+            (id, part)
+        });
         Some(Change::Rewrite(Box::new(Rewritten {
+            archived: archived.collect(),
+            late_files: job.late_files.clone(),
+            late_upto: job.late_upto,
             table: job.table,
             inputs,
             outputs,

@@ -32,7 +32,10 @@ struct Unfolded<'v> {
 impl TableView {
     /// How many additions [`add_amounts`](Self::add_amounts) has to add, at most.
     pub fn unfolded_additions(&self) -> usize {
-        self.unfolded().count()
+        let has_archived =
+            self.archive.as_ref().is_some_and(|it| it.has_late_after(self.reader.snapshot));
+        // Those in the archive cannot be counted without reading it.
+        if has_archived { usize::MAX } else { self.unfolded().count() }
     }
 
     /// Makes the view show the additions that its reader sees, in the rows that may pass one of the
@@ -41,7 +44,14 @@ impl TableView {
         assert!(self.sums.is_none(), "amounts are added once");
         let shape = self.shape().clone();
         let mut sums = BTreeMap::new();
-        for Unfolded { addition, row, is_on_newest } in self.unfolded() {
+        let (store, snapshot) = (&self.reader.store, self.reader.snapshot);
+        let archived = self.archive.as_ref().map(|it| it.late_at(store, snapshot)).transpose()?;
+        let archived = archived.iter().flatten().map(|late| Unfolded {
+            addition: &late.addition,
+            row: &late.row,
+            is_on_newest: false,
+        });
+        for Unfolded { addition, row, is_on_newest } in self.unfolded().chain(archived) {
             if !filters.iter().any(|filter| row.may_pass(filter)) {
                 continue;
             }

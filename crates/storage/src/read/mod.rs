@@ -2,6 +2,7 @@
 //! pass a filter, block by block.
 
 mod additions;
+mod archived;
 mod block;
 mod few;
 mod scan;

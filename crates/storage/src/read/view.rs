@@ -27,6 +27,7 @@ use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
 use super::{Scan, ScanPlan, Visible};
+use crate::archive::Archive;
 use crate::escrow::Escrow;
 use crate::file::FileId;
 use crate::journal::{Effect, UndoJournal, common};
@@ -47,6 +48,8 @@ pub struct TableView {
     pub(super) reader: Arc<Reader>,
     pub(super) parts: Parts,
     pub(super) escrow: Escrow,
+    /// Only for a read `AS OF` an earlier time.
+    pub(super) archive: Option<Box<Archive>>,
     /// The rows that the reader sees with additions which their stored versions lack.
     pub(super) sums: Option<Arc<Part>>,
     horizon: Timestamp,
@@ -57,7 +60,7 @@ pub struct TableView {
 /// What decides visibility in every part.
 #[derive(Clone)]
 pub(super) struct Reader {
-    store: Arc<Store>,
+    pub store: Arc<Store>,
     shape: Arc<TableShape>,
     pub snapshot: Timestamp,
     pub own: Option<(Arc<UndoJournal>, Statement)>,
@@ -85,7 +88,8 @@ pub struct PartIdentity(FileId, u64);
 
 impl SliceRows {
     /// The table at `snapshot`, together with the changes that the `own` transaction made before
-    /// the given statement.
+    /// the given statement. A shape with [`as_of`](TableShape::as_of) is read at that timestamp
+    /// instead, and without those changes.
     ///
     /// Other unresolved transactions are invisible. Those for which `watch` is true, which should
     /// be the prepared ones, can be passed to [`TableView::learn`].
@@ -97,6 +101,7 @@ impl SliceRows {
         watch: impl Fn(TransactionId) -> bool,
     ) -> Result<TableView> {
         let journals = self.tablet(shape.id).into_iter().flat_map(|tablet| &tablet.journals);
+        let own = own.filter(|_| shape.as_of.is_none());
         let mut view = TableView::committed(&self.store, &self.state, shape, snapshot)?;
         for (&transaction, journal) in journals {
             match own {
@@ -120,6 +125,11 @@ impl TableView {
     ) -> Result<TableView> {
         check_horizon(snapshot, state.horizon)?;
         let tablet = state.tablets.get(&shape.id);
+        let as_of = shape.as_of.map(Timestamp);
+        // Zero stands for a time that was never looked up.
+        as_of.map_or(Ok(()), |it| check_horizon(it, state.history_horizon.max(Timestamp(1))))?;
+        let archive = as_of.and(tablet).map(|tablet| Box::new(tablet.archive.clone()));
+        let snapshot = as_of.map_or(snapshot, |as_of| as_of.min(snapshot));
         let parts = tablet.map(|tablet| tablet.parts.clone()).unwrap_or_default();
         let latest_resolved = tablet.map_or(Timestamp(0), |tablet| tablet.latest_commit);
         let reader = Arc::new(Reader {
@@ -134,6 +144,7 @@ impl TableView {
             reader,
             parts,
             escrow: tablet.map(|tablet| tablet.escrow.clone()).unwrap_or_default(),
+            archive,
             sums: None,
             horizon: state.horizon,
             latest_resolved,
@@ -241,7 +252,12 @@ impl TableView {
 
     pub(super) fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
+        let archived =
+            self.archive.iter().flat_map(|archive| &archive.parts).filter(|(_, part)| {
+                part.newest_change() > self.reader.snapshot && query.may_match(part)
+            });
         possible
+            .chain(archived.map(|(id, part)| (*id, part, false)))
             .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
             .map(|(id, part, is_located)| PartView {
                 reader: self.reader.clone(),
@@ -268,7 +284,9 @@ impl PartView {
     /// `None` where that cannot be told cheaply.
     pub fn identity(&self) -> Option<PartIdentity> {
         let snapshot = self.reader.snapshot;
-        let settled = !self.needs_stamps() && self.unresolved().next().is_none();
+        let settled = self.reader.shape.as_of.is_none()
+            && !self.needs_stamps()
+            && self.unresolved().next().is_none();
         let segment = self.part.segment().filter(|_| settled)?;
         Some(PartIdentity(segment.file, self.part.history.fingerprint_at(snapshot)))
     }
@@ -329,7 +347,8 @@ impl PartView {
             Some(candidates) => Arc::new(common(candidates, &self.part.hidden)),
             None => self.part.hidden.clone(),
         };
-        let too_new = commits_between(store, &self.part, *snapshot, Timestamp(u64::MAX))?;
+        let mut too_new = commits_between(store, &self.part, *snapshot, Timestamp(u64::MAX))?;
+        self.part.history.retired.iter().for_each(|it| it.add_after(*snapshot, &mut too_new));
         if !too_new.is_empty() {
             too_new.undo(Arc::make_mut(&mut hidden));
         }

@@ -54,6 +54,8 @@ pub(crate) struct Unsorted<'a> {
     pub by_key: &'a [u32],
     /// The stamps of each row. It may be empty if no row has any.
     pub stamps: &'a [Stamps],
+    /// The key index serves only writers, so it leaves out the stamps up to this.
+    pub horizon: Timestamp,
 }
 
 pub(crate) struct Built {
@@ -196,10 +198,8 @@ impl SegmentBuilder<'_> {
 
     fn entry(&self, row: u32, position: u32) -> (&[u8], Entry) {
         let stamps = self.stamps_of(row);
-        (
-            self.key_of(row),
-            Entry { position, replaced: stamps.is_replaced(), stamp: stamps.latest() },
-        )
+        let stamp = Some(stamps.latest()).filter(|it| *it > self.rows.horizon).unwrap_or_default();
+        (self.key_of(row), Entry { position, replaced: stamps.is_replaced(), stamp })
     }
 
     fn filter(&self) -> KeyFilter {

@@ -168,6 +168,7 @@ impl Write {
             }
             _ => {
                 let unsorted = Unsorted {
+                    horizon: Default::default(),
                     shape: &shape,
                     arrays: &arrays,
                     keys: &keys,

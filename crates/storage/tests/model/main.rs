@@ -53,6 +53,7 @@ struct History {
     shape: Arc<TableShape>,
     /// One counter serves for timestamps, transactions, statements and columns.
     clock: u64,
+    retention: u64,
     maintenance: Maintenance,
     started_job: Option<Job>,
     finished_job: Option<FinishedJob>,
@@ -78,6 +79,7 @@ impl History {
             store,
             oracle: Oracle::default(),
             clock: 10,
+            retention: [0, 200, 10_000][seed as usize % 3],
             maintenance: Maintenance::default(),
             started_job: None,
             finished_job: None,
@@ -101,11 +103,14 @@ impl History {
             40..43 => self.undo(transaction),
             43..45 => {
                 let to = self.snapshot();
-                self.apply(Change::AdvanceHorizon(to));
+                // The history horizon lags far behind in some histories, and not at all in others.
+                let history_horizon = Timestamp(to.0.saturating_sub(self.retention));
+                self.apply(Change::AdvanceHorizons { horizon: to, history_horizon });
             }
             45..68 => self.maintain(),
             68..76 => self.look_up(transaction),
-            76..97 => self.read(transaction),
+            76..92 => self.read(transaction),
+            92..97 => self.read_as_of(transaction),
             97 => self.alter_table(),
             _ => self.restore_and_swap(),
         }
@@ -181,10 +186,14 @@ impl History {
             Default::default();
         let now = Timestamp(self.clock + 10);
         let digests = self.copies[0].snapshot().digests(now).unwrap();
-        self.apply(Change::AdvanceHorizon(now));
-        for _ in 0..300 {
-            self.clock += 1;
-            self.maintain();
+        for history_horizon in [Timestamp(0), now] {
+            self.apply(Change::AdvanceHorizons { horizon: now, history_horizon });
+            for _ in 0..300 {
+                self.clock += 1;
+                self.maintain();
+            }
+            self.clock += 20;
+            (0..10).for_each(|_| self.read_as_of(support::transaction(0)));
         }
         assert!(
             self.started_job.is_none() && self.finished_job.is_none(),
@@ -192,6 +201,7 @@ impl History {
         );
         assert_eq!(self.copies[1].snapshot().digests(now).unwrap(), digests);
         assert_eq!(self.copies[0].undo_bytes(), 0);
+        assert_eq!(self.copies[0].archived_files().count(), 0);
         assert_eq!(
             self.copies[0].size(self.shape.id).rows as usize,
             self.oracle.table_at(now).values().flatten().count()

@@ -41,6 +41,7 @@ pub fn shape(random: &mut ChaCha8Rng) -> TableShape {
         key: pick(&[&[0, 1], &[1, 0]]),
         distribution: pick(&[&[0], &[1], &[0, 1]]),
         spread: None,
+        as_of: None,
         order: pick(&[&[], &[0, 1], &[2], &[2, 1]]),
     }
 }

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{ColumnId, Filter, Key, Row, rows_of};
+use understudy_rows::{ColumnId, Filter, Key, Row, TableShape, rows_of};
 use understudy_storage::{Allowance, Current, Few, Result, TableView};
 
 use crate::oracle::{Cells, row_of};
@@ -103,6 +103,26 @@ impl History {
         {
             assert_eq!(sorted(earlier.rows(&Filter::default()).unwrap()), rows);
         }
+    }
+
+    /// Any time since the history horizon shows what was committed by then, and no open change.
+    pub fn read_as_of(&mut self, transaction: TransactionId) {
+        let copy = &self.copies[self.random.random_range(0..2)];
+        let (earliest, now) = (copy.history_horizon().0.max(1), Timestamp(self.clock));
+        let view_at = |as_of| {
+            let shape = TableShape { as_of: Some(as_of), ..TableShape::clone(&self.shape) };
+            copy.view(shape.into(), now, Some((transaction, Statement(u32::MAX))), |_| false)
+        };
+        assert!(view_at(earliest - 1).is_err());
+        let as_of = self.random.random_range(earliest..=now.0);
+        let (view, filter) =
+            (view_at(as_of).unwrap(), random::filter(&mut self.random, &self.shape));
+        let table = self.oracle.table_at(Timestamp(as_of));
+        let mut rows = sorted(table.values().flatten().map(|it| row_of(&self.shape, it)).collect());
+        assert_eq!(sorted(view.rows(&Filter::default()).unwrap()), rows, "as of {as_of}");
+        rows.retain(|row| filter.passes(&self.shape, row));
+        assert_eq!(sorted(view.rows(&filter).unwrap()), rows, "{filter:?} as of {as_of}");
+        check_few(&view, &filter, &[], &rows);
     }
 
     fn check_identities(&mut self, view: &TableView) -> Result<()> {

@@ -216,7 +216,8 @@ impl Transaction {
         mode: LockMode,
     ) -> Result<()> {
         self.require_snapshot()?;
-        if self.is_guarded(table.id, filter, mode)
+        if table.as_of.is_some()
+            || self.is_guarded(table.id, filter, mode)
             || (mode == LockMode::Shared && !self.may_lock(table.id))
         {
             return Ok(());

@@ -229,7 +229,7 @@ impl Transaction {
     }
 
     fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
-        if !self.is_guarded(table.id, filter, LockMode::Shared) {
+        if table.as_of.is_none() && !self.is_guarded(table.id, filter, LockMode::Shared) {
             self.reads.add(table, filter.clone());
         }
     }

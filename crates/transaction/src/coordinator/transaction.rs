@@ -189,6 +189,11 @@ impl Transaction {
         self.id
     }
 
+    /// The timestamp at which it reads. It may yet move forward.
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot
+    }
+
     /// The catalog at the snapshot, with this transaction's changes. Reads of it are validated too.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog

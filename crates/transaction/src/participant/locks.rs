@@ -351,6 +351,7 @@ mod tests {
             key: vec![0],
             distribution: vec![0],
             spread: None,
+            as_of: None,
             order: vec![0],
         };
         let conflicts = |locks: &Locks, start_order, mode| {

@@ -51,6 +51,7 @@ pub fn render(status: &SystemStatus, reports: Vec<Report>, usage: &[(NodeId, Usa
         );
     };
     of_workers("undo_bytes", "The undo journal and its before-images", |it| it.undo_bytes);
+    of_workers("history_bytes", "Old rows that are kept for AS OF", |it| it.history_bytes);
     of_workers("pinned_bytes", "Those before-images alone", |it| it.pinned_bytes);
     of_workers("unswept_bytes", "Files that wait to be deleted", |it| it.unswept_bytes);
     of_workers("missed_change_bytes", "Changes kept for absent peers", |it| it.missed_change_bytes);

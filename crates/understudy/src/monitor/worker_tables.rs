@@ -93,6 +93,7 @@ fn journals(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
         .column("open_transactions", Int8, |(node, _)| Some(told(node)?.open_transactions))
         .column("journal_bytes", Int8, |(node, _)| Some(told(node)?.journal_bytes))
         .column("pinned_bytes", Int8, |(node, _)| Some(told(node)?.pinned_bytes))
+        .column("history_bytes", Int8, |(node, _)| Some(told(node)?.history_bytes))
         .column("undecided_bytes", Int8, |(node, _)| Some(told(node)?.undecided_bytes))
         .finish()
 }

@@ -17,7 +17,7 @@ fn two_thirds_reserved() -> String {
 }
 
 impl System {
-    fn segment_files(&self) -> usize {
+    pub fn segment_files(&self) -> usize {
         fn count(path: &Path) -> usize {
             match std::fs::read_dir(path) {
                 Ok(entries) => entries.flatten().map(|entry| count(&entry.path())).sum(),

@@ -1,6 +1,7 @@
 //! Tests of the whole system, on real processes and through real clients.
 
 mod access;
+mod as_of;
 mod backup;
 mod batch;
 mod break_in;

@@ -248,6 +248,7 @@ pub fn accounts() -> Arc<TableShape> {
         key: vec![0],
         distribution: vec![0],
         spread: None,
+        as_of: None,
         order: vec![0],
     })
 }

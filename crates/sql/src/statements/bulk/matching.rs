@@ -24,7 +24,8 @@ pub struct Match<'p> {
 }
 
 pub fn is_scan_of(scan: &TableScan, table: TableId) -> bool {
-    StoredTable::scanned_by(scan).is_some_and(|stored| stored.shape().id == table)
+    StoredTable::scanned_by(scan)
+        .is_some_and(|stored| stored.shape().id == table && stored.shape().as_of.is_none())
 }
 
 /// None if the table is scanned twice, since what bounds one scan need not bound the other.

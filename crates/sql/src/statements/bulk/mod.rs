@@ -223,6 +223,7 @@ async fn staging_table(
         columns,
         distribution: key.clone(),
         spread: None,
+        as_of: None,
         order: key.clone(),
         key,
     });

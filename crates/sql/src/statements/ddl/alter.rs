@@ -443,7 +443,9 @@ async fn drop_broken_views(
     let scope = context.scope();
     catalog::rely_on_views_of(&scope.catalog, table.oid);
     let is_broken = |relation: &Relation| {
-        relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, &[]).is_err())
+        relation
+            .view()
+            .is_some_and(|view| scope.bind_view(&relation.name, view, &[], None).is_err())
     };
     let broken: Vec<_> =
         catalog::views_of(&scope.catalog, table.oid)?.into_iter().filter(is_broken).collect();

@@ -207,7 +207,7 @@ pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewVie
         give_to_user(context, &relation);
     }
     // A replacement may have closed a circle of views.
-    context.scope().bind_view(&name, &view, &[]).map(drop)
+    context.scope().bind_view(&name, &view, &[], None).map(drop)
 }
 
 pub(super) async fn create_schema(

@@ -24,7 +24,7 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
         (relation.view().expect("the kind was checked").clone(), relation.name.clone());
     let scope = context.scope().as_owner_of(&relation)?;
     let binding = context.services.on_planning_thread(move || {
-        let (plan, _) = scope.bind_view(&own, &view, &[])?;
+        let (plan, _) = scope.bind_view(&own, &view, &[], None)?;
         view.bindings
             .iter()
             .filter(|binding| binding.is_read())

@@ -1,0 +1,119 @@
+//! `FOR SYSTEM_TIME AS OF`: a table's rows at an earlier time, under today's name, columns and
+//! privileges.
+//!
+//! The council turns the time into a timestamp, which goes into the shape of the table that is
+//! scanned. It also says which stored table held the rows then, since `TRUNCATE` and some kinds of
+//! `ALTER` replace that. Its columns are matched to today's by their ids.
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::Schema;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
+use understudy_council::TooEarly;
+use understudy_dialect::{
+    self as dialect, RelationColumn, Result, SqlError, SqlState, SqlType, display_value,
+    explicit_cast, unpacked,
+};
+use understudy_placement::Timestamp;
+use understudy_rows::{Value, array_of};
+
+use super::{Scope, computed};
+use crate::catalog::{self, ColumnDefinition, Relation, Table};
+use crate::error::failed;
+use crate::services::wait_for;
+
+/// How far a client's clock may be ahead of ours, in microseconds.
+const MAX_SKEW: i64 = 2_000_000;
+
+/// Stands for a time that cannot be looked up, in a plan that is made only for its types. No worker
+/// would read a table at it.
+const UNKNOWN: Timestamp = Timestamp(0);
+
+impl Scope {
+    /// The timestamp for a bound `timestamptz` that reads no column.
+    pub(super) fn timestamp_at(&self, time: &Expr) -> Result<Timestamp> {
+        self.notes.lock().dependencies.is_single_use = true;
+        if time.exists(|part| Ok(matches!(part, Expr::Placeholder(_))))? {
+            return Ok(UNKNOWN);
+        }
+        let state = self.services.engine().state();
+        let expression = state.create_physical_expr(time.clone(), &DFSchema::empty())?;
+        let value = expression.evaluate(&one_row()?)?.into_array(1)?;
+        let Value::Integer(time) = understudy_rows::value_at(&value, 0)? else {
+            return Err(SqlState::NULL_VALUE_NOT_ALLOWED.error("the time of AS OF cannot be null"));
+        };
+        let show = |time| {
+            display_value(&Value::Integer(time), SqlType::TimestampTz, self.context.time_zone)
+        };
+        if time > self.services.host().time_of_day() + MAX_SKEW {
+            let message = format!("the time of AS OF, {}, is in the future", show(time));
+            return Err(SqlError::invalid_parameter(message));
+        }
+        // One time must mean one timestamp throughout a statement.
+        if let Some(&(_, known)) = self.notes.lock().times.iter().find(|(it, _)| *it == time) {
+            return Ok(known);
+        }
+        let Some(answer) = wait_for(self.services.council().timestamp_at(time)) else {
+            return Ok(UNKNOWN);
+        };
+        let too_early = |TooEarly { earliest }| {
+            let limit = earliest.map_or("no history is kept".to_owned(), |earliest| {
+                format!("the earliest time that can be read is {}", show(earliest))
+            });
+            SqlState::SNAPSHOT_TOO_OLD
+                .error(format!("cannot read as of {}: {limit}", show(time)))
+                .with_hint("History is kept for history_retention, while it fits in undo_budget.")
+        };
+        // A transaction sees nothing that is later than its own snapshot.
+        let timestamp = answer.map_err(failed)?.map_err(too_early)?.min(self.snapshot);
+        self.notes.lock().times.push((time, timestamp));
+        Ok(timestamp)
+    }
+
+    /// The rows that `table` had at `timestamp`. `columns` are its own, by the reader's names.
+    pub(super) fn table_as_of(
+        &self,
+        table: &Table,
+        columns: Vec<RelationColumn>,
+        timestamp: Timestamp,
+    ) -> Result<dialect::Relation> {
+        if table.is_temporary {
+            return Err(SqlError::unsupported("AS OF for a temporary table"));
+        }
+        let asking =
+            self.services.council().table_entry_at(catalog::relation_key(table.oid), timestamp);
+        let entry = (timestamp != UNKNOWN).then(|| wait_for(asking)).flatten();
+        let entry = entry.transpose().map_err(failed)?.flatten();
+        let Some(entry) = entry.filter(|entry| entry.table != Some(table.shape.id)) else {
+            let primary_key = table.row_id().map_or(table.shape.key.clone(), |_| Vec::new());
+            let source = table.as_of(timestamp).source();
+            return Ok(dialect::Relation::Table { source, columns, primary_key });
+        };
+        let former = Table::new(catalog::decode::<Relation>(&entry.value)?)?.as_of(timestamp);
+        let rows = former.scan(&table.name)?;
+        let stored = rows.schema().columns();
+        let value = |column: &ColumnDefinition| {
+            let value = match former.definition.columns.iter().position(|it| it.id == column.id) {
+                Some(at) => {
+                    let (value, was) = (stored[at].clone().into(), former.columns[at].sql_type);
+                    explicit_cast(value, was, column.sql_type, self.context)?
+                }
+                None => {
+                    let missing =
+                        array_of(column.sql_type.packed().column_type()?, [&column.missing])?;
+                    unpacked(lit(ScalarValue::try_from_array(&missing, 0)?), column.sql_type)
+                }
+            };
+            Ok(value.alias(&column.name))
+        };
+        let values = table.definition.columns.iter().map(value).collect::<Result<Vec<_>>>()?;
+        Ok(computed(LogicalPlanBuilder::new(rows).project(values)?.build()?, columns))
+    }
+}
+
+fn one_row() -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(1));
+    let schema = Schema::empty().into();
+    Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?)
+}

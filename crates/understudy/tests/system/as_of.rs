@@ -1,0 +1,187 @@
+//! `FOR SYSTEM_TIME AS OF`: reading and repairing, and all that history must survive.
+
+use tokio_postgres::Client;
+
+use crate::roles::url_for;
+use crate::support::{System, connect, eventually, refusal, rows, succeed, until};
+
+/// Enough rows for a load to write segments.
+const STOCK: &str = "CREATE TABLE stock (sku int PRIMARY KEY, units int NOT NULL);
+    INSERT INTO stock SELECT n, n % 10 FROM generate_series(1, 50000) n";
+const LOADED: [&str; 1] = ["50000 225000"];
+
+/// The clause that reads tables as they are now. Every commit so far is in it and no later one.
+async fn as_of_now(client: &Client) -> String {
+    let now = rows(client, "SELECT clock_timestamp()").await.concat();
+    format!("FOR SYSTEM_TIME AS OF '{now}'")
+}
+
+async fn totals(client: &Client, as_of: &str) -> Vec<String> {
+    rows(client, &format!("SELECT count(*), sum(units) FROM stock {as_of}")).await
+}
+
+#[tokio::test]
+async fn one_statement_repairs_a_table_after_a_bad_batch() {
+    let system = System::start(&["--workers", "3"]);
+    let client = system.connect().await;
+    let before = as_of_now(&client).await;
+    rows(&client, STOCK).await;
+    rows(&client, "CREATE VIEW scarce AS SELECT * FROM stock WHERE units = 0").await;
+    let then = as_of_now(&client).await;
+    let spoil = "UPDATE stock SET units = 0 WHERE sku % 2 = 1; DELETE FROM stock WHERE sku <= 100;
+        INSERT INTO stock VALUES (0, 7)";
+    rows(&client, spoil).await;
+
+    assert_eq!(totals(&client, &before).await, ["0 NULL"]);
+    assert_eq!(totals(&client, &then).await, LOADED);
+    assert_eq!(totals(&client, "").await, ["49901 99807"]);
+    for (query, expected) in [
+        ("SELECT units FROM stock THEN WHERE sku = 7", "7"),
+        ("SELECT count(*) FROM stock THEN s WHERE s.sku IN (0, 1, 2)", "2"),
+        ("SELECT count(*) FROM scarce THEN", "5000"),
+        ("SELECT sum(o.units - n.units) FROM stock THEN o JOIN stock n USING (sku)", "124750"),
+        ("SELECT sku FROM stock WHERE sku NOT IN (SELECT sku FROM stock THEN)", "0"),
+        ("CREATE TABLE kept AS SELECT * FROM stock THEN; SELECT count(*) FROM kept", "50000"),
+        ("CREATE VIEW old AS SELECT * FROM stock THEN; SELECT count(*) FROM old", "50000"),
+        ("BEGIN; DELETE FROM stock; SELECT count(*) FROM stock THEN; ROLLBACK", "50000"),
+    ] {
+        assert_eq!(rows(&client, &query.replace("THEN", &then)).await, [expected], "{query}");
+    }
+    let prepared = "SELECT count(*) FROM stock FOR SYSTEM_TIME AS OF $1::text::timestamptz";
+    let prepared = client.prepare(prepared).await.unwrap();
+    for (clause, expected) in [(&then, 50_000), (&before, 0), (&then, 50_000)] {
+        let row = client.query_one(&prepared, &[&clause.split('\'').nth(1)]).await.unwrap();
+        assert_eq!(row.get::<_, i64>(0), expected);
+    }
+
+    for repair in [
+        "MERGE INTO stock USING stock THEN old ON stock.sku = old.sku
+            WHEN MATCHED AND stock.units <> old.units THEN UPDATE SET units = old.units
+            WHEN NOT MATCHED THEN INSERT VALUES (old.sku, old.units);
+        DELETE FROM stock WHERE sku NOT IN (SELECT sku FROM stock THEN old)",
+        "DELETE FROM stock; INSERT INTO stock SELECT * FROM stock THEN old",
+        "TRUNCATE stock; INSERT INTO stock SELECT * FROM stock THEN old",
+    ] {
+        rows(&client, &repair.replace("THEN old", &format!("{then} old"))).await;
+        assert_eq!(totals(&client, "").await, LOADED, "{repair}");
+        rows(&client, spoil).await;
+    }
+    system.check();
+}
+
+#[tokio::test]
+async fn history_is_read_with_todays_columns_and_privileges() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, STOCK).await;
+    rows(&client, "CREATE USER ann; CREATE USER bob; GRANT SELECT ON stock TO ann").await;
+    let then = as_of_now(&client).await;
+    rows(&client, "UPDATE stock SET units = 0").await;
+    for change in [
+        "ALTER TABLE stock ADD COLUMN place text DEFAULT 'shelf'",
+        "ALTER TABLE stock ALTER units TYPE numeric",
+        "ALTER TABLE stock RENAME sku TO item",
+        "TRUNCATE stock",
+        "ALTER TABLE stock ADD COLUMN note text",
+        "ALTER TABLE stock ALTER item TYPE bigint",
+    ] {
+        rows(&client, change).await;
+        assert_eq!(totals(&client, &then).await, LOADED, "{change}");
+    }
+    let one = format!("SELECT * FROM stock {then} WHERE item = 7");
+    assert_eq!(rows(&client, &one).await, ["7 7 shelf NULL"]);
+
+    rows(&client, "REVOKE SELECT ON stock FROM ann; GRANT SELECT ON stock TO bob").await;
+    assert_eq!(refusal(&connect(&url_for(&system, "ann")).await, &one).await.0, "42501");
+    assert_eq!(totals(&connect(&url_for(&system, "bob")).await, &then).await, LOADED);
+
+    // The new owner of a name inherits nothing.
+    rows(&client, "DROP TABLE stock; CREATE TABLE stock (units int)").await;
+    assert_eq!(totals(&client, &then).await, ["0 NULL"]);
+    for (query, state) in [
+        ("SELECT * FROM stock FOR SYSTEM_TIME AS OF NULL", "22004"),
+        ("SELECT * FROM stock FOR SYSTEM_TIME AS OF now() + interval '1 hour'", "22023"),
+        ("SELECT * FROM stock FOR SYSTEM_TIME AS OF '2001-01-01'", "72000"),
+        ("SELECT * FROM pg_class FOR SYSTEM_TIME AS OF now()", "0A000"),
+        ("WITH w AS (SELECT 1) SELECT * FROM w FOR SYSTEM_TIME AS OF now()", "0A000"),
+    ] {
+        assert_eq!(refusal(&client, query).await.0, state, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn history_survives_compaction_a_failover_an_empty_disk_and_a_restart() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, STOCK).await;
+    let mut past = Vec::new();
+    let mut change = async |sql| {
+        past.push((as_of_now(&client).await, totals(&client, "").await));
+        rows(&client, sql).await;
+    };
+    change("UPDATE stock SET units = units + 1 WHERE sku = 5").await;
+    change("UPDATE stock SET units = units + 1").await;
+    change("DELETE FROM stock WHERE sku % 3 > 0").await;
+    eventually("the horizon has passed", || system.total("undo_bytes") == 0);
+    let is_tidy = "SELECT sum(dead_rows) FROM understudy.cleanup";
+    until(&client, is_tidy, &["0"]).await;
+    eventually("there is an archive", || system.total("history_bytes") > 0);
+    system.kill("worker-0");
+    change("TRUNCATE stock; INSERT INTO stock VALUES (1, 1)").await;
+    change("UPDATE stock SET units = 2").await;
+    let verify = async || {
+        let client = system.connect().await;
+        for (as_of, expected) in &past {
+            assert_eq!(&totals(&client, as_of).await, expected, "{as_of}");
+        }
+    };
+    verify().await;
+
+    std::fs::remove_dir_all(system.directory.path().join("worker-0")).unwrap();
+    system.launch("worker-0");
+    system.wait_until_serving();
+    system.check();
+    system.kill("worker-1");
+    verify().await;
+
+    succeed(&mut system.command("down"));
+    succeed(system.command("up").arg("--detach"));
+    verify().await;
+}
+
+#[tokio::test]
+async fn history_gives_way_to_writers_and_the_error_names_what_is_left() {
+    let system = System::start(&["--workers", "2", "--set", "undo_budget=2MiB"]);
+    let client = system.connect().await;
+    rows(&client, STOCK).await;
+    let first = format!("SELECT count(*) FROM stock {}", as_of_now(&client).await);
+    // Each round leaves history, until there has been more of it than the budget.
+    while client.simple_query(&first).await.is_ok() {
+        rows(&client, "UPDATE stock SET units = random() * 1e9").await;
+        eventually("only history is left", || system.total("undo_bytes") == 0);
+    }
+    eventually("it fits", || system.total("history_bytes") <= 2 * (2 << 20));
+
+    // A worker may yet give up a little more.
+    let mut query = first;
+    while let Err(error) = client.simple_query(&query).await {
+        let error = error.as_db_error().unwrap();
+        assert_eq!(error.code().code(), "72000");
+        if let Some((_, time)) = error.message().split_once("earliest time that can be read is ") {
+            let next = format!("SELECT count(*) FROM stock FOR SYSTEM_TIME AS OF '{time}'");
+            assert_ne!(std::mem::replace(&mut query, next), query);
+        }
+    }
+}
+
+#[tokio::test]
+async fn history_expires() {
+    let system = System::start(&["--workers", "2", "--set", "history_retention=2s"]);
+    let client = system.connect().await;
+    rows(&client, STOCK).await;
+    let then = as_of_now(&client).await;
+    rows(&client, "UPDATE stock SET units = 0").await;
+    rows(&client, "TRUNCATE stock").await;
+    eventually("the files are gone", || system.segment_files() == 0);
+    assert_eq!(refusal(&client, &format!("SELECT * FROM stock {then}")).await.0, "72000");
+}
