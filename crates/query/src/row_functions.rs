@@ -1,6 +1,7 @@
 //! The two functions that a writing query needs where its rows are produced: one names the rows of
 //! a table without a key, and one enforces a table's constraints.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
@@ -27,8 +28,13 @@ pub(crate) fn all() -> [Arc<ScalarUDF>; 2] {
 /// Ids for new rows, made with no coordination: consecutive 96-bit numbers from a random start.
 /// They fit inside an Arrow view and compress well. Should two runs ever overlap, the insert fails
 /// on a duplicate key.
+///
+/// A process draws its start once. The ids of a bulk write then lie in one narrow range, so its
+/// search for duplicates rules out nearly every segment by the range alone.
 pub fn row_ids(count: usize) -> ArrayRef {
-    let start: u128 = rand::random();
+    static FIRST: LazyLock<u128> = LazyLock::new(rand::random);
+    static TAKEN: AtomicU64 = AtomicU64::new(0);
+    let start = FIRST.wrapping_add(TAKEN.fetch_add(count as u64, Ordering::Relaxed).into());
     let id = |offset| {
         <[u8; 12]>::try_from(&start.wrapping_add(offset).to_be_bytes()[4..]).expect("twelve bytes")
     };
