@@ -91,7 +91,8 @@ impl Scope {
             return Ok(dialect::Relation::Table { source, columns, primary_key });
         };
         let former = Table::new(catalog::decode::<Relation>(&entry.value)?)?.as_of(timestamp);
-        let rows = former.scan(&table.name)?;
+        // DataFusion takes two scans of one name for the same rows.
+        let rows = former.scan(&format!("{}_as_of_{}", table.name, timestamp.0))?;
         let stored = rows.schema().columns();
         let value = |column: &ColumnDefinition| {
             let value = match former.definition.columns.iter().position(|it| it.id == column.id) {

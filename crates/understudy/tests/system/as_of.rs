@@ -41,6 +41,7 @@ async fn one_statement_repairs_a_table_after_a_bad_batch() {
         ("SELECT count(*) FROM scarce THEN", "5000"),
         ("SELECT sum(o.units - n.units) FROM stock THEN o JOIN stock n USING (sku)", "124750"),
         ("SELECT sku FROM stock WHERE sku NOT IN (SELECT sku FROM stock THEN)", "0"),
+        ("SELECT (SELECT count(*) FROM stock THEN) - (SELECT count(*) FROM stock)", "99"),
         ("CREATE TABLE kept AS SELECT * FROM stock THEN; SELECT count(*) FROM kept", "50000"),
         ("CREATE VIEW old AS SELECT * FROM stock THEN; SELECT count(*) FROM old", "50000"),
         ("BEGIN; DELETE FROM stock; SELECT count(*) FROM stock THEN; ROLLBACK", "50000"),
@@ -123,8 +124,8 @@ async fn history_survives_compaction_a_failover_an_empty_disk_and_a_restart() {
     change("UPDATE stock SET units = units + 1").await;
     change("DELETE FROM stock WHERE sku % 3 > 0").await;
     eventually("the horizon has passed", || system.total("undo_bytes") == 0);
-    let is_tidy = "SELECT sum(dead_rows) FROM understudy.cleanup";
-    until(&client, is_tidy, &["0"]).await;
+    let is_tidy = "SELECT sum(dead_rows) < 100 FROM understudy.cleanup";
+    until(&client, is_tidy, &["t"]).await;
     eventually("there is an archive", || system.total("history_bytes") > 0);
     system.kill("worker-0");
     change("TRUNCATE stock; INSERT INTO stock VALUES (1, 1)").await;

@@ -32,7 +32,7 @@ impl System {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_space_of_a_batch_is_shown_and_comes_back() {
-    let system = System::start(&["--workers", "2"]);
+    let system = System::start(&["--workers", "2", "--set", "history_retention=0"]);
     let (batch, watcher) = (system.connect().await, system.connect().await);
     load(&batch).await;
     let is_tidy = || {

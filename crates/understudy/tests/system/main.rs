@@ -15,6 +15,7 @@ mod fair_shares;
 mod faults;
 mod files;
 mod fills;
+mod guide;
 mod history;
 mod isolation;
 mod layouts;
