@@ -57,6 +57,7 @@ the chosen option was built, so that no measurement decided it.
 | [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
+| [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Reasoned: holding the horizon back takes 29 GB an hour | Yes |
 
 ## Queries
 
