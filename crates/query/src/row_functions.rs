@@ -46,6 +46,10 @@ pub fn new_row_id() -> Expr {
     ROW_ID.call(Vec::new())
 }
 
+pub(crate) fn is_new_row_id(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func == *ROW_ID)
+}
+
 /// Gives `value`, but raises a test's error for a row in which that test is false. The error's
 /// detail shows the `naming` columns of the row.
 pub fn require(value: Expr, tests: Vec<(Expr, SqlError)>, naming: Vec<(&str, Expr)>) -> Expr {

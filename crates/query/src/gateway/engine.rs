@@ -251,6 +251,7 @@ impl Engine {
                 grant: grant.clone(),
                 outputs: outputs.clone(),
                 spills_joins: retry_state.memory_mode > MemoryMode::InMemory,
+                local_row_ids: None,
                 restarts: Some(restarts),
             };
             let writing = self.run_until_dropped(query.clone().write(sink, retry_state.clone()));

@@ -25,7 +25,7 @@ use crate::memory::{MemoryMode, was_crowded_out};
 use crate::operators::{Plan, Sink};
 use crate::planner::{
     BoundPlan, Estimator, Materializations, PlanKey, ReusablePlan, arrange, distribute,
-    exchanges_repeat, with_materializations,
+    exchanges_repeat, placing_row_id, with_materializations,
 };
 use crate::pools::leave_caller;
 
@@ -172,7 +172,7 @@ impl Query {
     async fn attempt(
         &self,
         retry_state: &RetryState,
-        sink: Option<Sink>,
+        mut sink: Option<Sink>,
         executes: bool,
     ) -> Result<(Arc<Attempt>, Plan), Failure> {
         let Gateway { node, sizes, .. } = &*self.gateway;
@@ -186,9 +186,12 @@ impl Query {
             .filter_map(|((table, _), size)| Some((table.id, size?)))
             .collect();
         let mut retry_state = retry_state.clone();
-        retry_state.spools_exchanges = (retry_state.holds_rows()
-            || self.gateway.tuning.always_spools)
-            && exchanges_repeat(self.plan.outline(), sink.as_ref())?;
+        if retry_state.holds_rows() || self.gateway.tuning.always_spools {
+            if let Some(sink) = &mut sink {
+                sink.local_row_ids = placing_row_id(self.plan.outline(), sink)?;
+            }
+            retry_state.spools_exchanges = exchanges_repeat(self.plan.outline(), sink.as_ref())?;
+        }
         let workers = node.council.map().layout.worker_count();
         let attempt = Attempt::new(
             self.gateway.clone(),

@@ -3,7 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{AsArray, RecordBatch, UInt64Array};
+use datafusion::arrow::array::{
+    ArrayBuilder, ArrayRef, AsArray, BinaryViewBuilder, RecordBatch, UInt64Array,
+};
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
@@ -12,6 +14,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use understudy_placement::Hashing;
 use understudy_rows::{ColumnType, TableShape};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
@@ -23,6 +26,7 @@ use crate::batches::{Batches, in_safe_batches};
 use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::pools::PriorityPool;
+use crate::row_functions::row_ids;
 
 /// A task that writes more than this goes on in the bulk pool.
 const SMALL_WRITE_ROWS: usize = 4096;
@@ -60,6 +64,9 @@ pub(crate) struct Sink {
     pub outputs: Vec<Output>,
     /// Set once an attempt has run out of memory.
     pub spills_joins: bool,
+    /// The position of the table's row id, if each task is to choose ids that place its rows in its
+    /// own slices. A lost task can then be undone alone, although the ids are random.
+    pub local_row_ids: Option<usize>,
     /// At the gateway, and only if each task writes to no slices but those that it reads.
     #[serde(skip)]
     pub restarts: Option<Restarts>,
@@ -119,7 +126,8 @@ impl Operation for Sink {
                     BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes)
                 }
             };
-            let mut run = SinkRun { sink: self, batches, computation, key, writer };
+            let task = provided::<RunningTask>(&context).ok();
+            let mut run = SinkRun { sink: self, task, batches, computation, key, writer };
             let written = if run.write_rows(SMALL_WRITE_ROWS).await? {
                 run.finish().await?
             } else {
@@ -139,6 +147,8 @@ impl Operation for Sink {
 /// A sink at work.
 struct SinkRun {
     sink: Arc<Sink>,
+    /// Absent at the gateway.
+    task: Option<Arc<RunningTask>>,
     batches: Batches,
     computation: Computation,
     key: Vec<usize>,
@@ -159,6 +169,13 @@ impl SinkRun {
                     if let Some(when) = output.when {
                         rows = filter_record_batch(&rows, batch.column(when).as_boolean())?;
                     }
+                    if let Some((position, task)) = self.sink.local_row_ids.zip(self.task.as_ref())
+                    {
+                        let (schema, mut columns, count) = rows.into_parts();
+                        columns[position] =
+                            local_row_ids(task, &self.sink.grant.table, count).await?;
+                        rows = RecordBatch::try_new(schema, columns)?;
+                    }
                     self.writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
                 }
             }
@@ -170,6 +187,29 @@ impl SinkRun {
         self.write_rows(usize::MAX).await?;
         self.writer.finish().await.map_err(Failure::Transaction)
     }
+}
+
+/// Draws ids until `count` of them lie in the task's slices. That costs a hash for each row and
+/// each slice of the system, so it is done only for a statement that keeps losing workers.
+async fn local_row_ids(
+    running: &RunningTask,
+    table: &TableShape,
+    count: usize,
+) -> Result<ArrayRef> {
+    const DRAWN_AT_ONCE: usize = 4096;
+    let (layout, own) = (running.caller.node.council.map().layout.clone(), &running.task.slices);
+    assert!(!own.is_empty(), "a task that writes in place has slices");
+    let mut ids = BinaryViewBuilder::with_capacity(count);
+    while ids.len() < count {
+        let drawn = [row_ids(DRAWN_AT_ONCE)];
+        let buckets = layout.buckets_of(Hashing::of(table), &drawn).map_err(Failure::internal)?;
+        let slices = buckets.into_iter().map(|bucket| layout.slice_for(bucket));
+        let local = std::iter::zip(drawn[0].as_binary_view(), slices)
+            .filter(|(_, slice)| own.iter().any(|(own, _)| own == slice));
+        ids.extend(local.map(|(id, _)| id).take(count - ids.len()));
+        tokio::task::yield_now().await;
+    }
+    Ok(Arc::new(ids.finish()))
 }
 
 impl fmt::Display for Sink {

@@ -60,7 +60,7 @@ pub(crate) use estimate::Estimator;
 pub use generic::{BoundPlan, GenericPlan};
 pub(crate) use lineage::{Join, origin};
 pub(crate) use materialized::{Materializations, with_materializations};
-pub(crate) use repeatability::exchanges_repeat;
+pub(crate) use repeatability::{exchanges_repeat, placing_row_id};
 pub(crate) use statistics::{TableSize, extrapolate};
 
 pub use table::{StoredTable, reads};

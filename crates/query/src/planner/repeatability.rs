@@ -13,7 +13,7 @@ use understudy_dialect::{is_repeatable, is_repeatable_expression};
 
 use super::with_materializations;
 use crate::operators::Sink;
-use crate::row_functions::required_value;
+use crate::row_functions::{is_new_row_id, required_value};
 
 /// True if whatever `plan` might send through an exchange is the same in every run at one snapshot.
 pub(crate) fn exchanges_repeat(plan: &LogicalPlan, sink: Option<&Sink>) -> Result<bool> {
@@ -34,7 +34,28 @@ pub(crate) fn exchanges_repeat(plan: &LogicalPlan, sink: Option<&Sink>) -> Resul
             return Ok(false);
         }
     }
-    sink.map_or(Ok(true), |sink| written_rows_repeat(&plan, sink))
+    let shuffled_to_writers = sink.filter(|sink| sink.local_row_ids.is_none());
+    shuffled_to_writers.map_or(Ok(true), |sink| written_rows_repeat(&plan, sink))
+}
+
+/// The position of the table's row id, if new ids alone place the rows that `plan` inserts, and may
+/// place them in any slice.
+pub(crate) fn placing_row_id(plan: &LogicalPlan, sink: &Sink) -> Result<Option<usize>> {
+    let table = &sink.grant.table;
+    let (&[position], [output], None) = (&table.distribution[..], &sink.outputs[..], &table.spread)
+    else {
+        return Ok(None);
+    };
+    let (plan, mut column) = (without_constraints(plan)?, output.column_for(table, position));
+    let mut node = &plan;
+    while let (LogicalPlan::Projection(projection), Some(at)) = (node, column) {
+        column = match projection.expr[at].clone().unalias_nested().data {
+            Expr::Column(passed_on) => projection.input.schema().maybe_index_of_column(&passed_on),
+            computed => return Ok(is_new_row_id(&computed).then_some(position)),
+        };
+        node = &projection.input;
+    }
+    Ok(None)
 }
 
 /// Each row goes to one writer, so values that are computed row by row may differ, unless they

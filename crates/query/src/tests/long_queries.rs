@@ -87,6 +87,22 @@ async fn an_insert_of_rows_that_change_workers() {
 }
 
 #[tokio::test]
+async fn an_insert_of_a_joins_rows_into_a_table_without_a_key() {
+    let mut system = shop().await;
+    let sql = "SELECT note, customer FROM line JOIN receipt USING (receipt)";
+    for table in ["rehearsal", "copy"] {
+        let empty = format!("SELECT X'00' AS id, * FROM ({sql}) WHERE customer < 0");
+        system.create_as(table, 1, &[0], &empty).await;
+    }
+    let engine = system.engine.tuned(Tuning::exchanging());
+    let work = work_of(&system, system.insert(&engine, "rehearsal", sql)).await;
+    while_workers_die(&system, work, system.insert(&engine, "copy", sql)).await.unwrap();
+    let sorted = |rows: &str| format!("SELECT note, customer FROM ({rows}) ORDER BY 1, 2");
+    let found = system.ask(&system.engine, &sorted("SELECT * FROM copy")).await.unwrap();
+    assert!(found == system.expected(&sorted(sql)).await);
+}
+
+#[tokio::test]
 async fn rows_that_might_go_elsewhere_are_never_computed_twice() {
     let mut system = System::start(2, 2).await;
     shop::stock(&mut system, 100).await;

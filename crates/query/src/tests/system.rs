@@ -11,7 +11,7 @@ use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::catalog::TableProvider;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::collect;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
@@ -265,6 +265,7 @@ impl System {
             DataType::Int32 => ColumnType::Int32,
             DataType::Int64 => ColumnType::Int64,
             DataType::Float64 => ColumnType::Float64,
+            DataType::Binary => ColumnType::Bytes,
             DataType::Date32 => ColumnType::Date,
             DataType::Decimal128(precision, scale) => ColumnType::Numeric { precision, scale },
             _ => ColumnType::Text,
@@ -355,9 +356,15 @@ impl System {
         engine.explain(plan, view, analyze).await.unwrap().lines().join("\n")
     }
 
+    /// A first column of bytes stands for the row id of a table without a key.
     pub async fn insert(&self, engine: &Engine, table: &str, sql: &str) -> Result<u64, WriteError> {
-        let (plan, shape, mut transaction) =
+        let (mut plan, shape, mut transaction) =
             (self.stored.plan(self.engine.state(), sql), &self.shapes[table], self.begin().await);
+        if shape.columns[0].column_type == ColumnType::Bytes {
+            let given = plan.schema().columns().into_iter().map(Expr::Column);
+            let columns = [crate::new_row_id()].into_iter().chain(given).collect();
+            plan = LogicalPlan::Projection(Projection::try_new(columns, Arc::new(plan)).unwrap());
+        }
         let grant = transaction.bulk_grant(shape).await?;
         let view = transaction.view(&reads(&plan)).await?;
         let output = Output {

@@ -59,10 +59,15 @@ pub(crate) async fn distribute(
     let distributor = Distributor { estimator, context, executor, ordered: !writes, writes };
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
-        if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
+        // Exchanges that are not spooled start again as a whole, and may have tasks without slices.
+        sink.local_row_ids = sink.local_row_ids.filter(|_| context.spools_exchanges);
+        let is_in_place = |placed: &Placed| {
+            sink.local_row_ids.is_some() || placed.writes_in_place(&sink.grant.table, &sink.outputs)
+        };
+        if !is_in_place(&placed) {
             placed = distributor.bring_to_slices(placed, &sink, estimator.of(plan).rows);
         }
-        if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
+        if !is_in_place(&placed) {
             sink.restarts = None;
         }
         placed.plan = sink.over(placed.plan);
