@@ -91,6 +91,7 @@ impl Rig {
                 spill_directory,
                 disk_reserve: 0,
                 all_workers_bytes,
+                cores_per_worker: 1.0,
                 max_connections: 10_000,
                 default_variables: Vec::new(),
             };

@@ -157,6 +157,11 @@ async fn start_gateway(
     let settings = understudy_sql::Settings {
         all_workers_bytes: workers
             * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
+        // Like their memory, the cores of workers on other machines can only be guessed.
+        cores_per_worker: match system.machine.workers {
+            0 => 1.0,
+            workers => crate::runtimes::cores() as f64 / f64::from(workers),
+        },
         memory_bytes: memory_bytes as usize,
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),

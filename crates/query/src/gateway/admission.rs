@@ -32,11 +32,15 @@ use super::fair_queue::{Claim, FairQueue, Permit};
 use crate::UserId;
 use crate::memory::MemoryMode;
 
-/// Two short queries for each of the gateway's threads may run on every worker at once, and never
-/// fewer than this.
-const MIN_SHORT_QUERIES: u64 = 8;
-/// A waiting task costs timers and probes, so a backlog of them feeds itself.
+/// A commit's every message waits behind the short tasks that share its worker's core.
+const SHORT_TASKS_PER_CORE: f64 = 32.0;
+/// This many short queries may run on every worker at once, however few cores those have.
+const MIN_SHORT_QUERIES: u64 = 2;
+/// A waiting task costs its gateway timers and probes, so a backlog of them feeds itself.
 const MAX_SHORT_TASKS: u64 = 1 << 15;
+/// A query that reads this many rows for each of the workers' cores would hold up the short ones.
+/// A scan of that size uses no more than two cores of a worker.
+const SCANNING_ROWS_PER_CORE: f64 = 50_000.0;
 
 /// How long a slot is counted at first. See [`FairQueue`].
 const SHORT_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,6 +66,7 @@ pub(crate) enum Demand {
 pub(crate) struct Admission {
     for_readers: Queues,
     for_lock_holders: Queues,
+    scanning_rows: f64,
 }
 
 struct Queues {
@@ -119,16 +124,16 @@ impl Drop for InQueue<'_> {
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission::for_workers(1, u64::MAX, 1)
+        Admission::for_workers(1, u64::MAX, 2.0)
     }
 }
 
 impl Admission {
-    /// `memory_bytes` is what each has, and `threads` what the gateway has for each pool.
-    pub fn for_workers(workers: u64, memory_bytes: u64, threads: usize) -> Admission {
+    /// `memory_bytes` and `cores` are what each has.
+    pub fn for_workers(workers: u64, memory_bytes: u64, cores: f64) -> Admission {
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
-        let short = (2 * threads as u64).min(one_for_each(2)).min(MAX_SHORT_TASKS / workers);
-        let short = short.max(MIN_SHORT_QUERIES);
+        let short = ((SHORT_TASKS_PER_CORE * cores) as u64).min(one_for_each(2).max(8));
+        let short = short.min(MAX_SHORT_TASKS / workers).max(MIN_SHORT_QUERIES);
         let large = [
             (Demand::Scanning, one_for_each(16).clamp(2, 24)),
             (Demand::Steady, one_for_each(32).clamp(2, 24)),
@@ -140,7 +145,13 @@ impl Admission {
             turnstile: FairQueue::new(1, SLOT_TIMEOUT),
             large: large.map(queue).into(),
         };
-        Admission { for_readers: queues(), for_lock_holders: queues() }
+        let scanning_rows = SCANNING_ROWS_PER_CORE * cores.min(2.0) * workers as f64;
+        Admission { for_readers: queues(), for_lock_holders: queues(), scanning_rows }
+    }
+
+    /// The demand of a fragment that reads so many rows on so many workers, and keeps few.
+    pub fn demand_of_reading(&self, rows: f64, workers: usize) -> Demand {
+        if rows >= self.scanning_rows { Demand::Scanning } else { Demand::Short(workers) }
     }
 
     /// Refuses a large query that would join too long a queue. One that holds locks may be the last
@@ -203,7 +214,7 @@ mod tests {
 
     #[tokio::test]
     async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
-        let admission = Admission::for_workers(1, 64 << 20, 1);
+        let admission = Admission::for_workers(1, 64 << 20, 1.0);
         let try_to_enter = |demand, memory_mode, holds_locks| {
             admission
                 .enter(demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
@@ -222,7 +233,7 @@ mod tests {
     async fn short_queries_share_slots_by_the_workers_that_they_visit() {
         for (visited, admitted) in [(400, 8), (4, 800)] {
             let (admission, queueing) =
-                (Admission::for_workers(400, 1 << 30, 1), Queueing::default());
+                (Admission::for_workers(400, 1 << 30, 0.25), Queueing::default());
             let enter = || admission.enter(Demand::Short(visited), MemoryMode::InMemory, &queueing);
             let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
             assert_eq!(Vec::from_iter(running).len(), admitted);
@@ -234,7 +245,7 @@ mod tests {
         let (admission, queueing) = (Admission::default(), Queueing::default());
         let enter =
             |demand| unconstrained(admission.enter(demand, MemoryMode::InMemory, &queueing));
-        let everywhere = Demand::Short(MIN_SHORT_QUERIES as usize);
+        let everywhere = Demand::Short(2 * SHORT_TASKS_PER_CORE as usize);
         let running = enter(everywhere).await;
         let mut waiting =
             [Demand::Scanning, Demand::Scanning, everywhere].map(|it| enter(it).boxed());

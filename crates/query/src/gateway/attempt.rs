@@ -154,15 +154,11 @@ impl Attempt {
         let layout = &self.context.layout;
         let of_reading = |Gather { fragment, .. }: &Gather| {
             let slices = fragment.slices(layout).len();
+            let rows = self.gateway.feedback.rows_of(fragment);
             let workers = slices.clamp(1, layout.worker_count());
-            if self.gateway.feedback.rows_of(fragment) / layout.worker_count() as f64
-                >= ROWS_TO_OUTLAST_QUICK
-            {
-                Demand::Scanning
-            } else if slices == 1 {
-                Demand::Negligible
-            } else {
-                Demand::Short(workers)
+            match self.gateway.admission.demand_of_reading(rows, workers) {
+                Demand::Short(_) if slices == 1 => Demand::Negligible,
+                demand => demand,
             }
         };
         let fragments = nodes_of(plan).filter_map(Gather::of).map(|gather| &gather.fragment);

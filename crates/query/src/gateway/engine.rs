@@ -181,14 +181,14 @@ impl Engine {
         }
     }
 
-    /// The same engine, which admits no more queries at once than workers with this much
-    /// memory in all can hold.
-    pub fn for_workers_with(&self, all_workers_bytes: u64) -> Engine {
+    /// The same engine, which admits no more queries at once than workers with this much memory in
+    /// all, and so many cores each, can take.
+    pub fn for_workers_with(&self, all_workers_bytes: u64, cores_per_worker: f64) -> Engine {
         let workers = self.gateway.node.council.map().layout.worker_count() as u64;
         let admission = Arc::new(Admission::for_workers(
             workers,
             all_workers_bytes / workers,
-            self.gateway.node.settings.threads,
+            cores_per_worker,
         ));
         Engine {
             gateway: Arc::new(Gateway { admission, ..Gateway::clone(&self.gateway) }),

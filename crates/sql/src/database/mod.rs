@@ -49,6 +49,8 @@ pub struct Settings {
     /// The memory of the workers together, which bounds how much a `COPY` sends them at once, and
     /// how many large queries they are given.
     pub all_workers_bytes: u64,
+    /// About how many cores each worker has, which bounds how many short queries they are given.
+    pub cores_per_worker: f64,
     /// How many sessions the gateway serves. Superusers may open a few more.
     pub max_connections: usize,
     /// The variables with which every session starts, unless its role or its client sets them.
@@ -91,6 +93,7 @@ impl Database {
             spill_directory,
             disk_reserve,
             all_workers_bytes,
+            cores_per_worker,
             max_connections,
             default_variables,
             file_locations,
@@ -108,7 +111,7 @@ impl Database {
                 threads,
             },
         )
-        .for_workers_with(all_workers_bytes);
+        .for_workers_with(all_workers_bytes, cores_per_worker);
         let registry = Arc::new(SessionRegistry::new(host.clone(), max_connections));
         let services = Services::new(
             coordinator,
