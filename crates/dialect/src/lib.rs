@@ -34,14 +34,15 @@ pub use bind::{
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
-pub use functions::{LIKE_FUNCTIONS, OrderStatistic, held_bytes};
+pub use functions::{LIKE_FUNCTIONS, OrderStatistic, PARAMETER, held_bytes};
 pub use lifting::{Lifter, parameter_number};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;
 pub use orderings::check_orderings;
 pub use packing::{pack_column, packed, rounded, unpacked};
 pub use parameters::{
-    Parameters, has_parameter, parameter_of, plan_with_values, with_any_values, with_values,
+    Parameters, fixed_parameters, has_parameter, parameter_of, plan_with_values, with_any_values,
+    with_values,
 };
 pub use parse::{
     MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts,

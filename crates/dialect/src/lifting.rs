@@ -13,21 +13,7 @@
 use std::ops::ControlFlow;
 
 use crate::ast::{self, BinaryOperator, Expr, Value, VisitMut};
-use crate::bind::{function_name, is_aggregate};
-use crate::{SqlType, functions};
-
-/// The functions that give the transaction's start.
-const CLOCKS: [&str; 6] = [
-    "now",
-    "current_date",
-    "current_timestamp",
-    "transaction_timestamp",
-    "localtime",
-    "localtimestamp",
-];
-
-/// The functions without overloads that the binder reduces to a value.
-const SPECIAL_FORMS: [&str; 4] = ["coalesce", "concat", "date_part", "age"];
+use crate::bind::{function_name, is_aggregate, looks_constant, unparenthesized};
 
 /// Replaces the constants of one statement by parameters.
 pub struct Lifter {
@@ -81,7 +67,11 @@ impl Lifter {
             Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => {
                 if self.is_constant(left) { (right, vec![left]) } else { (left, vec![right]) }
             }
-            Expr::AnyOp { left, compare_op: Eq, right, .. } => (left, vec![right]),
+            Expr::AnyOp { left, compare_op: Eq, right, .. }
+                if !matches!(unparenthesized(right), Expr::Subquery(_)) =>
+            {
+                (left, vec![right])
+            }
             Expr::Between { expr, low, high, .. } => (expr, vec![low, high]),
             Expr::InList { expr, list, .. } => (expr, list.iter_mut().collect()),
             _ => return,
@@ -119,29 +109,8 @@ impl Lifter {
         }
     }
 
-    /// This is only a forecast. If it is wrong the constant gives no value when it is bound, and
-    /// the statement is planned as it was written.
     fn is_constant(&self, expr: &Expr) -> bool {
-        let visit = |part: &Expr| match part {
-            Expr::Value(_) if !self.is_lifted(part) => ControlFlow::Continue(()),
-            Expr::Function(call) if is_foldable(&function_name(&call.name)) => {
-                ControlFlow::Continue(())
-            }
-            Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => {
-                ControlFlow::Break(())
-            }
-            Expr::Nested(_)
-            | Expr::UnaryOp { .. }
-            | Expr::BinaryOp { .. }
-            | Expr::Cast { .. }
-            | Expr::TypedString(_)
-            | Expr::Interval(_)
-            | Expr::Array(_)
-            | Expr::Extract { .. }
-            | Expr::AtTimeZone { .. } => ControlFlow::Continue(()),
-            _ => ControlFlow::Break(()),
-        };
-        ast::visit_expressions(expr, visit).is_continue()
+        looks_constant(expr, |value| !self.is_lifted(value))
     }
 
     fn is_lifted(&self, expr: &Expr) -> bool {
@@ -158,14 +127,6 @@ impl Lifter {
 pub fn parameter_number(value: &Value) -> Option<usize> {
     let Value::Placeholder(name) = value else { return None };
     name.strip_prefix('$')?.parse().ok()
-}
-
-fn is_foldable(function: &str) -> bool {
-    let overloads = functions::overloads(function);
-    CLOCKS.contains(&function)
-        || SPECIAL_FORMS.contains(&function)
-        || SqlType::from_name(function).is_ok()
-        || (!overloads.is_empty() && overloads.iter().all(|it| it.function.is_immutable()))
 }
 
 impl ast::VisitorMut for Lifter {

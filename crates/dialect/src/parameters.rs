@@ -12,6 +12,7 @@
 //! A parameter is never null. Values for which one would be do not [suit](Parameters::evaluate) the
 //! plan.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::Array;
@@ -26,7 +27,10 @@ use datafusion::logical_expr::{
 };
 
 use crate::Result;
-use crate::functions::{self, IS_LISTED};
+use crate::functions::{self, IS_LISTED, PARAMETER};
+
+/// A longer list is worth a hash table, which needs its values.
+const MAX_UNROLLED_ITEMS: usize = 8;
 
 /// How each parameter of a plan is computed from those of its statement.
 #[derive(Debug, Default)]
@@ -36,7 +40,7 @@ impl Parameters {
     /// Readies a bound plan for the optimizer. The plan's placeholders are numbered afresh.
     pub fn extract(plan: LogicalPlan) -> Result<(LogicalPlan, Parameters)> {
         let mut parameters = Parameters::default();
-        let plan = map_expressions(plan, |expr| {
+        let plan = map_expressions(plan, |expr, _| {
             expr.transform_down(|part| parameters.replace(part))?
                 .transform_data(|expr| expr.transform_up(|part| Ok(hide_list(part))))
         })?;
@@ -47,7 +51,7 @@ impl Parameters {
         if !is_computable(&expr) || !has_parameter(&expr) {
             return Ok(Transformed::no(expr));
         }
-        let field = Field::new("", expr.get_type(&DFSchema::empty())?, false);
+        let field = Field::new("", expr.get_type(&DFSchema::empty())?, true);
         let position = self.0.iter().position(|known| *known == expr).unwrap_or_else(|| {
             self.0.push(expr);
             self.0.len() - 1
@@ -83,7 +87,7 @@ pub fn has_parameter(expr: &Expr) -> bool {
 
 /// The expression with these values of the plan's parameters written in.
 pub fn with_values(expr: Expr, values: &[ScalarValue]) -> EngineResult<Expr> {
-    substitute(expr, |position, _| Ok(values[position].clone())).map(|it| it.data)
+    substitute(expr, |position, _| Ok(lit(values[position].clone()))).map(|it| it.data)
 }
 
 /// The expression with some value of the right type for each parameter.
@@ -95,21 +99,73 @@ pub fn with_any_values(expr: Expr) -> EngineResult<Expr> {
         }
         _ => ScalarValue::new_default(data_type),
     };
-    substitute(expr, any).map(|it| it.data)
+    substitute(expr, |position, data_type| any(position, data_type).map(lit)).map(|it| it.data)
 }
 
-/// The plan with these values of its parameters written in.
-pub fn plan_with_values(plan: LogicalPlan, values: &[ScalarValue]) -> EngineResult<LogicalPlan> {
-    map_expressions(plan, |expr| substitute(expr, |position, _| Ok(values[position].clone())))
+/// The plan with these values of its parameters. Those that are `fixed` become literals, as all do
+/// in a scan. The others become calls of [`PARAMETER`], which can be given other values later.
+pub fn plan_with_values(
+    plan: LogicalPlan,
+    values: &[ScalarValue],
+    fixed: &BTreeSet<usize>,
+) -> EngineResult<LogicalPlan> {
+    map_expressions(plan, |expr, is_in_scan| {
+        substitute(expr, |position, _| {
+            let value = lit(values[position].clone());
+            Ok(match is_in_scan || fixed.contains(&position) {
+                true => value,
+                false => functions::named(PARAMETER).unfolded(vec![lit(position as u64), value]),
+            })
+        })
+    })
+}
+
+/// The parameters whose values a physical plan must be made for. The others are only in scans,
+/// filters, projections and the arguments of plain aggregates, which are easily given new ones.
+pub fn fixed_parameters(plan: &LogicalPlan) -> EngineResult<BTreeSet<usize>> {
+    let mut fixed = BTreeSet::new();
+    let mut fix_all_in = |expr: &Expr| {
+        expr.apply(|part| {
+            fixed.extend(parameter_of(part));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    };
+    let needs_values = |part: &Expr| match part {
+        // With one item, that is an array of any length.
+        Expr::ScalarFunction(call) if call.name() == IS_LISTED => {
+            !(2..=MAX_UNROLLED_ITEMS).contains(&(call.args.len() - 1)) || part.is_volatile()
+        }
+        Expr::Placeholder(it) => it.field.as_ref().is_none_or(|it| it.data_type().is_nested()),
+        Expr::AggregateFunction(call) => {
+            call.params.filter.is_some() || !call.params.order_by.is_empty()
+        }
+        _ => false,
+    };
+    plan.apply(|node| {
+        let is_flexible = |expr: &Expr| match node {
+            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) => true,
+            LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.contains(expr),
+            _ => false,
+        };
+        node.apply_expressions(|expr| match node {
+            LogicalPlan::TableScan(_) => Ok(TreeNodeRecursion::Continue),
+            _ if !is_flexible(expr) => fix_all_in(expr),
+            _ => expr.apply(|part| match needs_values(part) {
+                true => fix_all_in(part),
+                false => Ok(TreeNodeRecursion::Continue),
+            }),
+        })
+    })?;
+    Ok(fixed)
 }
 
 fn substitute(
     expr: Expr,
-    value: impl Fn(usize, &DataType) -> EngineResult<ScalarValue>,
+    value: impl Fn(usize, &DataType) -> EngineResult<Expr>,
 ) -> EngineResult<Transformed<Expr>> {
     expr.transform_up(|part| match (parameter_of(&part), part) {
         (Some(position), Expr::Placeholder(Placeholder { field: Some(field), .. })) => {
-            Ok(Transformed::yes(lit(value(position, field.data_type())?)))
+            value(position, field.data_type()).map(Transformed::yes)
         }
         (_, Expr::ScalarFunction(call)) if call.name() == IS_LISTED => {
             show_list(call.args).map(Transformed::yes)
@@ -118,19 +174,21 @@ fn substitute(
     })
 }
 
-/// Rewrites every expression, and keeps the names by which the nodes above know them.
+/// Rewrites every expression that has a parameter, and keeps the names by which the nodes above
+/// know them. `rewrite` is also told whether the expression is a scan's.
 fn map_expressions(
     plan: LogicalPlan,
-    mut rewrite: impl FnMut(Expr) -> EngineResult<Transformed<Expr>>,
+    mut rewrite: impl FnMut(Expr, bool) -> EngineResult<Transformed<Expr>>,
 ) -> EngineResult<LogicalPlan> {
     let rewritten = plan.transform_up(|node| {
         let names = NamePreserver::new(&node);
+        let is_scan = matches!(node, LogicalPlan::TableScan(_));
         node.map_expressions(|expr| {
             if !has_parameter(&expr) {
                 return Ok(Transformed::no(expr));
             }
             let name = names.save(&expr);
-            Ok(rewrite(expr)?.update_data(|expr| name.restore(expr)))
+            Ok(rewrite(expr, is_scan)?.update_data(|expr| name.restore(expr)))
         })
     });
     Ok(rewritten?.data)
@@ -158,7 +216,13 @@ fn show_list(mut arguments: Vec<Expr>) -> EngineResult<Expr> {
         let item = |index| ScalarValue::try_from_array(&items, index).map(lit);
         arguments = (0..items.len()).map(item).collect::<EngineResult<_>>()?;
     }
-    Ok(tested.in_list(arguments, false))
+    let is_parameter =
+        |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.name() == PARAMETER);
+    if !arguments.iter().any(is_parameter) {
+        return Ok(tested.in_list(arguments, false));
+    }
+    let tests = arguments.into_iter().map(|item| tested.clone().eq(item));
+    Ok(tests.reduce(Expr::or).expect("it has an item"))
 }
 
 #[recursive::recursive]

@@ -66,6 +66,8 @@ const TESTS: &[&str] = &[
     ".tag > {t}",
     ".sold_on = {d}",
     ".sold_on >= {d} - {k}",
+    ".sold_on > (SELECT {d} - {k})",
+    ".n + 1 IN ({k}, {k}, {i})",
     ".sold_on < {s}",
     ".sold_on = {s}",
     ".sold_on < current_date - {k} * 300",

@@ -1,11 +1,73 @@
-//! The values of [lifted](crate::Lifter) constants, which are bound anew at each execution.
+//! Recognizing the constants that can be [lifted](crate::Lifter), and binding them at each
+//! execution.
+
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 
+use super::calls::function_name;
 use super::scope::{Clause, Scope};
 use super::{Binder, NoTables, Typed};
-use crate::{Context, Numeric, SqlType, ast};
+use crate::{Context, Numeric, SqlType, ast, functions};
+
+/// The functions that give the transaction's start.
+const CLOCKS: [&str; 6] = [
+    "now",
+    "current_date",
+    "current_timestamp",
+    "transaction_timestamp",
+    "localtime",
+    "localtimestamp",
+];
+
+/// The functions without overloads that the binder reduces to a value.
+const SPECIAL_FORMS: [&str; 4] = ["coalesce", "concat", "date_part", "age"];
+
+/// Whether the expression reads no row, and each of its values passes the test. This is only a
+/// forecast that binding it will give a literal.
+pub fn looks_constant(expr: &ast::Expr, is_allowed: impl Fn(&ast::Expr) -> bool) -> bool {
+    use ast::BinaryOperator::{And, Or};
+    use ast::Expr::*;
+    let is_suitable = |part: &ast::Expr| match part {
+        Value(_) => is_allowed(part),
+        Function(call) => is_foldable(&function_name(&call.name)),
+        Subquery(query) => lone_expression(query).is_some(),
+        BinaryOp { op, .. } => !matches!(op, And | Or),
+        Nested(_) | TypedString(_) | Interval(_) | Array(_) => true,
+        UnaryOp { .. } | Cast { .. } | Extract { .. } | AtTimeZone { .. } => true,
+        _ => false,
+    };
+    let visit = |part: &_| {
+        if is_suitable(part) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    };
+    ast::visit_expressions(expr, visit).is_continue()
+}
+
+fn is_foldable(function: &str) -> bool {
+    let overloads = functions::overloads(function);
+    CLOCKS.contains(&function)
+        || SPECIAL_FORMS.contains(&function)
+        || SqlType::from_name(function).is_ok()
+        || (!overloads.is_empty() && overloads.iter().all(|it| it.function.is_immutable()))
+}
+
+/// The `x` of a query that is only `SELECT x`, as some tools write around every constant.
+pub fn lone_expression(query: &ast::Query) -> Option<&ast::Expr> {
+    static PLAIN: LazyLock<Box<ast::Query>> =
+        LazyLock::new(|| crate::parse_query("SELECT").expect("it is a query"));
+    let ast::SetExpr::Select(select) = &*query.body else { return None };
+    let ([ast::SelectItem::UnnamedExpr(expr)], []) = (&select.projection[..], &select.from[..])
+    else {
+        return None;
+    };
+    let mut bare = query.clone();
+    if let ast::SetExpr::Select(select) = &mut *bare.body {
+        select.projection.clear();
+    }
+    (bare == **PLAIN).then_some(expr)
+}
 
 impl<'a> Binder<'a> {
     /// A binder that knows no table and no function of the catalog, for constants that may use
@@ -26,9 +88,9 @@ impl<'a> Binder<'a> {
     pub fn constant(&mut self, expr: &ast::Expr) -> Option<(ScalarValue, SqlType)> {
         let bound = match expr {
             ast::Expr::Value(literal) => self.literal(&literal.value),
-            _ => {
-                self.within(Scope::default(), Clause::SingleRow, |it| it.bind(expr)).map(|it| it.0)
-            }
+            _ => self
+                .within(Scope::default(), Clause::Plain("a constant"), |it| it.bind(expr))
+                .map(|it| it.0),
         };
         match self.as_parameter(bound.ok()?)? {
             (ScalarValue::Decimal128(Some(unscaled), _, scale), _) => {

@@ -22,6 +22,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit,
 };
 
+use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized};
 use super::grouping::{not_grouped, representative};
 use super::nodes::{self, named};
@@ -79,6 +80,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
+        // A constant needs no join, and can then choose slices and skip segments.
+        if self.scope().clause != Clause::SingleRow
+            && let Some(lone) = lone_expression(query).filter(|it| looks_constant(it, |_| true))
+            && let Ok(value) = self.padding_scale(false, |binder| binder.bind_known(lone))
+            && !nodes::contains(&value.expr, |part| matches!(part, Expr::Unnest(_)))
+        {
+            return Ok(value);
+        }
         if let Some((_, value)) =
             self.scope().subqueries.iter().flatten().find(|(known, _)| known == query)
         {

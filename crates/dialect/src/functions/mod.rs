@@ -68,6 +68,9 @@ use crate::{Result, SqlType};
 /// Stands for an `IN` list in a generic plan, until its [parameters](crate::Parameters) are known.
 pub const IS_LISTED: &str = "is_listed";
 
+/// Takes the position of a generic plan's parameter and its value, and gives the value.
+pub const PARAMETER: &str = "parameter";
+
 pub fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     LIBRARY.by_name.values().map(|function| function.udf.clone())
 }
@@ -101,6 +104,7 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     for marker in ["volatile_operand", "once_per_row"] {
         library.internal(marker, Returns::LikeLast, |call| call.column(1));
     }
+    library.internal(PARAMETER, Returns::LikeLast, |call| call.column(1));
     let is_listed = Kernel::new(IS_LISTED.to_owned(), Returns::Always(SqlType::Bool), |_| {
         Err(crate::SqlError::internal("a list was tested before its items were known"))
     });

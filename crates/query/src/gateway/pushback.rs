@@ -28,7 +28,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::TryStreamExt;
-use understudy_dialect::LIKE_FUNCTIONS;
+use understudy_dialect::{LIKE_FUNCTIONS, PARAMETER};
 use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -158,6 +158,7 @@ pub(super) fn is_light(node: &Plan) -> bool {
         let has_fixed_widths =
             is_fixed(call.return_type()) && call.args().iter().all(is_light_argument);
         Ok(!has_fixed_widths
+            && call.name() != PARAMETER
             && !LIGHT_FUNCTIONS.contains(&call.name())
             && !LIKE_FUNCTIONS.contains(&call.name()))
     };

@@ -9,6 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
@@ -132,6 +133,9 @@ pub(crate) struct GatewayBroadcast {
     pub payload: Payload,
     /// Whether only the leading task produces them, so that they appear once in all.
     pub once: bool,
+    /// At the gateway, which then need not decode them.
+    #[serde(skip)]
+    pub rows: Option<RecordBatch>,
     /// Which of the planner's fetches they came from.
     #[serde(skip)]
     pub number: usize,
@@ -172,6 +176,7 @@ impl Operation for GatewayBroadcast {
             return Ok(futures::stream::empty().boxed());
         }
         let batches = match &self.payload {
+            _ if let Some(rows) = &self.rows => vec![rows.clone()],
             Payload::Inline(encoded) => decode_batches(encoded)?,
             Payload::Cached(_, Some(broadcast)) => broadcast.batches()?,
             Payload::Cached(name, None) => {

@@ -22,6 +22,7 @@ use understudy_dialect::LIKE_FUNCTIONS;
 use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
+use super::parameters::position_of;
 use super::statistics::{ColumnSize, TableSize, magnitude};
 use crate::operators::{
     Exchange, Expression, GatewayBroadcast, Gather, MaterializedScan, Operation, Plan,
@@ -265,6 +266,10 @@ fn share(test: &Test, column: &ColumnSize) -> f64 {
     share.min(1.0)
 }
 
+fn is_constant(expression: &Expression) -> bool {
+    expression.is::<Literal>() || position_of(expression).is_some()
+}
+
 fn passes(condition: &Expression, input: &Estimate) -> f64 {
     if let Some(negation) = condition.downcast_ref::<NotExpr>() {
         return (1.0 - passes(negation.arg(), input)).max(OPAQUE_CONDITION_PASSES);
@@ -285,7 +290,7 @@ fn passes(condition: &Expression, input: &Estimate) -> f64 {
         }
         Some(binary) if *binary.op() == Operator::NotEq => 1.0,
         // A function of a column may have far fewer values than the column.
-        Some(binary) if *binary.op() == Operator::Eq && binary.right().is::<Literal>() => {
+        Some(binary) if *binary.op() == Operator::Eq && is_constant(binary.right()) => {
             (1.0 / input.combinations([binary.left()])).max(0.05)
         }
         _ => OPAQUE_CONDITION_PASSES,

@@ -13,7 +13,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use understudy_dialect::{
-    Materialization, Parameters, has_parameter, is_repeatable, parameter_of, plan_with_values,
+    Materialization, Parameters, fixed_parameters, has_parameter, is_repeatable, plan_with_values,
     with_values,
 };
 use understudy_rows::{Filter, TableShape};
@@ -32,8 +32,8 @@ pub struct GenericPlan {
     parameters: Parameters,
     /// The scans of stored tables, each with whether it alone applies each of its conditions.
     scans: Vec<(TableScan, Vec<bool>)>,
-    /// The parameters that are used by anything but a scan.
-    outside_scans: BTreeSet<usize>,
+    /// The parameters whose values a distributed plan is made for.
+    fixed: BTreeSet<usize>,
 }
 
 /// A plan and the values of its parameters. Cheap to clone.
@@ -48,21 +48,15 @@ impl GenericPlan {
     /// A plan that has parameters must have no materializations.
     pub fn new(plan: LogicalPlan, parameters: Parameters) -> Arc<GenericPlan> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let (mut scans, mut outside_scans) = (Vec::new(), BTreeSet::new());
+        let (mut scans, fixed) = (Vec::new(), fixed_parameters(&plan).expect("it only visits"));
         let mut visit = |node: &LogicalPlan| {
             if let LogicalPlan::TableScan(scan) = node
                 && let Some(table) = StoredTable::scanned_by(scan)
             {
                 let is_relied_on = |it: &Expr| has_parameter(it) && table.translate(it).exact;
                 scans.push((scan.clone(), scan.filters.iter().map(is_relied_on).collect()));
-                return Ok(TreeNodeRecursion::Continue);
             }
-            node.apply_expressions(|expr| {
-                expr.apply(|part| {
-                    outside_scans.extend(parameter_of(part));
-                    Ok(TreeNodeRecursion::Continue)
-                })
-            })
+            Ok(TreeNodeRecursion::Continue)
         };
         for plan in with_materializations(&plan) {
             plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
@@ -75,7 +69,7 @@ impl GenericPlan {
             plan,
             parameters,
             scans,
-            outside_scans,
+            fixed,
         })
     }
 
@@ -149,7 +143,7 @@ impl BoundPlan {
         if !Materialization::all_in(&plan).is_empty() {
             return Ok(plan);
         } else if !self.values.is_empty() {
-            plan = plan_with_values(plan, &self.values)?;
+            plan = plan_with_values(plan, &self.values, &self.generic.fixed)?;
         }
         let mut reads = 0..;
         let number = |mut node: LogicalPlan| {
@@ -183,8 +177,12 @@ impl BoundPlan {
         self.generic.id
     }
 
-    pub(super) fn values_outside_scans(&self) -> Vec<ScalarValue> {
-        self.generic.outside_scans.iter().map(|&position| self.values[position].clone()).collect()
+    pub(super) fn values(&self) -> &[ScalarValue] {
+        &self.values
+    }
+
+    pub(super) fn fixed_values(&self) -> Vec<ScalarValue> {
+        self.generic.fixed.iter().map(|&position| self.values[position].clone()).collect()
     }
 }
 

@@ -13,7 +13,7 @@ const TABLES: &str = "
     CREATE VIEW labelled AS SELECT * FROM sale JOIN store USING (store_id)";
 
 /// `#` stands for a number that is never the same twice.
-const STATEMENTS: [&str; 12] = [
+const STATEMENTS: [&str; 15] = [
     "INSERT INTO stock VALUES (#, -1, 7), (#, -2, #)",
     "BEGIN; INSERT INTO sale VALUES (#, #, now(), #.50); \
      UPDATE stock SET on_hand = on_hand - # WHERE store_id = # AND sku = -1; COMMIT",
@@ -26,6 +26,9 @@ const STATEMENTS: [&str; 12] = [
     "SELECT count(*) FROM sale WHERE day > date_trunc('month', now()) - INTERVAL '# days'",
     "SELECT count(*) FROM sale WHERE store_id = ANY ('{#,1#}')",
     "WITH t AS (SELECT * FROM sale WHERE store_id = #) SELECT max(id) FROM t GROUP BY day",
+    "SELECT count(*) FROM sale WHERE day > (SELECT current_date - #) AND id NOT IN (#, 1#)",
+    "SELECT sum(CASE WHEN store_id = # THEN amount END) FROM sale GROUP BY day HAVING count(*) > #",
+    "SELECT label FROM sale JOIN (VALUES (1, 'one')) v (id, label) USING (id) WHERE store_id <> #",
     "EXECUTE week (#, '2026-01-01')",
 ];
 

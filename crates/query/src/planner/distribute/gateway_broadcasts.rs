@@ -127,7 +127,13 @@ impl Distributor<'_> {
             false => Payload::Inline(fetched.broadcast.encoded().clone()),
         };
         let number = self.context.note_fetch(Fetch { source: placed.clone(), once, outline, rows });
-        let broadcast_input = GatewayBroadcast { payload, once, number, source: Some(source) };
+        let broadcast_input = GatewayBroadcast {
+            payload,
+            once,
+            rows: Some(fetched.rows.clone()),
+            number,
+            source: Some(source),
+        };
         let plan = broadcast_input.plan(schema, Vec::new());
         Ok(Some((Placed { plan, place: Place::Workers(None), rows }, fetched.rows.clone())))
     }
@@ -165,7 +171,8 @@ impl Distributor<'_> {
             batches.push(batch);
         }
         let rows = concat_batches(&source.schema(), &batches)?;
-        let rows = compact(&if self.is_cached_by_workers(placed) { in_order(rows) } else { rows })?;
+        let is_sorted = rows.num_rows() > 1 && self.is_cached_by_workers(placed);
+        let rows = compact(&if is_sorted { in_order(rows) } else { rows })?;
         Ok(Some(Arc::new(BroadcastRows {
             broadcast: CachedBroadcast::new(encode_batches([&rows])?),
             rows,

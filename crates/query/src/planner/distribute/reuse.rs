@@ -3,7 +3,8 @@
 //! A [`ReusablePlan`] is a finished plan with everything that belonged to one run taken out.
 //! Running it again takes three steps, and none of them plans anything:
 //!
-//! 1. Each scan gets the filter that the new values give it.
+//! 1. Each scan gets the filter that the new values give it, and each parameter in an expression
+//!    its value.
 //! 2. Each gateway broadcast is fetched again, in the order in which the planner fetched it, and
 //!    restricts the same scans as it did then.
 //! 3. Every operator is copied without its state.
@@ -15,8 +16,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::datasource::memory::{DataSourceExec, MemorySourceConfig};
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
@@ -39,6 +42,7 @@ use crate::operators::{
 };
 use crate::planner::context::PlanNotes;
 use crate::planner::lineage::Join;
+use crate::planner::parameters::{can_take_values, has_parameters, with_values};
 use crate::planner::{BoundPlan, Estimator, Executor, PlanContext};
 
 /// The plan was chosen for the rows that each broadcast had. If one has this many times as many,
@@ -76,7 +80,9 @@ impl ReusablePlan {
         let mut broadcasts = std::mem::take(&mut notes.fetches);
         let plans = broadcasts.iter().map(|fetch| &fetch.source.plan).chain([plan]);
         let nodes = Vec::from_iter(plans.flat_map(with_fragments));
-        if notes.depends_on_rows || !nodes.iter().all(|node| is_reusable(node, bound)) {
+        if notes.depends_on_rows
+            || !nodes.iter().all(|node| is_reusable(node, bound) && can_take_values(node))
+        {
             return Ok(None);
         }
         let bytes = nodes.into_iter().map(bytes_of).sum::<Result<_>>()?;
@@ -101,9 +107,12 @@ impl ReusablePlan {
         let mut fetched = Vec::new();
         for Fetch { source, once, outline, rows } in &self.broadcasts {
             let plan = copy(&source.plan, &|node, it| distributor.fill(node, it, bound, &fetched))?;
-            match distributor
-                .fetch_rows(&Placed { plan, ..source.clone() }, *once, *outline)
-                .await?
+            // The outline of a plan covers the values in its expressions.
+            let outline = match outline {
+                Some(_) if nodes_of(&plan).any(has_parameters) => Some(Outline::of(&plan)?),
+                known => *known,
+            };
+            match distributor.fetch_rows(&Placed { plan, ..source.clone() }, *once, outline).await?
             {
                 Some(now) if now.0.rows <= rows.max(FEW_ROWS) * MAX_GROWTH => fetched.push(now),
                 _ => {
@@ -138,7 +147,7 @@ impl Distributor<'_> {
             let now = GatewayBroadcast::of(&fetched[broadcast.number].0.plan);
             now.expect("a fetch gives a broadcast").clone().in_place_of(node, inputs)
         } else {
-            with_like_inputs(node, inputs)?
+            with_values(with_like_inputs(node, inputs)?, bound.values())?
         })
     }
 }
@@ -146,7 +155,8 @@ impl Distributor<'_> {
 fn without_rows(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     let Some(broadcast) = GatewayBroadcast::of(node) else { return with_like_inputs(node, inputs) };
     let payload = Payload::Inline(Bytes::new());
-    Ok(GatewayBroadcast { payload, source: None, ..*broadcast }.in_place_of(node, inputs))
+    Ok(GatewayBroadcast { payload, rows: None, source: None, ..*broadcast }
+        .in_place_of(node, inputs))
 }
 
 /// Rebuilds a plan and the fragments that it gathers, from the leaves up.
@@ -184,6 +194,7 @@ fn is_reusable(node: &Plan, bound: &BoundPlan) -> bool {
         || node.is::<CooperativeExec>()
         || node.is::<UnnestExec>()
         || node.is::<EmptyExec>()
+        || written_rows(node).is_some()
         || node.is::<PlaceholderRowExec>()
         || window_partition(node).is_some()
         || Join::of(node).is_some()
@@ -195,8 +206,20 @@ fn is_reusable(node: &Plan, bound: &BoundPlan) -> bool {
         || RuntimeFilter::of(node).is_some_and(has_no_keys)
 }
 
+/// The rows of a `VALUES` list.
+fn written_rows(node: &Plan) -> Option<&[Vec<RecordBatch>]> {
+    let source = node.downcast_ref::<DataSourceExec>()?.data_source();
+    source.downcast_ref().map(MemorySourceConfig::partitions)
+}
+
 fn bytes_of(node: &Plan) -> Result<usize> {
     let mut bytes = NODE_BYTES + PART_BYTES * node.schema().fields().len();
+    bytes += written_rows(node)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(RecordBatch::get_array_memory_size)
+        .sum::<usize>();
     for condition in Scan::of(node).iter().flat_map(|scan| &scan.filter.conditions) {
         bytes += understudy_host::codec::encode(condition).len() * size_of::<u64>();
     }

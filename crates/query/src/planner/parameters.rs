@@ -1,0 +1,101 @@
+//! Parameters in the expressions of a physical plan.
+//!
+//! There a parameter is a call of the function [`PARAMETER`], whose arguments are its position and
+//! its present value. So the plan can be run and sent like any other, and yet nothing that looks
+//! for a literal concludes anything from the value.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::{InListExpr, Literal, lit};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
+use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_dialect::PARAMETER;
+
+use crate::operators::{Expression, Plan};
+
+/// Which parameter the expression is, if it is one.
+pub(super) fn position_of(expression: &Expression) -> Option<usize> {
+    let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
+    let position = call.args().first().filter(|_| call.name() == PARAMETER)?;
+    match position.downcast_ref::<Literal>()?.value() {
+        ScalarValue::UInt64(position) => position.map(|position| position as usize),
+        _ => None,
+    }
+}
+
+fn has_parameter(expression: &Expression) -> bool {
+    matches!(expression.exists(|part| Ok(position_of(part).is_some())), Ok(true))
+}
+
+/// Whether any of the node's own expressions passes the test.
+fn any_expression(node: &Plan, test: impl Fn(&Expression) -> bool) -> bool {
+    let visit = &mut |expression: &Expression| {
+        Ok(if test(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    !matches!(node.apply_expressions(visit), Ok(TreeNodeRecursion::Continue))
+}
+
+pub(super) fn has_parameters(node: &Plan) -> bool {
+    any_expression(node, has_parameter)
+}
+
+/// Whether [`with_values`] reaches every parameter of the node.
+pub(super) fn can_take_values(node: &Plan) -> bool {
+    // A list keeps a hash table of its first items, whatever becomes of them.
+    let is_listed = |part: &Expression| {
+        Ok(part.downcast_ref::<InListExpr>().is_some_and(|it| it.list().iter().any(has_parameter)))
+    };
+    let is_plain = |call: &Arc<AggregateFunctionExpr>| {
+        let sorted_by = call.order_bys().iter().map(|key| key.expr.clone());
+        call.order_bys().is_empty()
+            || !sorted_by.chain(call.expressions()).any(|it| has_parameter(&it))
+    };
+    let can_be_rebuilt = match node.downcast_ref::<AggregateExec>() {
+        Some(aggregate) => {
+            let keys = aggregate.group_expr().input_exprs();
+            !keys.iter().chain(aggregate.filter_expr().iter().flatten()).any(has_parameter)
+                && aggregate.aggr_expr().iter().all(is_plain)
+        }
+        None => node.is::<FilterExec>() || node.is::<ProjectionExec>() || !has_parameters(node),
+    };
+    can_be_rebuilt && !any_expression(node, |it| matches!(it.exists(is_listed), Ok(true)))
+}
+
+/// The node with these values for its own parameters.
+pub(super) fn with_values(node: Plan, values: &[ScalarValue]) -> Result<Plan> {
+    if !has_parameters(&node) {
+        return Ok(node);
+    }
+    let replace = |part: Expression| match position_of(&part) {
+        Some(position) => {
+            let arguments = vec![part.children()[0].clone(), lit(values[position].clone())];
+            part.with_new_children(arguments).map(Transformed::yes)
+        }
+        None => Ok(Transformed::no(part)),
+    };
+    let bound = |expression: &Expression| Ok(expression.clone().transform_up(replace)?.data);
+    if let Some(filter) = node.downcast_ref::<FilterExec>() {
+        let builder = FilterExecBuilder::from(filter).with_predicate(bound(filter.predicate())?);
+        return Ok(Arc::new(builder.build()?));
+    } else if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
+        let columns = projection.expr().iter().map(|it| Ok((bound(&it.expr)?, it.alias.clone())));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        return Ok(Arc::new(ProjectionExec::try_new(columns, projection.input().clone())?));
+    }
+    let unsuitable = || internal_datafusion_err!("{} cannot take other values", node.name());
+    let aggregate = node.downcast_ref::<AggregateExec>().ok_or_else(unsuitable)?;
+    let call = |call: &Arc<AggregateFunctionExpr>| {
+        if !call.expressions().iter().any(has_parameter) {
+            return Ok(call.clone());
+        }
+        let arguments = call.expressions().iter().map(bound).collect::<Result<_>>()?;
+        call.with_new_expressions(arguments, Vec::new()).map(Arc::new).ok_or_else(unsuitable)
+    };
+    let calls = aggregate.aggr_expr().iter().map(call).collect::<Result<Vec<_>>>()?;
+    Ok(Arc::new(aggregate.with_new_aggr_exprs(calls)))
+}
