@@ -26,13 +26,13 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, Operator, lit, not,
 };
 
-use crate::Result;
 use crate::functions::{self, IS_LISTED, PARAMETER};
+use crate::{Binder, Result};
 
 /// A longer list is worth a hash table, which needs its values.
 const MAX_UNROLLED_ITEMS: usize = 8;
 
-/// How each parameter of a plan is computed from those of its statement.
+/// How each parameter of a plan is computed from those of its statement, and from the time.
 #[derive(Debug, Default)]
 pub struct Parameters(Vec<Expr>);
 
@@ -61,16 +61,20 @@ impl Parameters {
         Ok(Transformed::new(Expr::Placeholder(placeholder), true, TreeNodeRecursion::Jump))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The values of the plan's parameters. `None` if one cannot be computed, is null, or is a list
     /// that is empty or holds a null.
-    pub fn evaluate(&self, of_statement: &[ScalarValue]) -> Option<Vec<ScalarValue>> {
+    pub fn evaluate(&self, of_statement: &[ScalarValue], now: i64) -> Option<Vec<ScalarValue>> {
         let suits = |value: &ScalarValue| match value {
             ScalarValue::List(list) if list.is_valid(0) => {
                 !list.value(0).is_empty() && list.value(0).null_count() == 0
             }
             _ => !value.is_null(),
         };
-        self.0.iter().map(|expr| compute(expr, of_statement).filter(suits)).collect()
+        self.0.iter().map(|expr| compute(expr, of_statement, now).filter(suits)).collect()
     }
 }
 
@@ -241,16 +245,20 @@ fn is_computable(expr: &Expr) -> bool {
 }
 
 #[recursive::recursive]
-fn compute(expr: &Expr, values: &[ScalarValue]) -> Option<ScalarValue> {
+fn compute(expr: &Expr, values: &[ScalarValue], now: i64) -> Option<ScalarValue> {
     match expr {
         Expr::Literal(value, _) => Some(value.clone()),
-        Expr::Cast(cast) => compute(&cast.expr, values)?.cast_to(cast.field.data_type()).ok(),
+        Expr::Cast(cast) => compute(&cast.expr, values, now)?.cast_to(cast.field.data_type()).ok(),
         Expr::ScalarFunction(call) => {
-            let arguments = call.args.iter().map(|argument| compute(argument, values).map(lit));
+            let arguments =
+                call.args.iter().map(|argument| compute(argument, values, now).map(lit));
             match functions::call(call.name(), arguments.collect::<Option<Vec<_>>>()?) {
                 Expr::Literal(value, _) => Some(value),
                 _ => None,
             }
+        }
+        Expr::Placeholder(placeholder) if placeholder.id == Binder::NOW => {
+            Some(ScalarValue::TimestampMicrosecond(Some(now), Some("+00:00".into())))
         }
         _ => values.get(parameter_of(expr)?).cloned(),
     }

@@ -27,6 +27,7 @@ const DASHBOARDS: &[&str] = &[
     "SELECT * FROM (SELECT * FROM {1} a WHERE a{?}) b WHERE b{?}",
     "SELECT * FROM (SELECT * FROM {1} WHERE id IN ({k}, {k}, {k}, {k})) a \
      WHERE id IN ({k}, {k}, {k}, {k})",
+    "SELECT current_date - sold_on > 900, current_date > sold_on, count(*) FROM {1} a WHERE a{?} GROUP BY 1, 2",
     "SELECT sold_on, count(*), max(n) FROM {1} a WHERE a{?} AND a{?} GROUP BY 1",
     "SELECT store, sum(CASE WHEN a{?} THEN price END), count(*) FILTER (WHERE a{?}) FROM {1} a \
      WHERE a{?} GROUP BY 1 HAVING count(*) > {k}",
@@ -77,8 +78,8 @@ const TESTS: &[&str] = &[
 /// What may happen between two runs, and what undoes it.
 const INTERRUPTIONS: &[[&str; 2]] = &[
     ["ALTER TABLE {1} ADD extra int DEFAULT 7", "ALTER TABLE {1} DROP extra"],
-    ["SET TimeZone = 'Asia/Tokyo'", "SET TimeZone = 'UTC'"],
     ["CREATE TEMP TABLE {1} AS SELECT * FROM {1} WHERE id % 2 = 0", "DROP TABLE pg_temp.{1}"],
+    ["SET TimeZone = 'Asia/Tokyo'", "SET TimeZone = 'UTC'"],
     ["UPDATE {2} SET n = n + 1, small = small - 1", "UPDATE {2} SET n = n - 1, small = small + 1"],
 ];
 
@@ -112,8 +113,9 @@ impl Generator {
             steps.push(defines(format!("PREPARE dashboard {types} AS {body}")));
             template = format!("EXECUTE dashboard {arguments}");
         }
-        // PostgreSQL does not let the columns of a prepared statement change.
-        let [change, undo] = self.pick(&INTERRUPTIONS[usize::from(is_prepared)..]).map(named);
+        // PostgreSQL does not let the columns of a prepared statement change, and does not always
+        // notice that a temporary table has taken one of its names.
+        let [change, undo] = self.pick(&INTERRUPTIONS[2 * usize::from(is_prepared)..]).map(named);
         for repeat in 0..REPEATS + 2 {
             steps.extend((repeat == REPEATS).then(|| defines(change.clone())));
             let session = self.pick(&[Session::First, Session::Second][..2 - is_prepared as usize]);

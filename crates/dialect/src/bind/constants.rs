@@ -2,7 +2,6 @@
 //! execution.
 
 use std::ops::ControlFlow;
-use std::sync::LazyLock;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
@@ -55,18 +54,13 @@ fn is_foldable(function: &str) -> bool {
 
 /// The `x` of a query that is only `SELECT x`, as some tools write around every constant.
 pub fn lone_expression(query: &ast::Query) -> Option<&ast::Expr> {
-    static PLAIN: LazyLock<Box<ast::Query>> =
-        LazyLock::new(|| crate::parse_query("SELECT").expect("it is a query"));
     let ast::SetExpr::Select(select) = &*query.body else { return None };
     let ([ast::SelectItem::UnnamedExpr(expr)], []) = (&select.projection[..], &select.from[..])
     else {
         return None;
     };
-    let mut bare = query.clone();
-    if let ast::SetExpr::Select(select) = &mut *bare.body {
-        select.projection.clear();
-    }
-    (bare == **PLAIN).then_some(expr)
+    // Any of its dozens of other clauses would show.
+    (query.to_string() == format!("SELECT {expr}")).then_some(expr)
 }
 
 impl<'a> Binder<'a> {

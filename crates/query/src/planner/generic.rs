@@ -26,6 +26,7 @@ use super::{StoredTable, with_materializations};
 pub struct GenericPlan {
     /// Unique in the process.
     id: u64,
+    /// Whether its statement has been run before, as it has if the plan has parameters.
     has_run: AtomicBool,
     is_repeatable: OnceLock<bool>,
     plan: LogicalPlan,
@@ -61,7 +62,8 @@ impl GenericPlan {
         for plan in with_materializations(&plan) {
             plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
         }
-        let (id, has_run) = (NEXT_ID.fetch_add(1, Relaxed), AtomicBool::new(false));
+        let (id, has_run) =
+            (NEXT_ID.fetch_add(1, Relaxed), AtomicBool::new(!parameters.is_empty()));
         Arc::new(GenericPlan {
             id,
             has_run,
@@ -75,13 +77,14 @@ impl GenericPlan {
 
     /// A plan that has no parameters, ready to run.
     pub fn as_custom(self: &Arc<Self>) -> BoundPlan {
-        self.bind(&[]).expect("a custom plan has its values written in")
+        self.bind(&[], 0).expect("a custom plan has its values written in")
     }
 
-    /// Takes the values of the statement's parameters. Gives `None` if they do not suit the plan:
-    /// one is null, say, or lies outside the type of the column that it is compared with.
-    pub fn bind(self: &Arc<Self>, of_statement: &[ScalarValue]) -> Option<BoundPlan> {
-        let values = self.parameters.evaluate(of_statement)?;
+    /// Takes the values of the statement's parameters and of `now()`. Gives `None` if they do not
+    /// suit the plan: one is null, say, or lies outside the type of the column that it is compared
+    /// with.
+    pub fn bind(self: &Arc<Self>, of_statement: &[ScalarValue], now: i64) -> Option<BoundPlan> {
+        let values = self.parameters.evaluate(of_statement, now)?;
         let read = |(scan, must_be_exact): &(TableScan, Vec<bool>)| {
             let (table, mut filter) = (StoredTable::scanned_by(scan)?, Filter::default());
             for (condition, &must_be_exact) in scan.filters.iter().zip(must_be_exact) {

@@ -163,10 +163,11 @@ impl PlanCache {
         }
         let parse = || Some(Shape::of(lexed, only(syntax::parse(lexed.text).ok()?)?));
         let (shape, bytes) = measured(parse);
-        let shape = shape?.map(|mut shape| {
-            shape.statement.bytes = bytes;
-            Arc::new(shape)
-        });
+        let shape =
+            shape?.filter(|shape| shape.statement.text.len() <= MAX_TEXT_BYTES).map(|mut shape| {
+                shape.statement.bytes = bytes;
+                Arc::new(shape)
+            });
         uncounted(|| {
             self.shapes.insert(missing.into(), shape.clone());
             if let Some(own) = shape.as_ref().filter(|shape| *shape.statement.text != *missing) {

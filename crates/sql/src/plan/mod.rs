@@ -126,20 +126,28 @@ impl Plan {
         Plan::new(&compiler, columns, path.unwrap_or(ExecutionPath::Unbound))
     }
 
-    /// A plan for a query whose first parameters have these values, and whose others may have any.
+    /// A plan for a query whose first parameters have these values, and whose others may have any,
+    /// as may `now()`. Without `values` it is left unbound.
     pub fn generic(
         scope: &Scope,
         command: &Command,
         declared: &[Option<SqlType>],
-        values: &[ScalarValue],
+        values: Option<&[ScalarValue]>,
     ) -> Result<Plan> {
         let Command::Select { query, lock, .. } = command else {
-            return Err(SqlError::internal("only a query has a generic plan"));
+            return Err(SqlError::unsupported("a generic plan for a bulk change"));
         };
         scope.notes.lock().locks_rows = lock.is_some();
+        scope.notes.lock().leaves_now_open = true;
         let mut compiler = Compiler::new(scope, declared);
-        compiler.binder = compiler.binder.with_values(values);
+        compiler.binder = compiler.binder.leaving_now_open();
+        if let Some(values) = values {
+            compiler.binder = compiler.binder.with_values(values);
+        }
         let bound = compiler.binder.query(query)?;
+        if values.is_none() {
+            return Plan::new(&compiler, Some(bound.columns.into()), ExecutionPath::Unbound);
+        }
         let (plan, parameters) = Parameters::extract(bound.plan)?;
         let plan = optimize(scope.services.engine().state(), &plan)?;
         if !Materialization::all_in(&plan).is_empty() {
@@ -150,10 +158,10 @@ impl Plan {
     }
 
     /// This generic plan, unless the custom plan for these values is better.
-    pub fn if_as_good_as(self, custom: &Plan, values: &[ScalarValue]) -> Result<Plan> {
+    pub fn if_as_good_as(self, custom: &Plan, values: &[ScalarValue], now: i64) -> Result<Plan> {
         if let (ExecutionPath::Query(ours), ExecutionPath::Query(theirs)) =
             (&self.path, &custom.path)
-            && ours.bind(values).is_some_and(|ours| ours.is_as_good_as(&theirs.as_custom()))
+            && ours.bind(values, now).is_some_and(|ours| ours.is_as_good_as(&theirs.as_custom()))
             && self.columns == custom.columns
         {
             return Ok(self);

@@ -152,6 +152,8 @@ pub struct Notes {
     pub uses_sequences: bool,
     /// The times that it reads tables as of, and their timestamps.
     times: Vec<(i64, Timestamp)>,
+    /// The plan is generic, so `now()` is one of its parameters, even within a view.
+    pub leaves_now_open: bool,
     pub(super) inventory: Option<Arc<SystemCatalog>>,
 }
 

@@ -90,6 +90,9 @@ impl Scope {
         }
         let names = ViewScope { scope: self, bindings: &view.bindings, owners, as_of };
         let mut binder = Binder::new(&names, self.context, &[]);
+        if self.notes.lock().leaves_now_open {
+            binder = binder.leaving_now_open();
+        }
         let planned = binder.query(&*view.query.query()?)?;
         self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
         if !planned

@@ -5,9 +5,9 @@
 //! which runs it on the workers. A bulk change is a query whose rows the workers write. After
 //! either kind of change, the constraints that span rows are enforced.
 //!
-//! Two cases need a second plan, with the parameters' values bound: a plan that was waiting for
-//! those values, and a keyed statement that found too many rows. Neither has changed anything by
-//! then.
+//! Three cases need a second plan, with the parameters' values bound: a plan that was waiting for
+//! those values, a generic plan that they do not suit, and a keyed statement that found too many
+//! rows. None has changed anything by then.
 
 use std::sync::Arc;
 
@@ -93,7 +93,7 @@ pub async fn run_plan_repeatedly(
             }
             result.map(|result| (result.count, result.rows.map(one_batch)))
         }
-        ExecutionPath::Query(generic) => match generic.bind(values) {
+        ExecutionPath::Query(generic) => match generic.bind(values, context.evaluation.now) {
             Some(query) => {
                 context.client.activity.set_query(&query);
                 Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?)))

@@ -55,9 +55,7 @@ pub async fn run_generic(
     plan = match cached_plan(context, &key) {
         Some(plan) => plan,
         None if lifted.shape.keeps_parameter.contains(&true)
-            && !context
-                .plans
-                .is_worth_keeping(&key, context.client.variables.plan_cache_mode()) =>
+            && !is_worth_planning(context, &key) =>
         {
             return Ok(None);
         }
@@ -90,10 +88,12 @@ pub async fn describe_shape(
     };
     let plan = match cached_plan(context, &key) {
         Some(plan) => plan,
+        // The shape has recurred, but perhaps not for this user or with these types.
+        None if !is_worth_planning(context, &key) => return Ok(None),
         None => {
             let command = lifted.shape.statement.command.clone();
             let describe = move |scope: &Scope, key: &PlanKey| {
-                let general = || Plan::general(scope, &command, &key.declared, None);
+                let general = || Plan::generic(scope, &command, &key.declared, None);
                 Plan::or_rejection(
                     scope,
                     Plan::keyed(scope, &command, &key.declared).map_or_else(general, Ok),
@@ -115,6 +115,10 @@ pub async fn describe_shape(
     Ok(all_values.map(|all_values| (plan, all_values)))
 }
 
+fn is_worth_planning(context: &StatementContext<'_>, key: &PlanKey) -> bool {
+    context.plans.is_worth_keeping(key, context.client.variables.plan_cache_mode())
+}
+
 /// Makes the generic plan of a query, or a note that it has none worth using.
 async fn plan_query(
     context: &mut StatementContext<'_>,
@@ -128,9 +132,11 @@ async fn plan_query(
     let custom = find_plan(context, &written, declared, Some(values)).await?;
     let (command, all_values) = (lifted.shape.statement.command.clone(), all_values.to_vec());
     let optimize = move |scope: &Scope, key: &PlanKey| {
-        let kept = key.values.as_deref().unwrap_or_default();
-        let generic = Plan::generic(scope, &command, &key.declared, kept);
-        Plan::or_rejection(scope, generic.and_then(|plan| plan.if_as_good_as(&custom, &all_values)))
+        let generic = Plan::generic(scope, &command, &key.declared, key.values.as_deref());
+        Plan::or_rejection(
+            scope,
+            generic.and_then(|plan| plan.if_as_good_as(&custom, &all_values, scope.context.now)),
+        )
     };
     plan_for_key(context, key, optimize).await
 }

@@ -10,10 +10,11 @@ const TABLES: &str = "
     CREATE TABLE stock (store_id int, sku int, on_hand int, PRIMARY KEY (store_id, sku));
     CREATE TABLE sale (store_id int, id bigint PRIMARY KEY, day date, amount numeric(8,2));
     INSERT INTO store SELECT i, 'region ' || i % 3 FROM generate_series(0, 99) i;
+    CREATE VIEW recent AS SELECT * FROM sale WHERE day > current_date - 7;
     CREATE VIEW labelled AS SELECT * FROM sale JOIN store USING (store_id)";
 
 /// `#` stands for a number that is never the same twice.
-const STATEMENTS: [&str; 15] = [
+const STATEMENTS: [&str; 16] = [
     "INSERT INTO stock VALUES (#, -1, 7), (#, -2, #)",
     "BEGIN; INSERT INTO sale VALUES (#, #, now(), #.50); \
      UPDATE stock SET on_hand = on_hand - # WHERE store_id = # AND sku = -1; COMMIT",
@@ -29,6 +30,7 @@ const STATEMENTS: [&str; 15] = [
     "SELECT count(*) FROM sale WHERE day > (SELECT current_date - #) AND id NOT IN (#, 1#)",
     "SELECT sum(CASE WHEN store_id = # THEN amount END) FROM sale GROUP BY day HAVING count(*) > #",
     "SELECT label FROM sale JOIN (VALUES (1, 'one')) v (id, label) USING (id) WHERE store_id <> #",
+    "SELECT now(), current_date - day FROM recent WHERE store_id = #",
     "EXECUTE week (#, '2026-01-01')",
 ];
 
