@@ -69,6 +69,7 @@ the chosen option was built, so that no measurement decided it.
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
 | [What if a subplan is needed twice?](computing-once.md) | Materialize it, unless it is provably repeatable | No cost to TPC-H: 7.38 s before, 7.33 after | Yes |
+| [What do the tools ask of the catalogs?](tools.md) | Replay their logged queries; inline functions written in SQL | 47 of `pg_dump`'s queries failed before, and none after | Yes |
 | [How is a median computed?](percentiles.md) | From histograms, in two passes for large groups | 3 million rows: `53200` before, 31 ms after | Yes |
 | [What if a worker dies after rows were sent?](rows-exactly-once.md) | Run again, and skip the rows already sent by their hashes | Reasoned | Yes |
 

@@ -29,8 +29,8 @@ mod wire;
 pub use barrier::Barrier;
 pub use bind::{
     Binder, BoundQuery, Catalog, ForeignFunction, NoTables, Relation, RelationColumn, ResultColumn,
-    SessionLiteral, Typed, assign_value, assignment_cast, check_collation, column_name,
-    computed_once, explicit_cast, sort_key, subquery_result,
+    Returns, SessionLiteral, SqlFunction, Typed, assign_value, assignment_cast, check_collation,
+    column_name, computed_once, explicit_cast, sort_key, subquery_result,
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
@@ -63,6 +63,8 @@ pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, displ
 )]
 pub struct Context {
     pub time_zone: TimeZone,
+    /// Whether `03/04/2026` is the third of April, as under `DateStyle = DMY`.
+    pub is_day_first: bool,
     /// When the transaction began, in microseconds since 1970: the value of `now()`.
     pub now: i64,
 }

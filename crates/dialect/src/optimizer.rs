@@ -18,7 +18,7 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::Barrier;
 use crate::functions::{
-    FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
+    EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };
 use crate::parameters::test_both_sides;
 use crate::repeatability::has_effect;
@@ -27,6 +27,7 @@ use crate::repeatability::has_effect;
 /// `with_default_features` and `with_config`, on gateways and workers alike.
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());
+    builder.window_functions().get_or_insert_default().extend(EXCLUDING.iter().cloned());
     builder.higher_order_functions().get_or_insert_default().push(WITH_VALUE.clone());
     builder
         .aggregate_functions()

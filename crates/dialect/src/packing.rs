@@ -35,7 +35,7 @@ pub fn unpacked(value: Expr, sql_type: SqlType) -> Expr {
     }
     let witness =
         lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"));
-    call("value_of_text", [with_type_and_zone(value, sql_type), vec![witness]].concat())
+    call("value_of_text", [with_type_and_zone(value, sql_type), vec![lit(false), witness]].concat())
 }
 
 pub fn pack_column(values: &ArrayRef, sql_type: SqlType) -> Result<ArrayRef> {

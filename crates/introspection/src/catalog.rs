@@ -46,7 +46,8 @@ impl SystemCatalog {
         self.inventory.create_statement(oid)
     }
 
-    fn bind(&self, table: Arc<dyn SystemTable>) -> Relation {
+    /// Any table that is computed on the gateway, in the form that the planner needs.
+    pub fn bind(&self, table: Arc<dyn SystemTable>) -> Relation {
         Source { table, inventory: self.inventory.clone() }.into_relation()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use understudy_dialect::SqlType;
+use understudy_dialect::{Returns, SqlType};
 
 /// PostgreSQL's object identifier. Zero stands for no object.
 pub type Oid = u64;
@@ -15,6 +15,7 @@ pub struct Contents {
     /// The schemas that users have created. The inventory adds the built-in and temporary ones.
     pub schemas: Vec<Schema>,
     pub relations: Vec<Relation>,
+    pub functions: Vec<Function>,
     /// The schemas in which an unqualified name is looked up, in order, including the implicit
     /// ones.
     pub search_path: Vec<String>,
@@ -52,6 +53,7 @@ pub struct Access {
     pub variables: Vec<RoleVariables>,
     /// The user's privileges on the database.
     pub database: Vec<&'static str>,
+    pub database_acl: Option<Vec<String>>,
     /// By name. Temporary schemas are left out.
     pub schemas: BTreeMap<String, ObjectAccess>,
     pub relations: BTreeMap<Oid, ObjectAccess>,
@@ -61,12 +63,29 @@ pub struct Access {
 pub struct ObjectAccess {
     pub owner: Oid,
     pub privileges: Vec<&'static str>,
+    /// Everybody's privileges, as made by [`acl_item`](crate::acl_item), unless nothing was
+    /// granted.
+    pub acl: Option<Vec<String>>,
 }
 
 #[derive(Clone)]
 pub struct Schema {
     pub oid: Oid,
     pub name: String,
+    pub comment: Option<String>,
+}
+
+/// A function written in SQL.
+#[derive(Clone)]
+pub struct Function {
+    pub oid: Oid,
+    pub schema: String,
+    pub name: String,
+    pub parameters: Vec<(String, SqlType)>,
+    pub returns: Returns,
+    pub is_strict: bool,
+    pub volatility: char,
+    pub body: String,
     pub comment: Option<String>,
 }
 
@@ -160,6 +179,8 @@ pub struct Column {
     pub sql_type: SqlType,
     pub not_null: bool,
     pub default: Option<String>,
+    /// The sequences that the default calls.
+    pub default_uses: Vec<Oid>,
     /// For an identity column, whether it is `GENERATED ALWAYS`. It is `None` for other columns.
     pub is_always_generated: Option<bool>,
     /// The number of decimal places of a second that a time keeps, if that is not the default.
@@ -194,6 +215,7 @@ impl Column {
             sql_type,
             not_null: false,
             default: None,
+            default_uses: Vec::new(),
             is_always_generated: None,
             precision: None,
             comment: None,

@@ -5,6 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use arrow::array::{Array, AsArray};
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
@@ -17,7 +18,7 @@ use crate::{Cell, Oid, cell};
 
 /// The arguments for one row. The first is never null, because the result is then null without a
 /// call. The others may be.
-pub struct Arguments(Vec<Value>);
+pub struct Arguments(Vec<Value>, Vec<String>);
 
 impl Arguments {
     pub fn integer(&self, position: usize) -> Option<i64> {
@@ -32,6 +33,11 @@ impl Arguments {
     /// The argument as text, or the empty string if it is null.
     pub fn text(&self, position: usize) -> &str {
         if let Some(Value::Text(text)) = self.0.get(position) { text } else { "" }
+    }
+
+    /// The elements of the only argument, if that is an array of text, less any nulls.
+    pub fn texts(&self) -> &[String] {
+        &self.1
     }
 
     pub fn is_true(&self, position: usize) -> bool {
@@ -100,12 +106,18 @@ impl ScalarUDFImpl for Body {
         let columns = call.args.iter().map(|value| value.to_array(call.number_rows));
         let columns = columns.collect::<datafusion::common::Result<Vec<_>>>()?;
         let answer = |row| {
+            if let Some(lists) = columns.first().and_then(|it| it.as_list_opt::<i32>()) {
+                let texts = lists.value(row);
+                let texts = texts.as_string_view().iter().flatten().map(str::to_owned).collect();
+                let call = || (self.run)(&Arguments(Vec::new(), texts));
+                return lists.is_valid(row).then(call).unwrap_or(Ok(None));
+            }
             let values: Vec<_> =
                 columns.iter().map(|column| value_at(column, row)).collect::<Result<_, _>>()?;
             if values.first().is_some_and(Value::is_null) {
                 Ok(None)
             } else {
-                (self.run)(&Arguments(values))
+                (self.run)(&Arguments(values, Vec::new()))
             }
         };
         Ok(ColumnarValue::Array(cell::array(self.returns, (0..call.number_rows).map(answer))?))

@@ -8,14 +8,15 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility;
 use understudy_dialect::SqlType::{
-    self, Bool, Int4, Int8, Name, RegClass, RegNamespace, RegRole, RegType, Text,
+    self, Bool, Int4, Int8, Name, RegClass, RegNamespace, RegProc, RegRole, RegType, Text,
 };
-use understudy_dialect::{
-    ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier,
-};
+use understudy_dialect::{ForeignFunction, Result, SqlState, parse_name, quote_identifier};
 
 use crate::inventory::Class;
-use crate::{Arguments, Cell, Inventory, Kind, Oid, Rule, SystemCatalog, function, tables};
+use crate::privileges::default_acl;
+use crate::{
+    Arguments, Cell, Function, Inventory, Kind, Oid, Rule, SystemCatalog, function, tables,
+};
 
 const OID: SqlType = SqlType::Oid;
 
@@ -38,8 +39,31 @@ const DEFINITIONS: &[Definition] = &[
     Definition("regrolein", &[Text], 0, RegRole, |all, it| {
         required(it, "role", all.role_named(it.text(0))?)
     }),
-    Definition("regprocin", &[Text], 0, Name, |_, it| {
-        answer(it.text(0).trim_start_matches("pg_catalog."))
+    Definition("regprocin", &[Text], 0, RegProc, |_, it| {
+        let found = tables::built_in_named(it.text(0).trim_start_matches("pg_catalog."));
+        // A client may compare with a function that we lack, and then no row should match.
+        answer(it.text(0).parse().ok().or(found).unwrap_or(if it.text(0) == "-" { 0 } else { 1 }))
+    }),
+    Definition("regprocout", &[RegProc], 0, Text, |all, it| {
+        let own = || all.functions.get(&it.oid(0)).map(|it| quote_identifier(&it.name));
+        or_number(it, tables::built_in_name(it.oid(0)).map(str::to_owned).or_else(own))
+    }),
+    // The binder makes `aclexplode` of these, one for each of its columns.
+    Definition("acl_grantors", &[SqlType::TEXT_ARRAY], 0, SqlType::OID_ARRAY, |all, it| {
+        answer(Vec::from_iter(all.exploded(it).into_iter().map(|(grantor, ..)| grantor)))
+    }),
+    Definition("acl_grantees", &[SqlType::TEXT_ARRAY], 0, SqlType::OID_ARRAY, |all, it| {
+        answer(Vec::from_iter(all.exploded(it).into_iter().map(|(_, grantee, _)| grantee)))
+    }),
+    Definition("acl_privileges", &[SqlType::TEXT_ARRAY], 0, SqlType::TEXT_ARRAY, |all, it| {
+        answer(Vec::from_iter(all.exploded(it).into_iter().map(|(.., name)| name)))
+    }),
+    Definition("acl_grantables", &[SqlType::TEXT_ARRAY], 0, SqlType::BOOL_ARRAY, |all, it| {
+        answer(vec![false; all.exploded(it).len()])
+    }),
+    Definition("acldefault", &[SqlType::Letter, OID], 0, SqlType::TEXT_ARRAY, |all, it| {
+        let owner = all.access.roles.iter().find(|role| role.oid == it.oid(1));
+        answer(owner.map(|owner| default_acl(it.text(0), &owner.name)))
     }),
     Definition("to_regclass", &[Text], 0, RegClass, |all, it| {
         answer(all.relation_named(it.text(0))?)
@@ -73,15 +97,32 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_get_constraintdef", &[OID, Bool], 1, Text, |all, it| {
         answer(constraint_definition(all, it))
     }),
+    Definition("pg_get_function_result", &[OID], 0, Text, |all, it| {
+        answer(all.functions.get(&it.oid(0)).map(Function::result))
+    }),
+    Definition(
+        "pg_get_function_arguments pg_get_function_identity_arguments",
+        &[OID],
+        0,
+        Text,
+        |all, it| answer(all.functions.get(&it.oid(0)).map(Function::arguments)),
+    ),
+    Definition("pg_get_functiondef", &[OID], 0, Text, |all, it| {
+        answer(all.functions.get(&it.oid(0)).map(Function::definition))
+    }),
+    Definition("pg_function_is_visible", &[OID], 0, Bool, |all, it| {
+        let own = all.functions.get(&it.oid(0)).map(|it| all.search_path.contains(&it.schema));
+        answer(own.or(tables::built_in_name(it.oid(0)).map(|_| true)))
+    }),
     Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, serial_sequence),
     Definition("pg_get_userbyid", &[OID], 0, Name, |all, it| {
         answer(
             all.role_name(it).map_or_else(|| format!("unknown (OID={})", it.oid(0)), str::to_owned),
         )
     }),
-    Definition("pg_encoding_to_char", &[Int4], 0, Name, |_, it| match it.integer(0) {
-        Some(tables::UTF8) => answer("UTF8"),
-        _ => Err(SqlError::unsupported("an encoding other than UTF8")),
+    Definition("pg_encoding_to_char", &[Int4], 0, Name, |_, it| {
+        // PostgreSQL answers so for a number that is none of its encodings.
+        answer(if it.integer(0) == Some(tables::UTF8) { "UTF8" } else { "" })
     }),
     Definition("getdatabaseencoding pg_client_encoding", &[], 0, Name, |_, _| answer("UTF8")),
     Definition("pg_tablespace_location", &[OID], 0, Text, |_, _| answer("")),
@@ -145,14 +186,22 @@ const DEFINITIONS: &[Definition] = &[
         nothing,
     ),
     Definition("pg_database_size", &[Name], 0, Int8, nothing),
+    // Nor does it count what is done to each table or index.
+    Definition(
+        "pg_stat_get_numscans pg_stat_get_tuples_returned pg_stat_get_tuples_fetched \
+         pg_stat_get_tuples_inserted pg_stat_get_tuples_updated pg_stat_get_tuples_deleted \
+         pg_stat_get_live_tuples pg_stat_get_dead_tuples pg_tablespace_size",
+        &[OID],
+        0,
+        Int8,
+        nothing,
+    ),
     // No object of these kinds exists.
-    Definition("pg_function_is_visible pg_statistics_obj_is_visible", &[OID], 0, Bool, nothing),
+    Definition("pg_statistics_obj_is_visible", &[OID], 0, Bool, nothing),
     Definition("pg_partition_ancestors", &[RegClass], 0, RegClass, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(
-        "pg_get_function_result pg_get_function_arguments \
-         pg_get_function_identity_arguments pg_get_functiondef pg_get_function_sqlbody \
-         pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
+        "pg_get_function_sqlbody pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
         &[OID, Bool],
         1,
         Text,
@@ -237,7 +286,10 @@ impl Inventory {
 fn type_named(text: &str) -> Option<Oid> {
     let spelling =
         text.strip_prefix('_').map_or_else(|| text.to_owned(), |element| format!("{element}[]"));
-    SqlType::from_name(&spelling).ok().map(|found| found.oid().into())
+    // No value has one of these types, but clients ask whether a function returns it.
+    let pseudo = [("record", 2249), ("trigger", 2279), ("internal", 2281), ("event_trigger", 3838)];
+    let pseudo = pseudo.iter().find(|(name, _)| *name == text.trim_start_matches("pg_catalog."));
+    SqlType::from_name(&spelling).ok().map(|found| found.oid().into()).or(pseudo.map(|it| it.1))
 }
 
 fn type_of(oid: &Arguments) -> Option<SqlType> {
@@ -318,9 +370,17 @@ pub(crate) fn constraint_text(
             }
             text + if reference.is_deferred { " DEFERRABLE INITIALLY DEFERRED" } else { "" }
         }
-        Rule::Check(condition) if is_pretty => format!("CHECK ({condition})"),
+        Rule::Check(condition) if is_pretty || is_enclosed(condition) => {
+            format!("CHECK ({condition})")
+        }
         Rule::Check(condition) => format!("CHECK (({condition}))"),
     })
+}
+
+/// Otherwise a check would gain a pair of parentheses with each dump and restore.
+fn is_enclosed(condition: &str) -> bool {
+    let parsed = understudy_dialect::parse_expression(condition);
+    matches!(parsed, Ok(understudy_dialect::ast::Expr::Nested(_)))
 }
 
 fn serial_sequence(inventory: &Inventory, names: &Arguments) -> Result<Option<String>> {
@@ -340,6 +400,7 @@ fn object_comment(inventory: &Inventory, arguments: &Arguments) -> Option<String
     match arguments.text(1) {
         "pg_class" => of_relation(),
         "pg_namespace" => of_schema(),
+        "pg_proc" => inventory.functions.get(&arguments.oid(0))?.comment.clone(),
         "" => of_relation().or_else(of_schema),
         _ => None,
     }

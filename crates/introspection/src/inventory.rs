@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use understudy_dialect::{RelationColumn, SqlType, quote_identifier};
 
-use crate::{Access, Column, Contents, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema};
+use crate::{
+    Access, Column, Contents, Function, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema,
+};
 
 /// The schemas that hold system tables.
 pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "understudy"];
@@ -24,19 +26,24 @@ const BUILT_IN_SCHEMAS: [(Oid, &str); 4] = [
     (13001, "understudy"),
 ];
 
+pub(crate) const PG_PROC: Oid = 1255;
 pub(crate) const PG_CLASS: Oid = 1259;
+pub(crate) const PG_ATTRDEF: Oid = 2604;
 pub(crate) const PG_NAMESPACE: Oid = 2615;
 pub(crate) const PG_REWRITE: Oid = 2618;
+pub(crate) const PG_EXTENSION: Oid = 3079;
 
 /// These keep PostgreSQL's own oids, because some clients write them as numbers.
-const WELL_KNOWN_TABLES: [(Oid, &str); 7] = [
+const WELL_KNOWN_TABLES: [(Oid, &str); 9] = [
     (1247, "pg_type"),
     (1249, "pg_attribute"),
-    (1255, "pg_proc"),
+    (PG_PROC, "pg_proc"),
     (PG_CLASS, "pg_class"),
+    (PG_ATTRDEF, "pg_attrdef"),
     (2606, "pg_constraint"),
     (PG_NAMESPACE, "pg_namespace"),
     (PG_REWRITE, "pg_rewrite"),
+    (PG_EXTENSION, "pg_extension"),
 ];
 
 /// Hashed oids lie between this number and its double. That is above the oids of stored objects,
@@ -56,6 +63,7 @@ pub struct Inventory {
     pub(crate) temporary_schema: String,
     pub(crate) settings: Vec<(String, String)>,
     pub(crate) classes: BTreeMap<Oid, Arc<Class>>,
+    pub(crate) functions: BTreeMap<Oid, Function>,
     /// The table of each constraint.
     pub(crate) constrained: BTreeMap<Oid, Oid>,
     by_name: BTreeMap<(String, String), Oid>,
@@ -68,6 +76,7 @@ pub(crate) struct Class {
     relation: Relation,
     pub namespace: Oid,
     pub owner: Role,
+    pub acl: Option<Vec<String>>,
     /// Whether a foreign key refers to it.
     pub is_referenced: bool,
     pub constraint_oids: Vec<Oid>,
@@ -92,7 +101,7 @@ impl Inventory {
         let built_in = BUILT_IN_SCHEMAS.map(|(oid, name)| Schema {
             oid,
             name: name.to_owned(),
-            comment: None,
+            comment: (name == "public").then(|| "standard public schema".to_owned()),
         });
         let schemas = built_in.into_iter().chain(contents.schemas);
         let mut inventory = Inventory {
@@ -104,6 +113,7 @@ impl Inventory {
             temporary_schema: contents.temporary_schema,
             settings: contents.settings,
             classes: BTreeMap::new(),
+            functions: contents.functions.into_iter().map(|it| (it.oid, it)).collect(),
             constrained: BTreeMap::new(),
             by_name: BTreeMap::new(),
             hashed: BTreeSet::new(),
@@ -180,6 +190,7 @@ impl Inventory {
         self.classes.insert(
             relation.oid,
             Arc::new(Class {
+                acl: self.access.relations.get(&relation.oid).and_then(|it| it.acl.clone()),
                 is_referenced: self.referenced.contains(&relation.oid),
                 relation,
                 namespace,

@@ -23,11 +23,12 @@ mod tables;
 pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
-    Access, Column, Constraint, Contents, Index, Kind, Layout, ObjectAccess, Oid, Reference,
-    Relation, Role, RoleVariables, Rule, Schema, Sequence,
+    Access, Column, Constraint, Contents, Function, Index, Kind, Layout, ObjectAccess, Oid,
+    Reference, Relation, Role, RoleVariables, Rule, Schema, Sequence,
 };
 pub use function::{Arguments, function};
 pub use functions::catalog_function;
 pub use inventory::{Inventory, SYSTEM_SCHEMAS};
+pub use privileges::acl_item;
 pub use table::{SystemTable, Table};
 pub use tables::built_in_tables;

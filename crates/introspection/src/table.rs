@@ -145,8 +145,14 @@ pub(crate) struct Source {
 }
 
 impl Source {
+    /// The table's own columns, and then the hidden one that holds the table's oid in every row.
+    fn columns(&self) -> Vec<RelationColumn> {
+        let oid = RelationColumn { name: "tableoid".into(), sql_type: SqlType::Oid, hidden: true };
+        [self.table.columns(), &[oid]].concat()
+    }
+
     pub fn into_relation(self) -> dialect::Relation {
-        let columns = self.table.columns().to_vec();
+        let columns = self.columns();
         dialect::Relation::Table {
             source: provider_as_source(Arc::new(self)),
             columns,
@@ -164,7 +170,7 @@ impl fmt::Debug for Source {
 #[async_trait]
 impl TableProvider for Source {
     fn schema(&self) -> SchemaRef {
-        Arc::new(arrow_schema(self.table.columns()))
+        Arc::new(arrow_schema(&self.columns()))
     }
 
     fn table_type(&self) -> TableType {
@@ -178,10 +184,19 @@ impl TableProvider for Source {
         _: &[Expr],
         _: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
-        let columns =
-            projection.cloned().unwrap_or_else(|| (0..self.table.columns().len()).collect());
-        let batch = self.table.read(self.inventory.clone(), &columns).await?;
-        let schema = batch.schema();
+        let last = self.table.columns().len();
+        let wanted = projection.cloned().unwrap_or_else(|| (0..=last).collect());
+        let own = Vec::from_iter(wanted.iter().copied().filter(|&column| column != last));
+        let (_, mut arrays, rows) =
+            self.table.read(self.inventory.clone(), &own).await?.into_parts();
+        if let Some(position) = wanted.iter().position(|&column| column == last) {
+            let (schema, name) = self.table.name();
+            let oid = self.inventory.find(&[schema.to_owned(), name.to_owned()]);
+            arrays.insert(position, cell::array(SqlType::Oid, (0..rows).map(|_| Ok(oid.text())))?);
+        }
+        let schema = Arc::new(self.schema().project(&wanted)?);
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?;
         Ok(MemorySourceConfig::try_new_exec(&[vec![batch]], schema, None)?)
     }
 }

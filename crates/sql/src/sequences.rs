@@ -181,6 +181,24 @@ impl Counters {
         Ok(Some((key, codec::encode(&origin))))
     }
 
+    /// `last_value` and `is_called`, as `setval` must be given them to go on without repeating any
+    /// value that has been leased so far.
+    pub async fn position(&self, sequence: &Sequence) -> Result<(i64, bool)> {
+        let (definition, lease) = (&sequence.definition, self.lease(sequence));
+        let lease = lease.lock().await;
+        let next = match lease.is_private {
+            true => lease.origin.after(definition, lease.left.start),
+            false => {
+                catalog::decode(&self.saved(definition).await?.ok_or_else(|| sequence.gone())?.1)?
+            }
+        };
+        let last = next.first - i128::from(definition.increment);
+        Ok(match sequence.within_bounds(last) {
+            Ok(last) if next.first != definition.start.into() => (last, true),
+            _ => (sequence.within_bounds(next.first)?, false),
+        })
+    }
+
     /// Removes the dead counters, if there are any. A failure leaves them for the next time.
     async fn sweep(self: Arc<Self>) -> Result<()> {
         let mut transaction = self.coordinator.begin();

@@ -28,6 +28,7 @@ enum Rule {
     Boolean,
     Milliseconds,
     TimeZone,
+    DateStyle,
 }
 
 /// The name, the default, whether the client is told of changes, and the rule.
@@ -56,20 +57,14 @@ pub enum PlanCacheMode {
 const VARIABLES: &[Variable] = &[
     Variable("application_name", "", true, Rule::Any),
     Variable("bytea_output", "hex", false, Rule::SatisfiedBy(&["hex"])),
-    // There are no functions, policies, tablespaces or XML for these four to concern. Dumps set
-    // them.
     Variable("check_function_bodies", "on", false, Rule::Boolean),
+    // There are no policies, tablespaces or XML for these three to concern. Dumps set them.
     Variable("row_security", "on", false, Rule::Boolean),
     Variable("default_tablespace", "", false, Rule::SatisfiedBy(&[""])),
     Variable("xmloption", "content", false, Rule::SatisfiedBy(&["content"])),
     Variable("client_encoding", "UTF8", true, Rule::SatisfiedBy(UTF8)),
     Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
-    Variable(
-        "DateStyle",
-        "ISO, MDY",
-        true,
-        Rule::SatisfiedBy(&["iso", "iso, mdy", "iso,mdy", "mdy"]),
-    ),
+    Variable("DateStyle", "ISO, MDY", true, Rule::DateStyle),
     Variable(
         "default_table_access_method",
         "segments",
@@ -116,6 +111,7 @@ const VARIABLES: &[Variable] = &[
         false,
         Rule::SatisfiedBy(&["on", "off", "local", "remote_write"]),
     ),
+    Variable("synchronize_seqscans", "off", false, ONLY_OFF),
     Variable("TimeZone", "UTC", true, Rule::TimeZone),
     Variable("transaction_isolation", "serializable", false, LEVELS),
     Variable("transaction_read_only", "off", false, Rule::Boolean),
@@ -128,6 +124,7 @@ pub struct Variables {
     changed: Arc<BTreeMap<String, String>>,
     pub search_path: Arc<[String]>,
     pub time_zone: TimeZone,
+    pub is_day_first: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
@@ -145,6 +142,7 @@ impl Variables {
             ),
             search_path: ["$user".to_owned(), "public".to_owned()].into(),
             time_zone: TimeZone::default(),
+            is_day_first: false,
             statement_timeout: None,
             lock_timeout: None,
             idle_in_transaction_timeout: None,
@@ -240,6 +238,21 @@ impl Variables {
                 };
                 *timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
                 show_milliseconds(milliseconds)
+            }
+            // Dates are always written the ISO way, and only their reading can be chosen.
+            Rule::DateStyle => {
+                for word in lower.split([',', ' ']).filter(|word| !word.is_empty()) {
+                    match word {
+                        "iso" => {}
+                        "mdy" | "us" | "noneuro" | "noneuropean" => self.is_day_first = false,
+                        "dmy" | "euro" | "european" => self.is_day_first = true,
+                        "ymd" | "sql" | "postgres" | "german" => {
+                            return Err(SqlError::unsupported(format!("the date style {word}")));
+                        }
+                        _ => return Err(invalid()),
+                    }
+                }
+                if self.is_day_first { "ISO, DMY" } else { "ISO, MDY" }.to_owned()
             }
             Rule::TimeZone => {
                 self.time_zone = TimeZone::parse(value)?;

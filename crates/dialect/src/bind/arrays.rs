@@ -26,7 +26,7 @@ impl Binder<'_> {
                     .expr
                     .eq(lit(1))
                     .and(size().gt(lit(0)));
-                let first = lit(i32::from(array.sql_type != SqlType::Int2Vector));
+                let first = lit(i32::from(!array.sql_type.is_vector()));
                 let bound = match name {
                     "array_lower" => first,
                     "array_upper" => size() + first - lit(1),
@@ -42,10 +42,7 @@ impl Binder<'_> {
                     return Ok(Some(Typed::new(call("array_without", arguments), element.array())));
                 }
                 let position = call("array_place_of", arguments);
-                Typed::new(
-                    position - lit(i32::from(array.sql_type == SqlType::Int2Vector)),
-                    SqlType::Int4,
-                )
+                Typed::new(position - lit(i32::from(array.sql_type.is_vector())), SqlType::Int4)
             }
             ("array_cat", [other]) => self.concatenation(vec![array.clone(), other.clone()])?,
             ("array_append", [item]) => {
@@ -170,6 +167,16 @@ impl Binder<'_> {
     }
 
     fn part_of_array(&mut self, array: Typed, subscript: &ast::Subscript) -> Result<Typed> {
+        // PostgreSQL takes a name for an array of letters, counted from zero.
+        if let (SqlType::Name, ast::Subscript::Index { index }) = (array.sql_type, subscript) {
+            let (index, one) = (self.bind(index)?, Typed::new(lit(1), SqlType::Int4));
+            let index = self.coerce(index, SqlType::Int4)?;
+            let start = self.call("add", &[index, one.clone()])?;
+            return Ok(Typed::new(
+                self.call("substr", &[array, start, one])?.expr,
+                SqlType::Letter,
+            ));
+        }
         let not_an_array = || {
             SqlState::DATATYPE_MISMATCH.error(format!("cannot subscript type {}", array.sql_type))
         };
@@ -179,7 +186,7 @@ impl Binder<'_> {
                 .bind(index)
                 .and_then(|index| self.cast(index, SqlType::Int4, Coercion::Assignment))?
                 .expr;
-            Ok(if array.sql_type == SqlType::Int2Vector {
+            Ok(if array.sql_type.is_vector() {
                 call("add_int4_int4", [index, lit(1)])
             } else {
                 index

@@ -105,6 +105,11 @@ impl Binder<'_> {
         let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |binder| {
             binder.bind_all(plain_arguments(function)?)
         })?;
+        if let Some(found) =
+            self.sql_function(&crate::name_parts(&function.name), arguments.len())?
+        {
+            return self.call_sql_function(&found, &arguments);
+        }
         // The binder's own functions, such as `add` and `key`, are not for statements to call.
         if !functions::overloads(&name).is_empty()
             && !crate::postgres_names::has_function_named(&name)

@@ -30,6 +30,11 @@ const NUMBERS: [SqlType; 6] = [
 ];
 const MOMENTS: [SqlType; 3] = [SqlType::Date, SqlType::Timestamp, SqlType::TimestampTz];
 
+/// Whether a value's text may mean another day under another `DateStyle`.
+fn has_date(sql_type: SqlType) -> bool {
+    MOMENTS.contains(&sql_type.element().unwrap_or(sql_type))
+}
+
 pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
     use SqlType::{Bool, Int4, Interval, Json, Jsonb, Oid, Time, Timestamp, TimestampTz, Unknown};
     let (from, to) = (from.unconstrained(), to.unconstrained());
@@ -199,8 +204,7 @@ impl Binder<'_> {
             ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
         self.momentary |= is_relative;
         self.has_relative_literals |= is_relative;
-        self.has_session_literals |=
-            is_relative || to.element().unwrap_or(to) == SqlType::TimestampTz;
+        self.has_session_literals |= is_relative || has_date(to);
         Ok(Typed::constant(
             crate::decode(Some(literal.as_bytes()), to, Format::Text, self.literal_context)?,
             to,
@@ -243,13 +247,15 @@ impl Binder<'_> {
             (Bool, Text) => call("cast_bool_text", [expr]),
             (_, Text) => call("text_of", textual(self.zone_for(from), expr, from)),
             _ if to.is_text() => via(Text, expr)?,
-            (SqlType::Array(_) | SqlType::Int2Vector, _) if from.arrow() == to.arrow() => expr,
+            _ if from.element().is_some() && from.arrow() == to.arrow() => expr,
             (SqlType::Int2Vector, _) => via(SqlType::Int2.array(), expr)?,
+            (SqlType::OidVector, _) => via(Oid.array(), expr)?,
             (SqlType::Array(_), _) => via(Text, expr)?,
-            _ if from.is_text() => call(
-                "value_of_text",
-                [textual(self.zone_for(to), expr, to), vec![witness(to)]].concat(),
-            ),
+            _ if from.is_text() => {
+                let order = lit(self.context.is_day_first && has_date(to));
+                let arguments = [textual(self.zone_for(to), expr, to), vec![order, witness(to)]];
+                call("value_of_text", arguments.concat())
+            }
             (_, Decimal { .. }) if always_fits => widen(expr, to)?,
             (Decimal { .. }, Decimal { .. }) => call("decimal_from_decimal", [expr, witness(to)]),
             (_, Decimal { .. }) if from.is_integer() => {

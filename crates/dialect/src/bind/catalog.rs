@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, ScalarUDF, TableSource};
+use serde::{Deserialize, Serialize};
 
 use crate::{Result, SqlType, ast};
 
@@ -44,6 +45,11 @@ pub trait Catalog {
         Ok(None)
     }
 
+    /// The function written in SQL that has this possibly qualified name and so many parameters.
+    fn sql_function(&self, _name: &[String], _arguments: usize) -> Result<Option<SqlFunction<'_>>> {
+        Ok(None)
+    }
+
     /// Any other scalar function, for a call with so many arguments.
     fn function(&self, _name: &str, _arguments: usize) -> Result<Option<ForeignFunction>> {
         Ok(None)
@@ -58,6 +64,27 @@ pub struct ForeignFunction {
     pub optional: usize,
     pub returns: SqlType,
     pub body: Arc<ScalarUDF>,
+}
+
+/// A function that a user has written in SQL.
+pub struct SqlFunction<'c> {
+    pub name: String,
+    pub parameters: Vec<(String, SqlType)>,
+    pub returns: Returns,
+    /// Whether a null argument gives null, or no rows, whatever the body says.
+    pub is_strict: bool,
+    pub body: Box<ast::Query>,
+    /// What the names in the body mean.
+    pub catalog: &'c dyn Catalog,
+}
+
+/// What a function written in SQL gives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Returns {
+    /// The first column of its body's first row, or null.
+    Value(SqlType),
+    /// All of its body's rows. The one column of `SETOF` has an empty name.
+    Rows(Vec<(String, SqlType)>),
 }
 
 pub enum Relation {

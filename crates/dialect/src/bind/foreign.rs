@@ -33,6 +33,15 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
+        // PostgreSQL's questions about privileges take an object by its name or by its oid.
+        let mut arguments = arguments.to_vec();
+        for (given, &wanted) in arguments.iter_mut().zip(&parameters) {
+            let is_number = given.sql_type == SqlType::Oid || given.sql_type.is_integer();
+            if name.ends_with("_privilege") && wanted == SqlType::Text && is_number {
+                *given = self.cast(given.clone(), wanted, Coercion::Explicit)?;
+            }
+        }
+        let arguments = &arguments;
         let pairs = || arguments.iter().zip(&parameters);
         if !(parameters.len() - optional..=parameters.len()).contains(&arguments.len())
             || !pairs().all(|(given, &wanted)| can_cast(given.sql_type, wanted, Coercion::Implicit))
@@ -70,13 +79,17 @@ impl Binder<'_> {
             (None, None) => {
                 return Ok(Typed::new(self.cast(value, SqlType::Oid, coercion)?.expr, to));
             }
+            (Some(SqlType::RegType), Some(name)) if name.is_text() => {
+                let arguments = [value.expr, super::nodes::text(from.to_string()), self.zone()];
+                Typed::new(crate::functions::call("text_of", arguments), SqlType::Text)
+            }
             _ if from.arrow() == to.arrow() => return Ok(Typed::new(value.expr, to)),
             _ => return Err(SqlError::unsupported(format!("converting {from} to {to}"))),
         };
         if from.is_alias() && to.is_alias() {
             Ok(Typed::new(step.expr, to))
         } else {
-            self.cast(step, to, coercion)
+            self.cast(step, to, if to.element().is_some() { Coercion::Explicit } else { coercion })
         }
     }
 

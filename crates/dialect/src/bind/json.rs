@@ -20,6 +20,8 @@ pub fn columns_made(name: &str) -> Option<&'static [&'static str]> {
         "json_array_elements" | "json_array_elements_text" => Some(&["value"]),
         "json_each" | "json_each_text" => Some(&["key", "value"]),
         "json_object_keys" => Some(&[]),
+        "aclexplode" => Some(&["grantor", "grantee", "privilege_type", "is_grantable"]),
+        "pg_options_to_table" => Some(&["option_name", "option_value"]),
         _ => None,
     }
 }

@@ -56,6 +56,9 @@ impl Binder<'_> {
         let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
         let index =
             number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
+        if let Some(call) = self.calls.last() {
+            return call.argument(index).ok_or_else(missing);
+        }
         if self.parameter_types.len() <= index {
             self.parameter_types.resize(index + 1, None);
         }
@@ -119,13 +122,6 @@ impl Binder<'_> {
         operand: &ast::Expr,
         data_type: &ast::DataType,
     ) -> Result<Typed> {
-        // The catalogs hold a function's name where PostgreSQL has its oid.
-        if matches!(data_type, ast::DataType::Custom(name, _)
-            if super::calls::function_name(name) == "regproc")
-        {
-            let operand = self.bind(operand)?;
-            return self.convert_name("regproc", "in", operand);
-        }
         if let ast::DataType::Interval { fields, precision } = data_type {
             return self.as_interval(
                 operand,

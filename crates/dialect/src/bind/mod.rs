@@ -43,6 +43,7 @@ mod series;
 mod session_literals;
 mod set_operations;
 mod special_forms;
+mod sql_functions;
 mod statistics;
 mod subquery;
 mod table_functions;
@@ -59,7 +60,7 @@ use understudy_rows::Value;
 
 pub(crate) use aggregates::is_aggregate;
 pub(crate) use calls::function_name;
-pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
+pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn, Returns, SqlFunction};
 pub use comparison::sort_key;
 pub(crate) use constants::looks_constant;
 pub use expression::check_collation;
@@ -139,6 +140,8 @@ pub struct Binder<'a> {
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
     common_tables: Vec<common_tables::CommonTable>,
+    /// The calls of functions written in SQL that enclose it, outermost first.
+    calls: Vec<sql_functions::Call>,
     /// Bound, and waiting for the plan that they will be joined to.
     subqueries: Vec<Rows>,
     /// What became of each shared subplan that referred to an outer query, by its id.
@@ -179,6 +182,7 @@ impl<'a> Binder<'a> {
             pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
+            calls: Vec::new(),
             subqueries: Vec::new(),
             decorrelated: HashMap::new(),
             operands: None,

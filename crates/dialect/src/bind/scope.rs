@@ -190,7 +190,12 @@ impl Binder<'_> {
         let (name, table) = (names.next().unwrap_or_default(), names.next());
         let hidden = parts.last().is_some_and(crate::parse::is_hidden_identifier);
         for (distance, scope) in self.scopes.iter().rev().enumerate() {
-            match (scope.find_among(table.as_deref(), &name, hidden)?, &table) {
+            let found = match scope.find_among(table.as_deref(), &name, hidden)? {
+                // Each system catalog has this hidden column, which anybody may name.
+                None if name == "tableoid" => scope.find_among(table.as_deref(), &name, true)?,
+                found => found,
+            };
+            match (found, &table) {
                 (Some(found), _) => return Ok(found.seen_from(distance)),
                 (None, Some(table)) if scope.has_table(table) => {
                     let is_call = matches!(name.as_str(), "to_json" | "to_jsonb" | "row_to_json");
@@ -203,6 +208,9 @@ impl Binder<'_> {
                 }
                 (None, _) => {}
             }
+        }
+        if let Some(argument) = self.calls.last().and_then(|it| it.named(table.as_deref(), &name)) {
+            return Ok(argument);
         }
         Err(match table {
             Some(table) => {

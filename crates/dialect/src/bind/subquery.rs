@@ -114,7 +114,14 @@ impl Binder<'_> {
         if rows.columns.len() > 1 {
             rows = self.shared_rows(rows)?;
         }
-        let Rows { plan, columns } = rows;
+        self.values_of_only_row(rows)
+    }
+
+    /// Markers for the values of a subquery that must not give more than one row.
+    pub(super) fn values_of_only_row(
+        &mut self,
+        Rows { plan, columns }: Rows,
+    ) -> Result<Vec<Typed>> {
         let mut values = columns
             .into_iter()
             .map(|output| self.known(output.value))
@@ -501,7 +508,7 @@ fn tests_of_truth(condition: Expr, wanted: bool, tests: &mut Vec<Expr>) {
     }
 }
 
-fn is_one_aggregated_row(plan: &LogicalPlan) -> bool {
+pub fn is_one_aggregated_row(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Projection(projection) => {
             projection.expr.iter().all(is_repeatable_expression)

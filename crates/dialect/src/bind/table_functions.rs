@@ -9,7 +9,7 @@ use super::nodes::{self, named, text};
 use super::overloads::no_function;
 use super::query::{Output, Rows};
 use super::scope::{Clause, Scope, ScopeColumn};
-use super::{Binder, Typed};
+use super::{Binder, Returns, SqlFunction, Typed};
 use crate::functions;
 use crate::{Result, SqlError, SqlType, ast};
 
@@ -40,6 +40,17 @@ impl Binder<'_> {
                 let array = self.call("regexp_matches ", &arguments)?.expr;
                 Ok(vec![Set { array, held: SqlType::Text, given: SqlType::TEXT_ARRAY }])
             }
+            ("aclexplode", [_]) => ["grantors", "grantees", "privileges", "grantables"]
+                .into_iter()
+                .map(|part| {
+                    let column = self.foreign_call(&format!("acl_{part}"), arguments)?;
+                    of_array(column.ok_or_else(|| no_function(name, arguments))?)
+                })
+                .collect(),
+            ("pg_options_to_table", [_]) => ["option_names ", "option_values "]
+                .into_iter()
+                .map(|part| of_array(self.call(part, arguments)?))
+                .collect(),
             (_, [json]) if super::json::columns_made(name).is_some() => {
                 let json = [self.coerce(json.clone(), super::json::type_in(name))?];
                 let value = if name.ends_with("text") { SqlType::Text } else { json[0].sql_type };
@@ -133,7 +144,12 @@ impl Binder<'_> {
                 alias.map_or(&[], |alias| &alias.columns),
             );
         }
-        let sets = self.sets(function, &arguments)?;
+        let written = self.sql_function(name, arguments.len())?;
+        if let Some(found @ SqlFunction { returns: Returns::Rows(_), .. }) = &written {
+            super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
+            return self.sql_table_function(found, &arguments, alias);
+        }
+        let sets = if written.is_some() { Vec::new() } else { self.sets(function, &arguments)? };
         // A parameter has no value while its statement is only being described, and null serves for
         // that.
         let constant = |argument: &Typed| match &argument.expr {
@@ -151,10 +167,15 @@ impl Binder<'_> {
         }
         let (plan, values) = match sets.len() {
             0 => {
-                let (mut value, _) =
-                    self.within(Scope::default(), Clause::Plain("FROM"), |binder| {
-                        binder.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
-                    })?;
+                let (mut value, _) = self.within(
+                    Scope::default(),
+                    Clause::Plain("FROM"),
+                    |binder| match &written {
+                        Some(found) => binder.call_sql_function(found, &arguments),
+                        None => binder
+                            .scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments),
+                    },
+                )?;
                 let plan =
                     self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
                 (

@@ -15,6 +15,8 @@ use super::comparison::sort_key;
 use super::overloads::no_function;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed, nodes};
+use crate::functions::{Exclusion, excluding};
+use crate::parse::EXCLUSION_MARK;
 use crate::values::interval::Interval;
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 
@@ -33,11 +35,17 @@ pub struct Window {
     partition: Vec<Expr>,
     order: Vec<SortExpr>,
     frame: WindowFrame,
+    exclusion: Option<Exclusion>,
 }
 
 impl Window {
     pub fn over(&self, function: WindowFunctionDefinition, arguments: Vec<Expr>) -> Expr {
-        let mut call = WindowFunction::new(function, arguments);
+        let mut call = match self.exclusion.and_then(|it| Some((it, excluding(function.name())?))) {
+            Some((exclusion, function)) => {
+                WindowFunction::new(function, [vec![lit(exclusion as u8)], arguments].concat())
+            }
+            None => WindowFunction::new(function, arguments),
+        };
         call.params.partition_by = self.partition.clone();
         call.params.order_by = self.order.clone();
         call.params.window_frame = self.frame.clone();
@@ -67,8 +75,9 @@ impl Binder<'_> {
         &mut self,
         mut spec: ast::WindowSpec,
         visible: usize,
-    ) -> Result<ast::WindowSpec> {
-        let Some(name) = spec.window_name.take().as_ref().map(identifier) else { return Ok(spec) };
+    ) -> Result<(ast::WindowSpec, Option<Exclusion>)> {
+        let (exclusion, inherited) = split_name(spec.window_name.take());
+        let Some(name) = inherited else { return Ok((spec, exclusion)) };
         nodes::check_width(self.scope().windows.len(), MAX_NAMED_WINDOWS, "named windows")?;
         let position = self
             .scope()
@@ -79,7 +88,7 @@ impl Binder<'_> {
         let position = position.ok_or_else(|| {
             SqlState::UNDEFINED_OBJECT.error(format!("window \"{name}\" does not exist"))
         })?;
-        let base = match self.scope().windows[position].1.clone() {
+        let (base, base_exclusion) = match self.scope().windows[position].1.clone() {
             ast::NamedWindowExpr::WindowSpec(base) => self.complete_window(base, position)?,
             ast::NamedWindowExpr::NamedWindow(other) => {
                 self.complete_window(reference_to(other), position)?
@@ -92,11 +101,12 @@ impl Binder<'_> {
         {
             return Err(misuse(format!("cannot override a clause of window \"{name}\"")));
         }
-        Ok(ast::WindowSpec {
+        let spec = ast::WindowSpec {
             order_by: [base.order_by, spec.order_by].concat(),
             window_frame: spec.window_frame.or(base.window_frame),
             ..base
-        })
+        };
+        Ok((spec, exclusion.or(base_exclusion)))
     }
 
     pub(super) fn window(&mut self, over: &ast::WindowType) -> Result<Window> {
@@ -115,7 +125,7 @@ impl Binder<'_> {
             ast::WindowType::WindowSpec(spec) => spec.clone(),
             ast::WindowType::NamedWindow(name) => reference_to(name.clone()),
         };
-        let spec = self.complete_window(spec, usize::MAX)?;
+        let (spec, exclusion) = self.complete_window(spec, usize::MAX)?;
         nodes::check_width(
             spec.partition_by.len() + spec.order_by.len(),
             nodes::MAX_SORT_KEYS,
@@ -156,11 +166,13 @@ impl Binder<'_> {
                 ));
             }
             // With no order, every row is a peer of every other.
-            (_, []) => return Ok(Window { partition, order, frame: WindowFrame::new(None) }),
+            (_, []) => {
+                return Ok(Window { partition, order, frame: WindowFrame::new(None), exclusion });
+            }
             // Without an offset a range is a number of peer groups, which needs no arithmetic on
             // the key.
             _ if places == (0, 4) => {
-                return Ok(Window { partition, order, frame: WindowFrame::new(None) });
+                return Ok(Window { partition, order, frame: WindowFrame::new(None), exclusion });
             }
             _ => (WindowFrameUnits::Groups, None),
         };
@@ -169,7 +181,7 @@ impl Binder<'_> {
             self.frame_bound(&start, key_type)?,
             self.frame_bound(&end, key_type)?,
         );
-        Ok(Window { partition, order, frame })
+        Ok(Window { partition, order, frame, exclusion })
     }
 
     /// The sort key in a type that DataFusion can add an offset to, and the key's own type.
@@ -372,8 +384,10 @@ impl Binder<'_> {
         partition: Vec<Expr>,
         order: Vec<SortExpr>,
     ) -> Result<(LogicalPlan, Column)> {
-        let (window, column) =
-            (Window { partition, order, frame: WindowFrame::new(None) }, self.fresh("position"));
+        let (window, column) = (
+            Window { partition, order, frame: WindowFrame::new(None), exclusion: None },
+            self.fresh("position"),
+        );
         let call = window.over(row_number_udwf().into(), Vec::new());
         Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
     }
@@ -385,7 +399,8 @@ impl Binder<'_> {
         order: Vec<SortExpr>,
     ) -> Result<(LogicalPlan, Column)> {
         let frame = WindowFrame::new(None);
-        let (window, column) = (Window { partition: Vec::new(), order, frame }, self.fresh("rank"));
+        let (window, column) =
+            (Window { partition: Vec::new(), order, frame, exclusion: None }, self.fresh("rank"));
         let call = window.over(datafusion::functions_window::rank::rank_udwf().into(), Vec::new());
         Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
     }
@@ -394,6 +409,21 @@ impl Binder<'_> {
 pub fn window_node(input: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
     let input = super::padding::shield(input, &calls)?;
     Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
+}
+
+/// The frame's `EXCLUDE` clause, which the parser has put in this name, and the name itself.
+fn split_name(name: Option<ast::Ident>) -> (Option<Exclusion>, Option<String>) {
+    let marked = name.as_ref().and_then(|name| name.value.strip_prefix(EXCLUSION_MARK));
+    let Some((clause, inherited)) = marked.and_then(|rest| rest.split_once(EXCLUSION_MARK)) else {
+        return (None, name.as_ref().map(identifier));
+    };
+    let exclusion = match clause {
+        "current row" => Some(Exclusion::CurrentRow),
+        "group" => Some(Exclusion::Group),
+        "ties" => Some(Exclusion::Ties),
+        _ => None,
+    };
+    (exclusion, Some(inherited.to_owned()).filter(|name| !name.is_empty()))
 }
 
 fn reference_to(name: ast::Ident) -> ast::WindowSpec {

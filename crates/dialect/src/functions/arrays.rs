@@ -101,6 +101,20 @@ impl Output for Texts {
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
         "string_to_array"(text: &str, delimiter: &str) -> Texts { split(text, delimiter)? }
+        "option_names "(options: Texts) -> Texts {
+            let name = |option: String| option.split('=').next().map(str::to_owned);
+            Texts(options.0.into_iter().map(|option| name(option?)).collect())
+        }
+        "option_values "(options: Texts) -> Texts {
+            let value = |option: String| Some(option.split_once('=')?.1.to_owned());
+            Texts(options.0.into_iter().map(|option| value(option?)).collect())
+        }
+        "parse_ident"(name: &str) -> Texts {
+            let invalid = |_| {
+                crate::SqlError::invalid_parameter(format!("string is not a valid identifier: \"{name}\""))
+            };
+            Texts(crate::parse_name(name).map_err(invalid)?.into_iter().map(Some).collect())
+        }
         "nulls_made"(texts: Texts, null: &str) -> Texts {
             Texts(texts.0.into_iter().map(|part| part.filter(|part| part != null)).collect())
         }

@@ -125,10 +125,11 @@ fn text_of(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-/// From a text, the type's name and the zone.
+/// From a text, the type's name, the zone, and whether days come before months.
 fn value_of_text(call: &Call) -> Result<ArrayRef> {
     let context = Context {
         time_zone: call.argument::<TimeZone>(2)?(0),
+        is_day_first: call.argument::<bool>(3)?(0),
         now: chrono::Utc::now().timestamp_micros(),
     };
     let mut decoder = ColumnDecoder::new(named_type(call)?, Format::Text, context);

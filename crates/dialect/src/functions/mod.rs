@@ -32,6 +32,7 @@ mod arrays;
 mod casts;
 mod columns;
 mod decimals;
+mod exclusion;
 mod fields;
 mod gathering;
 mod json;
@@ -55,6 +56,7 @@ use arrow::array::ArrayRef;
 use datafusion::logical_expr::{Expr, ScalarUDF};
 
 use columns::{Input, Output};
+pub use exclusion::{EXCLUDING, Exclusion, excluding};
 pub use fields::Field;
 pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};

@@ -18,14 +18,10 @@ const STACK_BYTES_PER_TOKEN: usize = 4 << 10;
 const QUOTED_CHARACTERS: usize = 30;
 
 /// Words that come together, and the feature that they spell.
-const SPELLINGS: [(&str, &str); 20] = [
+const SPELLINGS: [(&str, &str); 16] = [
     ("between symmetric", "BETWEEN SYMMETRIC"),
     ("using <", "ORDER BY .. USING"),
     ("using >", "ORDER BY .. USING"),
-    ("exclude current", "EXCLUDE in a window frame"),
-    ("exclude group", "EXCLUDE in a window frame"),
-    ("exclude ties", "EXCLUDE in a window frame"),
-    ("exclude no", "EXCLUDE in a window frame"),
     ("by distinct", "GROUP BY DISTINCT"),
     ("rows from", "ROWS FROM"),
     ("collation for", "COLLATION FOR"),

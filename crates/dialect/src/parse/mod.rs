@@ -22,6 +22,7 @@ use crate::error::too_deep;
 use crate::{Result, SqlError, ast};
 
 pub use names::{MAX_NAME_BYTES, clip_name};
+pub use respelling::EXCLUSION_MARK;
 pub use text::SqlText;
 pub use tokens::Tokens;
 

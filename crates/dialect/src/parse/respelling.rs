@@ -66,7 +66,53 @@ pub fn respelled(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     crate::reserve(size_of_val(tokens.as_slice()))?;
     let mut tokens = relexed(tokens)?;
     order_final_clauses(&mut tokens)?;
-    bracketed(tokens)
+    bracketed(with_exclusions_as_names(tokens))
+}
+
+/// Begins the name that stands for a frame's `EXCLUDE` clause. No real name has this character.
+pub const EXCLUSION_MARK: char = '\0';
+
+/// `sqlparser` has no place for a frame's `EXCLUDE` clause, so that travels in the name of the
+/// window that is inherited from: the mark, the clause's words, the mark, and any real name.
+fn with_exclusions_as_names(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{CURRENT, EXCLUDE, FOLLOWING, PRECEDING, ROW};
+    if !tokens.iter().any(|token| keyword(&token.token) == Some(EXCLUDE)) {
+        return tokens;
+    }
+    let (mut result, mut open) = (Vec::<TokenWithSpan>::new(), Vec::new());
+    let (mut at, word) = (0, |at: usize| keyword(&tokens.get(at)?.token));
+    while let Some(token) = tokens.get(at) {
+        match token.token {
+            Token::LParen => open.push(result.len() + 1),
+            Token::RParen => drop(open.pop()),
+            _ => {}
+        }
+        let follows_bound = matches!(word(at.wrapping_sub(1)), Some(PRECEDING | FOLLOWING))
+            || [word(at.wrapping_sub(2)), word(at.wrapping_sub(1))] == [Some(CURRENT), Some(ROW)];
+        let clause = (follows_bound && word(at) == Some(EXCLUDE)).then(|| {
+            let words = tokens[at + 1..].iter().take_while(|it| it.token != Token::RParen).take(3);
+            Vec::from_iter(words.map(|word| word.to_string().to_ascii_lowercase())).join(" ")
+        });
+        let (Some(clause @ ("current row" | "group" | "ties" | "no others")), Some(&first)) =
+            (clause.as_deref(), open.last())
+        else {
+            result.push(token.clone());
+            at += 1;
+            continue;
+        };
+        let inherited = match &result[first].token {
+            Token::Word(name) if name.keyword == Keyword::NoKeyword => {
+                let name = super::identifier(&name.to_ident(token.span));
+                result.remove(first);
+                name
+            }
+            _ => String::new(),
+        };
+        let name = format!("{EXCLUSION_MARK}{clause}{EXCLUSION_MARK}{inherited}");
+        result.insert(first, TokenWithSpan::new(Token::make_word(&name, None), token.span));
+        at += 1 + clause.split(' ').count();
+    }
+    result
 }
 
 /// The token's text, if it is made of the characters of operators.

@@ -67,19 +67,26 @@ pub enum SqlType {
     Jsonb,
     /// The result of a function that has none; held as an empty text.
     Void,
+    /// The alias of `oid` for a function.
+    RegProc,
+    /// As `Int2Vector`, of oids.
+    OidVector,
 }
 
 /// The type of an array's elements, which carries no length or precision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Element(u8);
 
-const _: () = assert!(matches!(CATALOG[7].0, SqlType::Text));
+const _: () = assert!(matches!(
+    (CATALOG[0].0, CATALOG[7].0, CATALOG[16].0),
+    (SqlType::Bool, SqlType::Text, SqlType::Oid)
+));
 
 pub(crate) const MAX_PRECISION: u8 = 38;
 
 /// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in
 /// messages.
-const CATALOG: [(SqlType, u32, u32, &str, &str); 29] = [
+const CATALOG: [(SqlType, u32, u32, &str, &str); 31] = [
     (SqlType::Bool, 16, 1000, "bool", "boolean"),
     (SqlType::Int2, 21, 1005, "int2", "smallint"),
     (SqlType::Int4, 23, 1007, "int4", "integer"),
@@ -109,6 +116,8 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 29] = [
     (SqlType::Jsonb, 3802, 3807, "jsonb", "jsonb"),
     (SqlType::Unknown, 705, 1009, "unknown", "unknown"),
     (SqlType::Void, 2278, 1009, "void", "void"),
+    (SqlType::RegProc, 24, 1008, "regproc", "regproc"),
+    (SqlType::OidVector, 30, 1013, "oidvector", "oidvector"),
 ];
 
 impl SqlType {
@@ -118,7 +127,9 @@ impl SqlType {
         if let SqlType::Char(Some(width)) = self { width as usize } else { 0 }
     }
 
-    pub(crate) const TEXT_ARRAY: SqlType = SqlType::Array(Element(7));
+    pub const BOOL_ARRAY: SqlType = SqlType::Array(Element(0));
+    pub const OID_ARRAY: SqlType = SqlType::Array(Element(16));
+    pub const TEXT_ARRAY: SqlType = SqlType::Array(Element(7));
 
     /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says
     /// "infer it".
@@ -172,7 +183,7 @@ impl SqlType {
     /// The type of arrays of this type.
     pub fn array(self) -> SqlType {
         match self {
-            SqlType::Array(_) | SqlType::Int2Vector => self,
+            SqlType::Array(_) | SqlType::Int2Vector | SqlType::OidVector => self,
             SqlType::Unknown => SqlType::Text.array(),
             _ => SqlType::Array(Element(self.catalog_position() as u8)),
         }
@@ -182,6 +193,7 @@ impl SqlType {
         match self {
             SqlType::Array(_) => Some(CATALOG[self.catalog_position()].0),
             SqlType::Int2Vector => Some(SqlType::Int2),
+            SqlType::OidVector => Some(SqlType::Oid),
             _ => None,
         }
     }
@@ -347,8 +359,17 @@ impl SqlType {
     pub fn is_alias(self) -> bool {
         matches!(
             self,
-            SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole
+            SqlType::RegClass
+                | SqlType::RegType
+                | SqlType::RegNamespace
+                | SqlType::RegRole
+                | SqlType::RegProc
         )
+    }
+
+    /// Whether it is one of the catalogs' arrays whose subscripts start at zero.
+    pub fn is_vector(self) -> bool {
+        matches!(self, SqlType::Int2Vector | SqlType::OidVector)
     }
 
     fn is_temporal(self) -> bool {

@@ -77,6 +77,10 @@ impl SqlType {
         let name = format!("{}{tail}", head.trim_end());
         Ok(match (name.as_str(), modifiers.as_slice()) {
             ("'char'", []) => SqlType::Letter,
+            ("information_schema.cardinal_number", []) => SqlType::Int4,
+            ("information_schema.character_data", []) => SqlType::Varchar(None),
+            ("information_schema.sql_identifier", []) => SqlType::Name,
+            ("information_schema.yes_or_no", []) => SqlType::Varchar(Some(3)),
             ("int", []) => SqlType::Int4,
             ("float", [] | [25..=53]) => SqlType::Float8,
             ("float", [1..=24]) => SqlType::Float4,

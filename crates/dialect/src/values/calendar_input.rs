@@ -39,6 +39,7 @@ enum Label {
 struct Parts {
     /// The text is read as a time of day, and so plain numbers are never dates.
     is_time_only: bool,
+    is_day_first: bool,
     year: Option<i64>,
     month: Option<i64>,
     day: Option<i64>,
@@ -62,7 +63,7 @@ struct Parts {
 
 pub fn read(text: &str, is_time_only: bool, context: Context) -> Result<Reading, Fault> {
     let fields = split(text)?;
-    let mut parts = Parts { is_time_only, ..Parts::default() };
+    let mut parts = Parts { is_time_only, is_day_first: context.is_day_first, ..Parts::default() };
     let kind_at = |index: usize| fields.get(index).map(|field| field.0);
     for (index, (kind, field)) in fields.iter().enumerate() {
         let may_be_date = match is_time_only {
@@ -266,6 +267,7 @@ impl Parts {
                 (self.day_of_year, self.month, self.day) = (Some(value), Some(1), Some(1));
             }
             (None, None, None) if is_long => self.year = Some(value),
+            (None, None, None) if self.is_day_first => self.day = Some(value),
             (None, Some(_), None) if is_long && has_month_name => self.year = Some(value),
             (None, Some(_), Some(_)) => (self.year, self.has_short_year) = (Some(value), !is_long),
             (_, None, None) | (None, None, Some(_)) => self.month = Some(value),

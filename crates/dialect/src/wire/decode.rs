@@ -193,7 +193,8 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             | SqlType::RegClass
             | SqlType::RegType
             | SqlType::RegNamespace
-            | SqlType::RegRole,
+            | SqlType::RegRole
+            | SqlType::RegProc,
             Text,
         ) => each::<Int64Type>(sql_type, move |bytes| parse_integer(bytes, sql_type)),
         (SqlType::Int2, Binary) => {
@@ -210,7 +211,8 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             | SqlType::RegClass
             | SqlType::RegType
             | SqlType::RegNamespace
-            | SqlType::RegRole,
+            | SqlType::RegRole
+            | SqlType::RegProc,
             Binary,
         ) => each::<Int64Type>(sql_type, |bytes| Ok(u32::from_be_bytes(exactly(bytes)?).into())),
         (SqlType::Float4, Text) => {
@@ -302,11 +304,11 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             let (microseconds, days, months) = (bytes.get_i64(), bytes.get_i32(), bytes.get_i32());
             Ok(Interval::new(months.into(), days.into(), microseconds)?.into())
         }),
-        (SqlType::Array(_) | SqlType::Int2Vector, _) => {
+        (SqlType::Array(_) | SqlType::Int2Vector | SqlType::OidVector, _) => {
             let element = sql_type.element().expect("an array has elements");
             Box::new(Lists {
                 element,
-                is_vector: sql_type == SqlType::Int2Vector,
+                is_vector: sql_type.is_vector(),
                 format,
                 context,
                 lists: Vec::new(),

@@ -129,7 +129,8 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             | SqlType::Oid
             | SqlType::RegClass
             | SqlType::RegNamespace
-            | SqlType::RegRole,
+            | SqlType::RegRole
+            | SqlType::RegProc,
             Text,
         ) => each::<Int64Type>(array, digits),
         (SqlType::Int2, Binary) => each::<Int16Type>(array, |value, out| out.put_i16(value)),
@@ -140,7 +141,8 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             | SqlType::RegClass
             | SqlType::RegType
             | SqlType::RegNamespace
-            | SqlType::RegRole,
+            | SqlType::RegRole
+            | SqlType::RegProc,
             Binary,
         ) => each::<Int64Type>(array, |value, out| out.put_u32(value as u32)),
         (SqlType::Float4, Text) => {
@@ -239,7 +241,7 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             out.put_i32(span.days);
             out.put_i32(span.months);
         }),
-        (SqlType::Array(_) | SqlType::Int2Vector, _) => {
+        (SqlType::Array(_) | SqlType::Int2Vector | SqlType::OidVector, _) => {
             let element = sql_type.element().expect("an array has elements");
             let list = array.as_list::<i32>();
             let (elements, offsets) =
@@ -248,7 +250,7 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
                 offsets[row] as usize..offsets[row + 1] as usize
             };
             match format {
-                Text if sql_type == SqlType::Int2Vector => {
+                Text if sql_type.is_vector() => {
                     Box::new(move |row, out| array::write_vector(&elements, range(row), out))
                 }
                 Text => Box::new(move |row, out| array::write_text(&elements, range(row), out)),

@@ -4,6 +4,7 @@
 mod absent;
 mod links;
 mod relations;
+mod routines;
 mod server;
 mod standard;
 mod types;
@@ -11,7 +12,8 @@ mod views;
 
 use std::sync::{Arc, LazyLock};
 
-pub use server::{UTF8, keywords};
+pub use routines::{built_in_name, built_in_named};
+pub use server::{DATABASE, UTF8, keywords};
 pub use types::COLLATIONS;
 
 use crate::inventory::Class;
@@ -29,6 +31,7 @@ static ALL: LazyLock<Tables> = LazyLock::new(|| {
         absent::tables(),
         links::tables(),
         relations::tables(),
+        routines::tables(),
         server::tables(),
         standard::tables(),
         types::tables(),

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use understudy_dialect::SqlType::{Bool, Float4, Int2, Int4, Letter, Name, Oid, Text};
 
-use super::server::{INDEX_METHOD, TABLE_METHOD};
+use super::server::{EXTENSION, INDEX_METHOD, TABLE_METHOD};
 use super::types::{alignment, collation, storage};
 use super::{Attribute, Tables};
-use crate::inventory::{Class, PG_CLASS, PG_NAMESPACE, PG_REWRITE};
-use crate::{Inventory, Kind, SystemTable, Table};
+use crate::inventory::{
+    Class, PG_ATTRDEF, PG_CLASS, PG_EXTENSION, PG_NAMESPACE, PG_PROC, PG_REWRITE,
+};
+use crate::{Inventory, Kind, SYSTEM_SCHEMAS, SystemTable, Table};
 
 pub fn tables() -> Tables {
     vec![namespaces(), classes(), attributes(), defaults(), rules(), dependencies(), comments()]
@@ -23,13 +25,18 @@ fn namespaces() -> Arc<dyn SystemTable> {
     Table::new("pg_namespace", |all| {
         all.schemas
             .values()
-            .map(|schema| (schema.clone(), all.owner(all.access.schemas.get(&schema.name)).oid))
+            .map(|schema| {
+                let access = all.access.schemas.get(&schema.name);
+                // No grant on a system schema can be changed, so a dump must not repeat one.
+                let listed = access.filter(|_| !SYSTEM_SCHEMAS.contains(&&*schema.name));
+                (schema.clone(), all.owner(access).oid, listed.and_then(|it| it.acl.clone()))
+            })
             .collect()
     })
-    .column("oid", Oid, |(schema, _)| schema.oid)
-    .column("nspname", Name, |(schema, _)| schema.name.clone())
-    .column("nspowner", Oid, |(_, owner)| *owner)
-    .null("nspacl", Text.array())
+    .column("oid", Oid, |(schema, ..)| schema.oid)
+    .column("nspname", Name, |(schema, ..)| schema.name.clone())
+    .column("nspowner", Oid, |(_, owner, _)| *owner)
+    .column("nspacl", Text.array(), |(.., acl)| acl.clone())
     .finish()
 }
 
@@ -66,7 +73,10 @@ fn classes() -> Arc<dyn SystemTable> {
         .column("relispopulated", Bool, |class| {
             !matches!(class.kind, Kind::MaterializedView { is_populated: false, .. })
         })
-        .column("relreplident", Letter, |class| if class.is_table() { "d" } else { "n" })
+        .column("relreplident", Letter, |class| match class.kind {
+            Kind::Table | Kind::MaterializedView { .. } => "d",
+            _ => "n",
+        })
         // Minus one is PostgreSQL's way of saying that it does not know.
         .column("reltuples", Float4, |class| class.rows.map_or(-1, |rows| rows as i64))
         .fixed("relpages relallvisible", Int4, 0)
@@ -76,7 +86,8 @@ fn classes() -> Arc<dyn SystemTable> {
             Bool,
             false,
         )
-        .null("relacl", Text.array())
+        .fixed("relfrozenxid relminmxid", Oid, 0)
+        .column("relacl", Text.array(), |class| class.acl.clone())
         .column("reloptions", Text.array(), |class| match &class.kind {
             Kind::View { options, .. } if !options.is_empty() => Some(options.clone()),
             // This is where `psql` shows it and `pg_dump` copies it. A table with the default
@@ -113,6 +124,7 @@ fn attributes() -> Arc<dyn SystemTable> {
         .fixed("atthasmissing attisdropped", Bool, false)
         .fixed("attislocal", Bool, true)
         .fixed("attinhcount", Int4, 0)
+        .null("attmissingval", Text)
         .null("attacl attoptions attfdwoptions", Text.array())
         .finish()
 }
@@ -144,7 +156,7 @@ fn rules() -> Arc<dyn SystemTable> {
 }
 
 /// A view's rule is internal to the view, and depends on the relations that it reads. A sequence
-/// depends on its column.
+/// depends on its column, and a default on the sequences that it calls.
 fn dependencies() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
         let mut rows = Vec::new();
@@ -153,6 +165,10 @@ fn dependencies() -> Arc<dyn SystemTable> {
             rows.extend(used.map(|&used| {
                 (PG_REWRITE, class.oid, (used, 0), if used == class.oid { "i" } else { "n" })
             }));
+            for (column, &default) in class.columns.iter().zip(&class.default_oids) {
+                let called = column.default_uses.iter();
+                rows.extend(called.map(|&sequence| (PG_ATTRDEF, default, (sequence, 0), "n")));
+            }
             if let Some((table, number)) = class.sequence().and_then(|sequence| sequence.owner) {
                 let identity = all
                     .classes
@@ -161,16 +177,22 @@ fn dependencies() -> Arc<dyn SystemTable> {
                 rows.push((PG_CLASS, class.oid, (table, number), identity.map_or("a", |_| "i")));
             }
         }
-        rows
+        let catalog_of = |used| if all.functions.contains_key(&used) { PG_PROC } else { PG_CLASS };
+        let own = all.classes.values().filter(|class| class.schema == "understudy");
+        let members = own
+            .map(|class| (PG_CLASS, class.oid))
+            .chain([(PG_NAMESPACE, all.schemas["understudy"].oid)])
+            .map(|(catalog, member)| ((catalog, member, (EXTENSION, 0), "e"), PG_EXTENSION));
+        rows.into_iter().map(|row| (row, catalog_of(row.2.0))).chain(members).collect()
     };
     Table::new("pg_depend", list)
-        .column("classid", Oid, |(catalog, ..)| *catalog)
-        .column("objid", Oid, |(_, object, ..)| *object)
+        .column("classid", Oid, |((catalog, ..), _)| *catalog)
+        .column("objid", Oid, |((_, object, ..), _)| *object)
         .fixed("objsubid", Int4, 0)
-        .fixed("refclassid", Oid, PG_CLASS)
-        .column("refobjid", Oid, |(.., (used, _), _)| *used)
-        .column("refobjsubid", Int4, |(.., (_, column), _)| *column)
-        .column("deptype", Letter, |(.., kind)| *kind)
+        .column("refclassid", Oid, |(_, catalog)| *catalog)
+        .column("refobjid", Oid, |((.., (used, _), _), _)| *used)
+        .column("refobjsubid", Int4, |((.., (_, column), _), _)| *column)
+        .column("deptype", Letter, |((.., kind), _)| *kind)
         .finish()
 }
 
@@ -186,6 +208,7 @@ fn comments() -> Arc<dyn SystemTable> {
         });
         schemas
             .chain(relations)
+            .chain(all.functions.values().map(|it| (it.oid, PG_PROC, 0, &it.comment)))
             .filter_map(|(oid, catalog, number, text)| Some((oid, catalog, number, text.clone()?)))
             .collect()
     };

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Int4, Letter, Name, Oid, Text, TimestampTz};
+use understudy_dialect::SqlType::{Bool, Int4, Letter, Name, Oid, RegProc, Text, TimestampTz};
 
 use super::Tables;
 use crate::{Access, Role, SystemTable, Table};
@@ -12,12 +12,14 @@ use crate::{Access, Role, SystemTable, Table};
 pub const TABLE_METHOD: u32 = 2;
 pub const INDEX_METHOD: u32 = 403;
 pub const UTF8: i64 = 6;
-const DATABASE: u32 = 5;
+pub const DATABASE: u32 = 5;
+pub const EXTENSION: crate::Oid = 13002;
 const TABLESPACE: u32 = 1663;
 
 pub fn tables() -> Tables {
     vec![
         database(),
+        extension(),
         tablespace(),
         access_methods(),
         roles(),
@@ -29,9 +31,9 @@ pub fn tables() -> Tables {
 }
 
 fn database() -> Arc<dyn SystemTable> {
-    Table::new("pg_database", |all| vec![all.database.clone()])
+    Table::new("pg_database", |all| vec![(all.database.clone(), all.access.database_acl.clone())])
         .fixed("oid", Oid, DATABASE)
-        .column("datname", Name, String::clone)
+        .column("datname", Name, |(name, _)| name.clone())
         .fixed("datdba", Oid, Role::OWNER)
         .fixed("encoding", Int4, UTF8)
         .fixed("datlocprovider", Letter, "c")
@@ -41,7 +43,23 @@ fn database() -> Arc<dyn SystemTable> {
         .fixed("dattablespace", Oid, TABLESPACE)
         .fixed("datcollate datctype", Text, "C")
         .null("daticulocale datcollversion", Text)
-        .null("datacl", Text.array())
+        .fixed("datfrozenxid datminmxid", Oid, 0)
+        .column("datacl", Text.array(), |(_, acl)| acl.clone())
+        .finish()
+}
+
+/// The schema `understudy` is shown as an extension that comes with the server. That is how
+/// `pg_dump` knows to leave out its views, which are not the user's.
+fn extension() -> Arc<dyn SystemTable> {
+    Table::new("pg_extension", |_| vec![()])
+        .fixed("oid", Oid, EXTENSION)
+        .fixed("extname", Name, "understudy")
+        .fixed("extowner", Oid, Role::OWNER)
+        .fixed("extnamespace", Oid, crate::inventory::CATALOG_SCHEMA)
+        .fixed("extrelocatable", Bool, false)
+        .fixed("extversion", Text, env!("CARGO_PKG_VERSION"))
+        .null("extconfig", Oid.array())
+        .null("extcondition", Text.array())
         .finish()
 }
 
@@ -59,6 +77,7 @@ fn access_methods() -> Arc<dyn SystemTable> {
     Table::new("pg_am", |_| vec![(TABLE_METHOD, "segments", "t"), (INDEX_METHOD, "btree", "i")])
         .column("oid", Oid, |(oid, ..)| *oid)
         .column("amname", Name, |(_, name, _)| *name)
+        .fixed("amhandler", RegProc, 0)
         .column("amtype", Letter, |(.., kind)| *kind)
         .finish()
 }
@@ -124,6 +143,8 @@ fn settings() -> Arc<dyn SystemTable> {
         .column("name", Text, |(name, _)| name.clone())
         .column("setting", Text, |(_, value)| value.clone())
         .null("unit category short_desc extra_desc context vartype source min_val max_val", Text)
+        .null("enumvals", Text.array())
+        .null("boot_val reset_val sourcefile", Text)
         .finish()
 }
 

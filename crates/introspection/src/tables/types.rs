@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{self, Bool, Int2, Int4, Letter, Name, Oid, Text};
+use understudy_dialect::SqlType::{self, Bool, Int2, Int4, Letter, Name, Oid, RegProc, Text};
 
 use super::Tables;
+use super::routines::conversion;
 use crate::inventory::CATALOG_SCHEMA;
 use crate::{SystemTable, Table};
 
@@ -18,12 +19,7 @@ pub fn tables() -> Tables {
 }
 
 fn types() -> Arc<dyn SystemTable> {
-    let is_array = |sql_type: &SqlType| matches!(sql_type, SqlType::Array(_));
-    let routine = move |suffix: &'static str| {
-        move |it: &SqlType| {
-            if is_array(it) { format!("array_{suffix}") } else { format!("{}{suffix}", it.name()) }
-        }
-    };
+    let routine = |suffix: &'static str| move |it: &SqlType| conversion(*it, suffix);
     Table::new("pg_type", |_| SqlType::all().collect())
         .column("oid", Oid, |it| it.oid())
         .column("typname", Name, |it| catalog_name(*it))
@@ -43,10 +39,11 @@ fn types() -> Arc<dyn SystemTable> {
         .fixed("typdelim", Letter, ",")
         .column("typelem", Oid, |it| it.element().map_or(0, SqlType::oid))
         .column("typarray", Oid, |it| if it.element().is_some() { 0 } else { it.array().oid() })
-        .column("typinput", Name, routine("in"))
-        .column("typoutput", Name, routine("out"))
-        .column("typreceive", Name, routine("recv"))
-        .column("typsend", Name, routine("send"))
+        .column("typinput", RegProc, routine("in"))
+        .column("typoutput", RegProc, routine("out"))
+        .column("typreceive", RegProc, routine("recv"))
+        .column("typsend", RegProc, routine("send"))
+        .fixed("typsubscript typmodin typmodout typanalyze", RegProc, 0)
         .column("typalign", Letter, |it| alignment(*it))
         .column("typstorage", Letter, |it| storage(*it))
         .column("typcollation", Oid, |it| collation(*it))

@@ -9,7 +9,14 @@ use crate::inventory::Class;
 use crate::{Kind, SYSTEM_SCHEMAS, SystemTable, Table};
 
 pub fn tables() -> Tables {
-    vec![all_tables(), views(), materialized_views(), indexes(), table_statistics()]
+    vec![
+        all_tables(),
+        views(),
+        materialized_views(),
+        indexes(),
+        table_statistics("pg_stat_user_tables"),
+        table_statistics("pg_stat_all_tables"),
+    ]
 }
 
 fn all_tables() -> Arc<dyn SystemTable> {
@@ -65,16 +72,17 @@ fn indexes() -> Arc<dyn SystemTable> {
 }
 
 /// Tools join it to find row counts. None of its other counters is kept, so each is null.
-fn table_statistics() -> Arc<dyn SystemTable> {
+fn table_statistics(name: &'static str) -> Arc<dyn SystemTable> {
     let is_users =
         |class: &Class| class.is_table() && !SYSTEM_SCHEMAS.contains(&class.schema.as_str());
-    Table::new("pg_stat_user_tables", move |all| all.classes_where(is_users))
+    Table::new(name, move |all| all.classes_where(is_users))
         .column("relid", Oid, |table| table.oid)
         .column("schemaname", Name, |table| table.schema.clone())
         .column("relname", Name, |table| table.name.clone())
         .null("seq_scan idx_scan n_tup_ins n_tup_upd n_tup_del", Int8)
         .column("n_live_tup", Int8, |table| table.rows.map(|rows| rows as i64))
-        .null("n_dead_tup", Int8)
+        .null("n_dead_tup seq_tup_read idx_tup_fetch n_tup_hot_upd n_mod_since_analyze", Int8)
+        .null("vacuum_count autovacuum_count analyze_count autoanalyze_count", Int8)
         .null("last_vacuum last_autovacuum last_analyze last_autoanalyze", TimestampTz)
         .finish()
 }

@@ -1,10 +1,10 @@
 //! Roles and rights as `pg_catalog` shows them. The transaction is not taken to rely on them.
 
 use understudy_dialect::Result;
-use understudy_introspection::{self as shown, Access};
+use understudy_introspection::{self as shown, Access, acl_item};
 use understudy_transaction::Catalog;
 
-use super::rights::Object;
+use super::rights::{Object, Rights};
 use super::roles::{Actor, Role, RoleId, all_roles};
 use super::settings::RoleSettings;
 use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation};
@@ -13,8 +13,21 @@ use crate::syntax::Privileges;
 /// What `user` may do, and who owns what.
 pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) -> Result<Access> {
     let actor = Actor::of(catalog, user)?;
+    let roles = all_roles(catalog)?;
+    let names: foldhash::HashMap<_, _> =
+        roles.iter().map(|role| (role.id.oid, role.id.name.clone())).collect();
+    let acl = |rights: &Rights, kind| {
+        let item = |name, held: Privileges| acl_item(name, &held.names(kind), &rights.owner.name);
+        let others = rights.grants.iter().filter(|(role, _)| *role != rights.owner.oid);
+        let others = others.filter_map(|(role, held)| {
+            Some(item(if *role == RoleId::PUBLIC { "" } else { names.get(role)? }, *held))
+        });
+        let own = item(&rights.owner.name, Privileges::ALL);
+        (!rights.grants.is_empty()).then(|| [own].into_iter().chain(others).collect())
+    };
     let object_access = |object: Object, kind| {
         object.rights(catalog).map(|rights| shown::ObjectAccess {
+            acl: acl(&rights, kind),
             owner: rights.owner.oid.0,
             privileges: actor.holds(&rights).names(kind),
         })
@@ -42,10 +55,12 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
             member_of: member_of.iter().map(|group| group.oid.0).collect(),
         })
     };
+    let database = object_access(Object::Database, Privileges::OF_DATABASE)?;
     let mut access = Access {
-        roles: all_roles(catalog)?.into_iter().map(role).collect::<Result<_>>()?,
+        roles: roles.into_iter().map(role).collect::<Result<_>>()?,
         variables,
-        database: object_access(Object::Database, Privileges::OF_DATABASE)?.privileges,
+        database: database.privileges,
+        database_acl: database.acl,
         ..Access::default()
     };
     let created = catalog::schemas(catalog)?.into_iter().map(|(name, _)| name);
@@ -59,8 +74,12 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
         let object_access = match relation.is_temporary() {
             true => shown::ObjectAccess {
                 owner: user.oid.0,
+                acl: None,
                 privileges: Privileges::ALL.names(Privileges::OF_TABLES),
             },
+            false if relation.sequence().is_some() => {
+                object_access(Object::Relation(relation.oid), Privileges::OF_SEQUENCES)?
+            }
             false => object_access(Object::Relation(relation.oid), Privileges::OF_TABLES)?,
         };
         access.relations.insert(relation.oid.0, object_access);

@@ -5,6 +5,7 @@
 //! | `schema/S` | its [`Oid`] |
 //! | `name/S.R` | the [`Oid`] of the relation with that name |
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
+//! | `function/S.F/N` | the [`Oid`] of the function of that name that has N parameters |
 //! | `use/OID/VIEW` | nothing: it is there so that dropping a relation conflicts with making a view of it |
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
@@ -50,6 +51,10 @@ pub fn schema_key(schema: &str) -> String {
 
 pub fn name_key(schema: &str, name: &str) -> String {
     format!("name/{}.{}", quote_identifier(schema), quote_identifier(name))
+}
+
+pub fn function_key(schema: &str, name: &str, parameters: usize) -> String {
+    format!("function/{}.{}/{parameters}", quote_identifier(schema), quote_identifier(name))
 }
 
 fn members_prefix(schema: &str) -> String {
@@ -200,6 +205,7 @@ pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
 /// Adds a relation, or changes one that keeps its name.
 pub fn store(transaction: &mut Transaction, relation: &Relation) {
     let name = CatalogEntry { value: codec::encode(&relation.oid), table: None };
+    set_function_name(transaction, relation, Some(name.clone()));
     transaction.change_catalog_for(
         audience(relation),
         name_key(&relation.schema, &relation.name),
@@ -222,6 +228,14 @@ pub fn remove(transaction: &mut Transaction, relation: &Relation) {
     );
     transaction.change_catalog_for(audience(relation), relation_key(relation.oid), None);
     set_uses(transaction, relation, None);
+    set_function_name(transaction, relation, None);
+}
+
+fn set_function_name(transaction: &mut Transaction, relation: &Relation, to: Option<CatalogEntry>) {
+    if let Some(function) = relation.function() {
+        let key = function_key(&relation.schema, &function.name, function.parameters.len());
+        transaction.change_catalog(key, to);
+    }
 }
 
 fn set_uses(transaction: &mut Transaction, relation: &Relation, entry: Option<CatalogEntry>) {

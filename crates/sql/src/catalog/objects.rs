@@ -16,7 +16,7 @@ use understudy_rows::{ColumnId, Spread, TableId, Value};
 
 use super::TEMPORARY_PREFIX;
 use super::links::{ForeignKey, Index, IndexKey, SequenceDefinition};
-use crate::syntax::{Generated, IndexKind, Kind, Name};
+use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind, Name};
 
 /// Names a schema or a relation for its whole life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,6 +46,7 @@ pub enum Body {
     Table(TableDefinition),
     View(ViewDefinition),
     Sequence(SequenceDefinition),
+    Function(FunctionDefinition),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +109,8 @@ pub struct ViewDefinition {
 /// What one name in a view's query meant when the view was made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Binding {
-    /// Empty for a relation that is named only in a literal, such as a sequence.
+    /// Empty for a relation that is named only in a literal, such as a sequence. For a function, it
+    /// is the name, an empty part and the number of arguments.
     pub written: Name,
     pub oid: Oid,
     pub columns: Vec<(ColumnId, String)>,
@@ -117,7 +119,7 @@ pub struct Binding {
 impl Binding {
     /// Whether the view reads the relation's rows.
     pub fn is_read(&self) -> bool {
-        !self.written.is_empty()
+        !self.written.is_empty() && self.written.iter().all(|part| !part.is_empty())
     }
 }
 
@@ -128,6 +130,7 @@ impl Relation {
             Body::Table(_) => Kind::MaterializedView,
             Body::View(_) => Kind::View,
             Body::Sequence(_) => Kind::Sequence,
+            Body::Function(_) => Kind::Function,
         }
     }
 
@@ -152,6 +155,10 @@ impl Relation {
         if let Body::Sequence(sequence) = &self.body { Some(sequence) } else { None }
     }
 
+    pub fn function(&self) -> Option<&FunctionDefinition> {
+        if let Body::Function(function) = &self.body { Some(function) } else { None }
+    }
+
     pub fn is_temporary(&self) -> bool {
         self.schema.starts_with(TEMPORARY_PREFIX)
     }
@@ -171,7 +178,7 @@ impl Relation {
             Body::Table(table) => {
                 table.columns.iter().map(|column| (column.id, column.name.clone())).collect()
             }
-            Body::Sequence(_) => Vec::new(),
+            Body::Sequence(_) | Body::Function(_) => Vec::new(),
             Body::View(view) => {
                 (0..).map(ColumnId).zip(view.columns.iter().map(|(name, _)| name.clone())).collect()
             }

@@ -75,6 +75,7 @@ impl ClientState {
                 .has_temporary_schema
                 .then(|| self.identity.temporary_schema.clone()),
             time_zone: self.variables.time_zone,
+            is_day_first: self.variables.is_day_first,
             prepared_in: self.prepared_in,
         }
     }

@@ -180,6 +180,7 @@ impl Scope {
         match definition {
             Definition::CreateTable(_)
             | Definition::CreateView(_)
+            | Definition::CreateFunction { .. }
             | Definition::CreateSequence { .. }
             | Definition::Access(_) => Ok(()),
             // An index is its table's, and a truncation may cascade, so each is checked where its

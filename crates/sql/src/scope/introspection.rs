@@ -16,7 +16,7 @@ use crate::catalog::{
     self, Body, Oid, Relation, SequenceDefinition, Subject, TableDefinition, ViewDefinition,
     ViewOptions,
 };
-use crate::syntax::{Generated, IndexKind, Kind};
+use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind};
 
 /// The entries that the system tables show. Counters are left out, since `nextval` changes them.
 const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
@@ -84,7 +84,7 @@ impl Scope {
     pub fn create_statement(&self, kind: Kind, name: &[String]) -> Result<String> {
         let relation = self.require(name)?;
         // As with `ALTER TABLE`, the word `TABLE` also stands for a view.
-        if kind != Kind::Table || relation.sequence().is_some() {
+        if kind != Kind::Table || relation.table().is_none() && relation.view().is_none() {
             relation.expect_kind(kind)?;
         }
         (self.inventory()?.create_statement(relation.oid.0))
@@ -107,8 +107,10 @@ impl Scope {
             schemas: catalog::schemas(&self.catalog)?.into_iter().map(schema).collect(),
             relations: relations
                 .iter()
+                .filter(|relation| relation.function().is_none())
                 .map(|relation| self.show(relation.clone(), &by_oid, &access))
                 .collect(),
+            functions: relations.iter().filter_map(|it| self.show_function(it)).collect(),
             search_path: self.schemas_searched(true).map(str::to_owned).collect(),
             temporary_schema: self.identity.temporary_schema.to_string(),
             settings: self
@@ -117,6 +119,22 @@ impl Scope {
                 .map(|(name, value)| (name.to_owned(), value.to_owned()))
                 .collect(),
             access,
+        })
+    }
+
+    fn show_function(&self, relation: &Relation) -> Option<shown::Function> {
+        let FunctionDefinition { name, parameters, returns, is_strict, volatility, body } =
+            relation.function()?.clone();
+        Some(shown::Function {
+            oid: relation.oid.0,
+            schema: relation.schema.clone(),
+            name,
+            parameters,
+            returns,
+            is_strict,
+            volatility,
+            body: body.to_string(),
+            comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         })
     }
 
@@ -140,6 +158,7 @@ impl Scope {
         };
         let layout = if let Body::Table(table) = &body { layout_of(table) } else { None };
         let (kind, columns, constraints) = match body {
+            Body::Function(_) => unreachable!("functions are listed apart"),
             Body::Sequence(it) => {
                 let owner = it.owner.and_then(|(oid, id)| {
                     Some((oid.0, *numbers(table_in(all, oid)?, &[id]).first()?))
@@ -160,6 +179,11 @@ impl Scope {
                         .as_ref()
                         .filter(|_| it.identity.is_none())
                         .map(|default| self.shown(default, spelling)),
+                    default_uses: (it.default.iter().filter(|_| it.identity.is_none()))
+                        .filter(|_| spelling == Spelling::Current)
+                        .flat_map(|default| super::oid_literals(default).unwrap_or_default())
+                        .map(|(_, oid)| oid.0)
+                        .collect(),
                     is_always_generated: it
                         .identity
                         .map(|generated| generated == Generated::Always),

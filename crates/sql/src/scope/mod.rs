@@ -11,6 +11,7 @@ mod history;
 mod introspection;
 mod live;
 mod sequence_functions;
+mod sql_functions;
 mod stored_sql;
 mod view_text;
 mod views;
@@ -74,6 +75,7 @@ pub struct Environment {
     /// Present once the session has put something in it.
     pub temporary_schema: Option<Arc<str>>,
     pub time_zone: TimeZone,
+    pub is_day_first: bool,
     /// When and in which zone the statement was prepared, if its literals would now be read
     /// otherwise.
     pub prepared_in: Option<Context>,
@@ -469,6 +471,9 @@ impl dialect::Catalog for Scope {
     ) -> Result<Option<dialect::Relation>> {
         match name.join(".").as_str() {
             "understudy.locate" => self.locate(arguments).map(Some),
+            "pg_show_all_settings" | "pg_catalog.pg_show_all_settings" if arguments.is_empty() => {
+                Ok(self.inventory()?.table("pg_catalog", "pg_settings"))
+            }
             "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
                 Ok(Some(self.inventory()?.keywords()))
             }
@@ -482,6 +487,14 @@ impl dialect::Catalog for Scope {
         arguments: &[ScalarValue],
     ) -> Result<Option<(ScalarValue, SqlType)>> {
         self.about_session(name, arguments)
+    }
+
+    fn sql_function(
+        &self,
+        name: &[String],
+        arguments: usize,
+    ) -> Result<Option<dialect::SqlFunction<'_>>> {
+        self.find_function(name, arguments)
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {

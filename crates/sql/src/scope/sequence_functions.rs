@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use understudy_dialect::SqlType::{Bool, Int8, Text};
 use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name};
-use understudy_introspection::function;
+use understudy_introspection::{Table, function};
 
 use super::Scope;
 use crate::catalog::{Oid, Relation};
@@ -83,6 +83,26 @@ impl Scope {
                     .ok_or_else(|| undefined("lastval".to_owned()))
             }),
         }))
+    }
+
+    /// The one row that a query finds in a sequence.
+    pub(super) fn sequence_as_table(
+        &self,
+        relation: &Relation,
+    ) -> Result<understudy_dialect::Relation> {
+        let definition = relation.sequence().expect("the caller found a sequence").clone();
+        let sequence =
+            Arc::new(Sequence { oid: relation.oid, name: relation.name.clone(), definition });
+        let services = self.services.clone();
+        let position = move |_| {
+            let (services, sequence) = (services.clone(), sequence.clone());
+            async move { Ok(vec![services.counters().position(&sequence).await?]) }
+        };
+        let table = Table::awaited("sequence", position)
+            .column("last_value", Int8, |(last, _)| *last)
+            .fixed("log_cnt", Int8, 0)
+            .column("is_called", Bool, |(_, is_called)| *is_called);
+        Ok(self.inventory()?.bind(table.finish()))
     }
 
     /// Finds a sequence by its name or its oid.

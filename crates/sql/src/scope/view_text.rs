@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan
 use understudy_dialect::{Result, SqlText, ast, identifier, name_parts};
 
 use super::Scope;
+use super::sql_functions::called_name;
 use super::stored_sql::full_name;
 use crate::catalog::{Binding, ColumnDefinition, Relation, ViewDefinition};
 use crate::syntax::Name;
@@ -120,7 +121,33 @@ impl Scope {
                 }
             }
         }
+        edits.extend(self.qualified_calls(view)?);
         self.with_relation_names(&view.query.replace(edits)?)
+    }
+
+    /// Adds the schema to each call of a function that is not in this session's search path.
+    fn qualified_calls(&self, view: &ViewDefinition) -> Result<Vec<(Span, SqlText)>> {
+        let mut edits = Vec::new();
+        for binding in &view.bindings {
+            let Some([name]) = called_name(binding) else { continue };
+            let Some(function) = self.peek_relation(binding.oid)?.filter(|it| !self.is_visible(it))
+            else {
+                continue;
+            };
+            for around in view.query.tokens()?.windows(3) {
+                if let Token::Word(word) = &around[1].token
+                    && identifier(&word.to_ident(Span::empty())) == *name
+                    && around[0].token != Token::Period
+                    && around[2].token == Token::LParen
+                    && edits.iter().all(|(span, _)| *span != around[1].span)
+                {
+                    let qualified =
+                        SqlText::default().name(&function.schema).syntax(".").name(name);
+                    edits.push((around[1].span, qualified));
+                }
+            }
+        }
+        Ok(edits)
     }
 
     fn still_names(&self, binding: &Binding, relation: &Relation) -> bool {

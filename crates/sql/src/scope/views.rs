@@ -15,6 +15,7 @@ use understudy_dialect::{
 use understudy_placement::Timestamp;
 use understudy_rows::ColumnId;
 
+use super::sql_functions::written_call;
 use super::{Concealment, Scope, computed};
 use crate::access::RoleId;
 use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
@@ -56,7 +57,10 @@ impl Scope {
                 }
                 Ok(computed(plan, as_known(columns, ids, known)))
             }
-            Body::Sequence(_) => Err(dialect::SqlError::unsupported("a sequence as a table")),
+            Body::Function(_) => {
+                Err(SqlState::WRONG_OBJECT_TYPE.error(format!("{} is a function", relation.name)))
+            }
+            Body::Sequence(_) => self.sequence_as_table(&relation),
             Body::Table(table) if !table.is_populated => {
                 Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!(
                     "materialized view \"{}\" has not been populated",
@@ -170,6 +174,17 @@ impl dialect::Catalog for ViewScope<'_> {
         arguments: &[ScalarValue],
     ) -> Result<Option<(ScalarValue, SqlType)>> {
         self.scope.session_function(name, arguments)
+    }
+
+    fn sql_function(
+        &self,
+        name: &[String],
+        arguments: usize,
+    ) -> Result<Option<dialect::SqlFunction<'_>>> {
+        let written = written_call(name, arguments);
+        let binding = self.bindings.iter().find(|binding| binding.written == written);
+        let function = binding.map(|binding| self.scope.relation_of(binding.oid)).transpose()?;
+        function.map_or(Ok(None), |function| self.scope.callable(&function))
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {

@@ -319,11 +319,15 @@ impl Session {
             self.reset_all()?;
             self.held_cursors.clear();
         }
-        if what != Discard::Plans && self.client.has_temporary_schema {
+        if matches!(what, Discard::All | Discard::Sequences) {
+            std::mem::take(&mut *self.client.identity.last_values.lock());
+        }
+        if matches!(what, Discard::All | Discard::Temporary) && self.client.has_temporary_schema {
             drop_temporary_relations(&mut self.statement_context().await?)?;
         }
         Ok(match what {
             Discard::All => "DISCARD ALL",
+            Discard::Sequences => "DISCARD SEQUENCES",
             Discard::Temporary => "DISCARD TEMP",
             // A plan is checked against the catalog each time that it is used, so none is ever
             // stale.

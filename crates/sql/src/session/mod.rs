@@ -186,7 +186,8 @@ impl Session {
     /// results depend.
     pub fn context(&self) -> Context {
         let now = self.open.as_ref().map_or_else(now, |open| open.started);
-        Context { time_zone: self.client.variables.time_zone, now }
+        let Variables { time_zone, is_day_first, .. } = self.client.variables;
+        Context { time_zone, is_day_first, now }
     }
 
     /// Splits and parses a query string. Gives at least one statement, which may be the empty one.
@@ -266,7 +267,8 @@ impl Session {
     /// Makes the running statement's literals keep the values that they had when it was prepared,
     /// and returns the plan that it was prepared with.
     fn resume<'p>(&mut self, prepared: &'p Prepared) -> Option<&'p Arc<Plan>> {
-        let has_moved = prepared.context.time_zone != self.client.variables.time_zone;
+        let has_moved = prepared.context.time_zone != self.client.variables.time_zone
+            || prepared.context.is_day_first != self.client.variables.is_day_first;
         let keeps_values = match &prepared.plan {
             Some(it) => it.has_session_literals && (has_moved || it.dependencies.is_single_use),
             None => prepared.statement.lifted.is_some() && has_moved,

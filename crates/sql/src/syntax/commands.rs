@@ -152,6 +152,10 @@ impl Reader<'_> {
     }
 
     fn set(&mut self) -> Result<Command> {
+        // A session is always that of the user who logged in, so this changes nothing.
+        if self.take("SESSION AUTHORIZATION DEFAULT") {
+            return Ok(Command::Set { value: None, name: "role".to_owned(), local: false });
+        }
         self.refuse(&["SESSION AUTHORIZATION", "CONSTRAINTS", "TRANSACTION SNAPSHOT"], "SET")?;
         let for_session = self.take("SESSION CHARACTERISTICS AS");
         let local = self.take_any(&["SESSION", "LOCAL"]) == Some("LOCAL");
@@ -279,12 +283,15 @@ impl Reader<'_> {
     }
 
     fn discard(&mut self) -> Result<Command> {
-        Ok(Command::Discard(match self.take_any(&["ALL", "PLANS", "TEMP", "TEMPORARY"]) {
-            Some("ALL") => Discard::All,
-            Some("PLANS") => Discard::Plans,
-            Some(_) => Discard::Temporary,
-            None => return Err(self.unsupported("DISCARD")),
-        }))
+        Ok(Command::Discard(
+            match self.take_any(&["ALL", "PLANS", "SEQUENCES", "TEMP", "TEMPORARY"]) {
+                Some("ALL") => Discard::All,
+                Some("SEQUENCES") => Discard::Sequences,
+                Some("PLANS") => Discard::Plans,
+                Some(_) => Discard::Temporary,
+                None => return Err(self.unsupported("DISCARD")),
+            },
+        ))
     }
 
     fn declare(&mut self) -> Result<Command> {

@@ -11,13 +11,14 @@ use super::definitions::{
 use super::links::IndexKind;
 use super::reader::Reader;
 
-const KINDS: [(&str, Kind); 6] = [
+const KINDS: [(&str, Kind); 7] = [
     ("TABLE", Kind::Table),
     ("VIEW", Kind::View),
     ("MATERIALIZED VIEW", Kind::MaterializedView),
     ("SCHEMA", Kind::Schema),
     ("SEQUENCE", Kind::Sequence),
     ("INDEX", Kind::Index),
+    ("FUNCTION", Kind::Function),
 ];
 const SERIALS: [(&str, SqlType); 6] = [
     ("SMALLSERIAL", SqlType::Int2),
@@ -50,6 +51,8 @@ impl Reader<'_> {
                 options,
                 query,
             }))
+        } else if !temporary && self.take("FUNCTION") {
+            self.create_function(or_replace)
         } else if !or_replace && let Some(words) = self.take_any(&["TABLE", "UNLOGGED TABLE"]) {
             Ok(Definition::CreateTable(NewTable {
                 is_unlogged: words != "TABLE",
@@ -110,7 +113,8 @@ impl Reader<'_> {
 
     pub(super) fn show_create(&mut self) -> Result<super::Command> {
         self.expect("CREATE")?;
-        let kind = self.kind(&[Kind::Schema, Kind::Sequence, Kind::Index], "SHOW CREATE")?;
+        let kind =
+            self.kind(&[Kind::Schema, Kind::Sequence, Kind::Index, Kind::Function], "SHOW CREATE")?;
         Ok(super::Command::ShowCreate(kind, self.name()?))
     }
 
@@ -126,7 +130,7 @@ impl Reader<'_> {
         self.expect("ON")?;
         let kind =
             (!self.take("COLUMN")).then(|| self.kind(&[Kind::Index], "COMMENT ON")).transpose()?;
-        let name = self.name()?;
+        let name = if kind == Some(Kind::Function) { self.function_name()? } else { self.name()? };
         self.expect("IS")?;
         let text = if self.take("NULL") { None } else { Some(self.value()?) };
         Ok(Definition::Comment { kind, name, text })
@@ -380,7 +384,7 @@ impl Reader<'_> {
     pub(super) fn alter(&mut self) -> Result<Definition> {
         let kind = self.kind(&[Kind::Schema], "ALTER")?;
         let if_exists = self.take("IF EXISTS");
-        let name = self.table_name()?;
+        let name = if kind == Kind::Function { self.function_name()? } else { self.table_name()? };
         if !if_exists && let Some(owner) = self.after("OWNER TO", Self::identifier)? {
             return Ok(Definition::Access(AccessChange::Owner {
                 kind,
@@ -388,7 +392,9 @@ impl Reader<'_> {
                 owner,
             }));
         }
-        let alterations = if kind == Kind::Sequence {
+        let alterations = if kind == Kind::Function {
+            return Err(self.unsupported("ALTER FUNCTION .."));
+        } else if kind == Kind::Sequence {
             vec![self.sequence_alteration()?]
         } else if kind == Kind::View && !self.sees("SET SCHEMA") && self.take("SET") {
             vec![Alteration::SetOptions(self.view_options()?)]
@@ -494,7 +500,11 @@ impl Reader<'_> {
         Ok(Definition::Drop {
             kind,
             if_exists,
-            names: self.list(Self::name)?,
+            names: self.list(if kind == Kind::Function {
+                Self::function_name
+            } else {
+                Self::name
+            })?,
             cascade: self.cascade(),
         })
     }

@@ -6,6 +6,7 @@ use understudy_dialect::{SqlText, SqlType, ast};
 
 use super::Name;
 use super::access::AccessChange;
+use super::functions::FunctionDefinition;
 use super::links::{ForeignKeySpec, Generated, IndexSpec, SequenceOptions};
 
 /// A statement that changes the catalog.
@@ -13,6 +14,12 @@ use super::links::{ForeignKeySpec, Generated, IndexSpec, SequenceOptions};
 pub enum Definition {
     CreateTable(NewTable),
     CreateView(NewView),
+    /// The name ends in the function's signature.
+    CreateFunction {
+        name: Name,
+        or_replace: bool,
+        function: FunctionDefinition,
+    },
     CreateSchema {
         name: String,
         if_not_exists: bool,
@@ -64,6 +71,7 @@ pub enum Kind {
     MaterializedView,
     Sequence,
     Index,
+    Function,
 }
 
 /// `DISTRIBUTED [BY (columns)] [OVER n WORKERS [PER (columns)]]`.
@@ -227,6 +235,7 @@ impl fmt::Display for Kind {
             Kind::MaterializedView => "materialized view",
             Kind::Sequence => "sequence",
             Kind::Index => "index",
+            Kind::Function => "function",
         })
     }
 }
@@ -249,6 +258,7 @@ impl Definition {
                 "CREATE TABLE AS".to_owned()
             }
             Definition::CreateTable(_) => "CREATE TABLE".to_owned(),
+            Definition::CreateFunction { .. } => "CREATE FUNCTION".to_owned(),
             Definition::CreateView(_) => "CREATE VIEW".to_owned(),
             Definition::CreateSchema { .. } => "CREATE SCHEMA".to_owned(),
             Definition::Alter { kind, .. } => format!("alter {kind}").to_uppercase(),

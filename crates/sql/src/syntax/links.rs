@@ -40,6 +40,8 @@ pub struct SequenceOptions {
     pub cycles: bool,
     /// A column, after its table.
     pub owner: Option<Name>,
+    /// What an identity column's sequence is to be called.
+    pub name: Option<Name>,
 }
 
 impl Reader<'_> {
@@ -168,6 +170,7 @@ impl Reader<'_> {
             "CACHE",
             "OWNED BY NONE",
             "OWNED BY",
+            "SEQUENCE NAME",
             "NO MINVALUE",
             "NO MAXVALUE",
             "NO CYCLE",
@@ -181,6 +184,7 @@ impl Reader<'_> {
                 "MAXVALUE" => options.greatest = Some(self.integer()?),
                 "CYCLE" => options.cycles = true,
                 "OWNED BY" => options.owner = Some(self.name()?),
+                "SEQUENCE NAME" => options.name = Some(self.name()?),
                 // A gateway always takes values ahead, and as many as their use calls for.
                 "CACHE" => drop(self.integer()?),
                 _ => {}

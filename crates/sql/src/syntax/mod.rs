@@ -12,6 +12,7 @@ mod commands;
 mod copy;
 mod ddl;
 mod definitions;
+mod functions;
 mod lexer;
 mod links;
 mod literal_rows;
@@ -33,6 +34,7 @@ pub use copy::{Export, Load};
 pub use definitions::{
     Alteration, ColumnSpec, Constraint, Definition, Distribution, Kind, Likeness, NewTable, NewView,
 };
+pub use functions::FunctionDefinition;
 pub use lexer::{Lexed, lex};
 pub use links::{
     ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions,
@@ -233,6 +235,7 @@ pub enum Control {
 pub enum Discard {
     All,
     Plans,
+    Sequences,
     Temporary,
 }
 

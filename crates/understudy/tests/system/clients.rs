@@ -54,6 +54,49 @@ fn sqlalchemy_and_pandas() {
 }
 
 #[test]
+fn adbc_and_polars() {
+    python("with_adbc.py");
+}
+
+#[test]
+fn pgcli() {
+    python("with_pgcli.py");
+}
+
+/// From PostgreSQL to Understudy, on to another Understudy, and back to PostgreSQL.
+#[test]
+fn a_schema_and_its_rows_survive_pg_dump_in_both_directions() {
+    const CHECKS: [&str; 6] = [
+        "INSERT INTO shop.store (name) VALUES ('East') RETURNING id > 2, opened, details",
+        "DELETE FROM shop.store WHERE name = 'East'",
+        "SELECT nextval('invoice_number') > 1000, nextval('shop.sale_id_seq') > 2",
+        "SELECT * FROM shop.sale, shop.large_sale, shop.takings, shop.total ORDER BY 1, 10, 12",
+        "SELECT relname, relkind, relacl, obj_description(oid) FROM pg_class \
+         WHERE relnamespace = 'shop'::regnamespace ORDER BY 1",
+        "SELECT conname, contype FROM pg_constraint \
+         WHERE connamespace = 'shop'::regnamespace ORDER BY 1",
+    ];
+    let postgres = Postgres::start();
+    let systems = [(); 2].map(|()| System::start(&["--workers", "4"]));
+    let (first, last) = (postgres.database("first"), postgres.database("last"));
+    let urls = [first, systems[0].url(), systems[1].url(), last];
+    for url in &urls[..3] {
+        succeed(&mut psql(url, &["CREATE ROLE analyst"]));
+    }
+    succeed(psql(&urls[0], &[]).arg("--file").arg(script("ordinary_schema.sql")));
+    let file = systems[0].directory.path().join("dump.sql");
+    for pair in urls.windows(2) {
+        let options = ["--no-table-access-method", &pair[0], "--file"];
+        succeed(Command::new("pg_dump").args(options).arg(&file));
+        succeed(psql(&pair[1], &[]).arg("--file").arg(&file));
+    }
+    let expected = succeed(&mut psql(&urls[0], &CHECKS));
+    for url in &urls[1..] {
+        assert_eq!(succeed(&mut psql(url, &CHECKS)), expected, "{url}");
+    }
+}
+
+#[test]
 fn dbt() {
     python("with_dbt.py");
 }
@@ -118,7 +161,7 @@ fn psql_lists_what_is_particular_to_understudy() {
         shown("\\sv low"),
         "CREATE OR REPLACE VIEW public.low AS\n SELECT id FROM item WHERE id < 3\n"
     );
-    for command in ["\\d+ low", "\\dn+", "\\l+", "\\du", "\\dp", "\\dx", "\\d pg_class"] {
+    for command in ["\\d+ low", "\\dn+", "\\l+", "\\du", "\\dp", "\\dx", "\\df", "\\d pg_class"] {
         shown(command);
     }
 }

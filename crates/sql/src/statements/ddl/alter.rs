@@ -60,7 +60,7 @@ pub(super) async fn alter(
         found => found?,
     };
     // As in PostgreSQL, `ALTER TABLE` may rename a view.
-    if kind != Kind::Table {
+    if kind != Kind::Table || relation.function().is_some() {
         relation.expect_kind(kind)?;
     }
     if relation.table().is_some() {

@@ -301,6 +301,6 @@ fn ensure_replaceable(old: &Relation, new: &ViewDefinition) -> Result<()> {
             "cannot drop, rename or change the type of a column of view \"{}\"",
             old.name
         ))),
-        Body::Table(_) | Body::Sequence(_) => old.expect_kind(Kind::View),
+        Body::Table(_) | Body::Sequence(_) | Body::Function(_) => old.expect_kind(Kind::View),
     }
 }

@@ -32,6 +32,16 @@ pub(super) async fn drop_objects(
             to_drop.extend(drop_schema(context, &name.join("."), if_exists, cascade)?);
         } else if kind == Kind::Index {
             drop_index(context, name, if_exists, cascade).await?;
+        } else if kind == Kind::Function {
+            let Some(function) = context.scope().function_named(name)? else {
+                let message = format!("function {} does not exist", name.join("."));
+                context
+                    .client
+                    .fail_or_skip(SqlState::UNDEFINED_FUNCTION.error(message), if_exists)?;
+                continue;
+            };
+            function.expect_kind(kind).and(context.scope().must_own_relation(&function))?;
+            to_drop.push(function);
         } else if let Some(relation) = context.scope().find(name)? {
             relation.expect_kind(kind)?;
             to_drop.push(relation);

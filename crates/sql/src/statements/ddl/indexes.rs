@@ -349,14 +349,17 @@ fn is_same_in_all_sessions(
     target: Option<&ResultColumn>,
 ) -> Result<bool> {
     let tree = text.expression()?;
-    let bind_in = |zone| {
-        let mut binder =
-            Binder::new(scope, Context { time_zone: TimeZone::parse(zone)?, ..scope.context }, &[]);
+    let bind_in = |zone, is_day_first| {
+        let mut binder = Binder::new(
+            scope,
+            Context { time_zone: TimeZone::parse(zone)?, is_day_first, ..scope.context },
+            &[],
+        );
         let bound = binder.expression(&tree, tables, target)?;
         Ok::<_, SqlError>(Some(bound).filter(|_| !binder.is_momentary()))
     };
-    let in_utc = bind_in("UTC")?;
-    Ok(in_utc.is_some() && in_utc == bind_in("Asia/Tokyo")?)
+    let in_utc = bind_in("UTC", false)?;
+    Ok(in_utc.is_some() && in_utc == bind_in("Asia/Tokyo", true)?)
 }
 
 /// What would define the index again.

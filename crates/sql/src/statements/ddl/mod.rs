@@ -10,6 +10,7 @@ mod columns;
 mod comment;
 mod create;
 mod drop;
+mod functions;
 mod indexes;
 mod like;
 mod materialized;
@@ -61,6 +62,9 @@ async fn apply_definition(
             }
         }
         Definition::CreateView(view) => create_view(context, view).await?,
+        Definition::CreateFunction { name, or_replace, function } => {
+            functions::create_function(context, name, *or_replace, function).await?
+        }
         Definition::CreateSchema { name, if_not_exists, owner } => {
             create_schema(context, name, *if_not_exists, owner.as_deref()).await?
         }

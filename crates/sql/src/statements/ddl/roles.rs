@@ -293,6 +293,7 @@ fn change_rights(
             let all = catalog::relations(&scope.catalog)?.into_iter();
             all.filter(|relation| {
                 schemas.contains(&relation.schema)
+                    && relation.function().is_none()
                     && relation.sequence().is_some() == wants_sequences
             })
             .collect()

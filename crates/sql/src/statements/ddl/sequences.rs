@@ -19,6 +19,9 @@ pub(super) async fn create_sequence(
     options: &SequenceOptions,
     owner: Option<(Oid, ColumnId)>,
 ) -> Result<Oid> {
+    if options.name.is_some() {
+        return Err(SqlError::syntax("invalid sequence option SEQUENCE NAME"));
+    }
     let (oid, increment) = (new_oid(context).await?, options.increment.unwrap_or(1));
     let sql_type = options.sql_type.unwrap_or(SqlType::Int8);
     if !sql_type.is_integer() {
@@ -119,10 +122,25 @@ pub(super) async fn default_for(
             column.name
         )));
     }
-    let name = invented_name(&table.name, &column.name, "seq", |name| {
-        ensure_free(context, &table.schema, name).is_err()
-    });
-    let options = SequenceOptions { sql_type: Some(column.sql_type), ..options.clone() };
+    let name = match options
+        .name
+        .as_ref()
+        .map(|name| {
+            context
+                .scope()
+                .split(name)
+                .map(|(schema, name)| (schema.is_none_or(|it| it == table.schema), name.to_owned()))
+        })
+        .transpose()?
+    {
+        Some((true, name)) => ensure_free(context, &table.schema, &name).map(|()| name)?,
+        Some(_) => return Err(SqlError::unsupported("a column's sequence in another schema")),
+        None => invented_name(&table.name, &column.name, "seq", |name| {
+            ensure_free(context, &table.schema, name).is_err()
+        }),
+    };
+    let options =
+        SequenceOptions { sql_type: Some(column.sql_type), name: None, ..options.clone() };
     let sequence =
         create_sequence(context, (table.schema.clone(), name), &options, Some((table.oid, id)))
             .await?;

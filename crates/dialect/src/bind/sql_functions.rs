@@ -1,0 +1,252 @@
+//! Functions written in SQL. A call is replaced by the function's body, so it costs what the same
+//! SQL would cost written out, and workers need know nothing of functions.
+//!
+//! The body sees its parameters and nothing else of the calling query. A body that is only an
+//! expression takes the call's place. Any other is a subquery, correlated through its arguments.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Field;
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, lit};
+
+use super::casts::{Coercion, can_cast};
+use super::catalog::{Returns, SqlFunction};
+use super::from::Source;
+use super::overloads::no_function;
+use super::query::{Output, Rows, refuse};
+use super::scope::{Clause, Scope};
+use super::subquery::{has_subquery, is_one_aggregated_row};
+use super::{Binder, Typed, nodes};
+use crate::{Result, SqlError, SqlState, SqlType, ast};
+
+/// This also stops a function that calls itself, which no substitution could finish.
+const MAX_CALL_DEPTH: usize = 16;
+
+/// A call whose function's body is being bound.
+pub struct Call {
+    function: String,
+    /// Each with its parameter's name, which may be empty.
+    arguments: Vec<(String, Typed)>,
+}
+
+impl Call {
+    /// `$n`, counted from zero.
+    pub fn argument(&self, index: usize) -> Option<Typed> {
+        self.arguments.get(index).map(|(_, value)| value.clone())
+    }
+
+    /// A parameter by its name, which the function's own may qualify.
+    pub fn named(&self, qualifier: Option<&str>, name: &str) -> Option<Typed> {
+        let position = self.arguments.iter().position(|(known, _)| known == name)?;
+        self.argument(position).filter(|_| qualifier.is_none_or(|it| it == self.function))
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// The user's function that a call means. PostgreSQL's own names come first in the search path.
+    pub(super) fn sql_function(
+        &self,
+        name: &[String],
+        arguments: usize,
+    ) -> Result<Option<SqlFunction<'a>>> {
+        match name {
+            [schema, _] if schema == "pg_catalog" => Ok(None),
+            [bare] if is_built_in(bare) => Ok(None),
+            _ => self.catalog.sql_function(name, arguments),
+        }
+    }
+
+    /// Fails if the function's body is wrong, or does not give what the function declares.
+    pub fn check_function(&mut self, function: &SqlFunction<'a>) -> Result<()> {
+        let nulls = function.parameters.iter().map(|&(_, sql_type)| Typed::null(sql_type));
+        self.rows_of_call(function, nulls.collect()).map(drop)
+    }
+
+    pub(super) fn call_sql_function(
+        &mut self,
+        function: &SqlFunction<'a>,
+        arguments: &[Typed],
+    ) -> Result<Typed> {
+        let (Returns::Value(result), clause) = (&function.returns, self.scope().clause) else {
+            return Err(SqlError::unsupported("a function that returns rows, outside FROM"));
+        };
+        // These must mean the same for ever, and a function can be replaced.
+        refuse(&[(
+            clause == Clause::SingleRow && self.literal_notes.is_some(),
+            "a function written in SQL in a default, a check or an index",
+        )])?;
+        let arguments = self.arguments_for(function, arguments)?;
+        let any_is_null = any_is_null(&arguments);
+        let value = match only_expression(&function.body) {
+            Some(expr) => {
+                let bind = |binder: &mut Self| binder.bind(expr);
+                let value = self.in_body(function, arguments, |binder| {
+                    Ok(binder.within(Scope::default(), Clause::SingleRow, bind)?.0)
+                })?;
+                self.as_declared(function, value, *result)?
+            }
+            None => {
+                refuse(&[(clause == Clause::SingleRow, "a subquery here")])?;
+                let arguments =
+                    arguments.into_iter().map(|argument| self.seen_from_within(argument));
+                let arguments = arguments.collect::<Result<_>>()?;
+                let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
+                self.values_of_only_row(Rows { plan: first_row(plan), columns })?.remove(0)
+            }
+        };
+        let null = lit(value.sql_type.null());
+        let if_strict = function.is_strict.then_some((any_is_null, null));
+        Ok(Typed::new(nodes::case(Vec::from_iter(if_strict), value.expr), value.sql_type))
+    }
+
+    /// A call in `FROM` of a function that returns rows.
+    pub(super) fn sql_table_function(
+        &mut self,
+        function: &SqlFunction<'a>,
+        arguments: &[Typed],
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<Source> {
+        let arguments = self.arguments_for(function, arguments)?;
+        let if_strict = function.is_strict.then(|| !any_is_null(&arguments));
+        let arguments = arguments.into_iter().map(|argument| self.seen_from_within(argument));
+        let arguments = arguments.collect::<Result<_>>()?;
+        let Rows { plan, mut columns } = self.rows_of_call(function, arguments)?;
+        for unnamed in columns.iter_mut().filter(|column| column.name.is_empty()) {
+            unnamed.name = alias.map_or(function.name.clone(), |it| crate::identifier(&it.name));
+        }
+        let plan = nodes::filter(plan, Vec::from_iter(if_strict))?;
+        self.derived(Rows { plan, columns }, Some(&function.name))
+    }
+
+    fn arguments_for(&mut self, function: &SqlFunction, given: &[Typed]) -> Result<Vec<Typed>> {
+        let pairs = || given.iter().zip(&function.parameters).map(|(given, it)| (given, it.1));
+        if !pairs().all(|(given, wanted)| can_cast(given.sql_type, wanted, Coercion::Implicit)) {
+            return Err(no_function(&function.name, given));
+        }
+        pairs().map(|(given, wanted)| self.coerce(given.clone(), wanted)).collect()
+    }
+
+    /// An argument as a subquery must name it.
+    fn seen_from_within(&self, argument: Typed) -> Result<Typed> {
+        let needs_plan = |part: &Expr| {
+            part.is_volatile_node()
+                || matches!(
+                    part,
+                    Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_)
+                )
+        };
+        refuse(&[(
+            has_subquery(&argument.expr) || nodes::contains(&argument.expr, needs_plan),
+            "an aggregate, subquery or volatile value as an argument of a function that queries",
+        )])?;
+        let outward = |part: &Expr| {
+            let Expr::Column(column) = part else { return Ok(None) };
+            let mut known = self.scopes.iter().flat_map(|scope| &scope.columns);
+            let known = known.find(|known| known.column == *column);
+            let known = known.ok_or_else(|| SqlError::internal("an argument's column is lost"))?;
+            let field = Arc::new(Field::new("", known.sql_type.arrow(), true));
+            Ok(Some(Expr::OuterReferenceColumn(field, column.clone())))
+        };
+        Ok(Typed::new(nodes::replace(argument.expr, outward)?, argument.sql_type))
+    }
+
+    /// The body's rows, with the names and types that the function declares.
+    fn rows_of_call(&mut self, function: &SqlFunction<'a>, arguments: Vec<Typed>) -> Result<Rows> {
+        let bind = |binder: &mut Self| binder.rows_of_query(&function.body, &[]);
+        let Rows { plan, columns } = self.in_body(function, arguments, bind)?;
+        let declared = match &function.returns {
+            Returns::Value(sql_type) => &[(String::new(), *sql_type)],
+            Returns::Rows(columns) => &columns[..],
+        };
+        if columns.len() != declared.len() {
+            return Err(mismatch(function));
+        }
+        let output = |(given, (name, sql_type)): (Output, &(String, SqlType))| {
+            let value = self.as_declared(function, given.value, *sql_type)?;
+            Ok(Output { name: name.clone(), value, declared: true })
+        };
+        let columns = columns.into_iter().zip(declared).map(output).collect::<Result<_>>()?;
+        Ok(Rows { plan, columns })
+    }
+
+    fn as_declared(&mut self, function: &SqlFunction, value: Typed, to: SqlType) -> Result<Typed> {
+        match can_cast(value.sql_type, to, Coercion::Assignment) {
+            true => self.cast(value, to, Coercion::Assignment),
+            false => Err(mismatch(function)),
+        }
+    }
+
+    /// Calls `bind` with the caller's names hidden, and the arguments in their place.
+    fn in_body<T>(
+        &mut self,
+        function: &SqlFunction<'a>,
+        arguments: Vec<Typed>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        refuse(&[(self.calls.len() >= MAX_CALL_DEPTH, "a function that calls itself")])?;
+        let names = function.parameters.iter().map(|(name, _)| name.clone());
+        let arguments = names.zip(arguments).collect();
+        self.calls.push(Call { function: function.name.clone(), arguments });
+        let catalog = std::mem::replace(&mut self.catalog, function.catalog);
+        let literal_context = std::mem::replace(&mut self.literal_context, self.context);
+        let (scopes, tables) =
+            (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
+        let notes = self.literal_notes.take();
+        let list = std::mem::replace(&mut self.outermost_list, Clause::Results);
+        // An error's position would be taken for one in the calling statement.
+        let bound = bind(self).map_err(|error| SqlError { position: None, ..error });
+        (self.scopes, self.common_tables, self.literal_notes) = (scopes, tables, notes);
+        (self.catalog, self.literal_context, self.outermost_list) =
+            (catalog, literal_context, list);
+        self.calls.pop();
+        bound
+    }
+}
+
+fn is_built_in(name: &str) -> bool {
+    matches!(name, "coalesce" | "nullif" | "greatest" | "least" | "grouping")
+        || crate::postgres_names::has_function_named(name)
+}
+
+fn any_is_null(arguments: &[Typed]) -> Expr {
+    nodes::any(arguments.iter().map(|argument| argument.expr.clone().is_null()).collect())
+}
+
+fn mismatch(function: &SqlFunction) -> SqlError {
+    SqlState::new("42P13").error(format!("return type mismatch in function {}", function.name))
+}
+
+fn first_row(plan: LogicalPlan) -> LogicalPlan {
+    if is_one_aggregated_row(&plan) {
+        return plan;
+    }
+    LogicalPlan::Limit(Limit { skip: None, fetch: Some(Box::new(lit(1i64))), input: plan.into() })
+}
+
+/// The expression, if the query is `SELECT expression` and computes it from nothing but parameters.
+fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
+    let ast::SetExpr::Select(select) = &*query.body else { return None };
+    let [item] = &select.projection[..] else { return None };
+    let (ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. }) = item
+    else {
+        return None;
+    };
+    let needs_plan = |part: &ast::Expr| match part {
+        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => true,
+        ast::Expr::Function(call) => {
+            let name = super::calls::function_name(&call.name);
+            super::aggregates::is_aggregate(&name)
+                || call.over.is_some()
+                || matches!(call.args, ast::FunctionArguments::Subquery(_))
+                || !is_built_in(&name)
+        }
+        _ => false,
+    };
+    let search = |part: &ast::Expr| match needs_plan(part) {
+        true => std::ops::ControlFlow::Break(()),
+        false => std::ops::ControlFlow::Continue(()),
+    };
+    // A query has many clauses, and printing it shows whether it has any of them.
+    let is_bare = query.to_string().len() == "SELECT ".len() + item.to_string().len();
+    (is_bare && ast::visit_expressions(expr, search).is_continue()).then_some(expr)
+}

@@ -1,0 +1,56 @@
+//! `CREATE FUNCTION`. A function is kept as a relation named by its signature, so it is owned,
+//! dropped, commented on and backed up as a view is.
+
+use understudy_dialect::{Binder, Result, SqlError, SqlState};
+
+use super::{ensure_free, give_to_user, new_oid, store_relation};
+use crate::catalog::{Body, Relation, TEMPORARY_PREFIX};
+use crate::context::StatementContext;
+use crate::syntax::{FunctionDefinition, Name};
+
+pub(super) async fn create_function(
+    context: &mut StatementContext<'_>,
+    name: &Name,
+    or_replace: bool,
+    function: &FunctionDefinition,
+) -> Result<()> {
+    let scope = context.scope();
+    let (schema, name) = scope.resolve_new_name(name, false)?;
+    if schema.starts_with(TEMPORARY_PREFIX) {
+        return Err(SqlError::unsupported("a temporary function"));
+    }
+    // A dump turns this off, since it makes functions before the tables that they read.
+    if scope.variables.get("check_function_bodies")?.1 == "on" {
+        Binder::new(&scope, scope.context, &[]).check_function(&scope.for_binder(function)?)?;
+    }
+    let old = scope.function_in(&schema, &function.name, function.parameters.len())?;
+    let oid = match &old {
+        Some(old) if old.name != name => {
+            return Err(SqlError::unsupported(
+                "two functions with the same name and number of parameters",
+            ));
+        }
+        Some(_) if !or_replace => {
+            let message = format!("function {name} already exists with same argument types");
+            return Err(SqlState::new("42723").error(message));
+        }
+        Some(old) => {
+            scope.must_own_relation(old)?;
+            if old.function().is_none_or(|old| old.returns != function.returns) {
+                let message = "cannot change return type of existing function";
+                return Err(SqlState::new("42P13").error(message));
+            }
+            old.oid
+        }
+        None => {
+            ensure_free(context, &schema, &name)?;
+            new_oid(context).await?
+        }
+    };
+    let relation = Relation { oid, schema, name, body: Body::Function(function.clone()) };
+    store_relation(context, &relation);
+    if old.is_none() {
+        give_to_user(context, &relation);
+    }
+    Ok(())
+}
