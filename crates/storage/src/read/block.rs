@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use understudy_rows::Column;
+use understudy_rows::{Column, Test, Value};
 
 use crate::Store;
 use crate::part::{Body, Part};
@@ -31,6 +31,33 @@ impl Blocks {
     pub fn open<R: ReadMode>(store: &Store, part: &Arc<Part>) -> Result<Blocks, R::Failure> {
         let directory = part.segment().map(|segment| segment.directory::<R>(store)).transpose()?;
         Ok(Blocks { part: part.clone(), directory })
+    }
+
+    /// The positions of the only blocks in which `column` can pass `test`. Where a segment is in
+    /// order of that column they are found by binary search, which leaves most zone maps unread.
+    pub fn span_for(&self, column: &Column, test: &Test) -> Range<u32> {
+        let everything = 0..self.part.rows();
+        let (Some(segment), Some(directory)) = (self.part.segment(), &self.directory) else {
+            return everything;
+        };
+        let index = segment.columns.iter().position(|stored| stored == column);
+        let is_ordered = |&index: &usize| segment.zone_maps[index].ascending;
+        let Some(index) = index.filter(is_ordered) else { return everything };
+        let Some((least, greatest)) = segment.zone_maps[index].bounds() else { return everything };
+        // The bounds of a block of long values are not kept, which would mislead the search.
+        if matches!(least, Value::Text(_) | Value::Bytes(_)) {
+            return everything;
+        }
+        let blocks = &directory.blocks;
+        let first = blocks.partition_point(|block| {
+            block[index].1.bounds().is_some_and(|(_, last)| !test.may_pass_within(least, last))
+        });
+        let count = blocks[first..].partition_point(|block| {
+            block[index].1.bounds().is_none_or(|(first, _)| test.may_pass_within(first, greatest))
+        });
+        let start_of =
+            |block: usize| (block as u32).saturating_mul(segment.block_rows).min(segment.rows);
+        start_of(first)..start_of(first + count)
     }
 
     /// The block that holds `position`, unless that is past the end.
@@ -69,7 +96,7 @@ impl<'a> Block<'a> {
             Block::Chunk(chunk) => &chunk.columns,
             Block::Tail(run) => &run.tail_columns,
         };
-        stored.iter().position(|stored| stored == column)
+        stored.iter().position(|stored| stored.id == column.id && stored == column)
     }
 
     pub fn zone_map(self, index: usize) -> &'a ZoneMap {

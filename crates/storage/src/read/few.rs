@@ -19,6 +19,10 @@ use crate::{Result, StorageError};
 /// Opening a part or a block takes about as long as testing this many rows.
 const TESTS_PER_VISIT: usize = 2048;
 
+/// Room is made for so many at the start, since growing costs as much as filling it does.
+const USUAL_BLOCKS: usize = 32;
+const USUAL_ROWS: usize = 256;
+
 /// What is left for some reads that share their bounds.
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
@@ -64,7 +68,11 @@ impl TableView {
         let mut query = views[0].query(&[], filter);
         query.use_indexes(indexed);
         query.cached_only = !allowance.may_read_disk;
-        let mut found = Found { blocks: 0, arrays: Vec::new(), rows: Vec::new() };
+        let mut found = Found {
+            blocks: 0,
+            arrays: Vec::with_capacity(USUAL_BLOCKS * projection.len()),
+            rows: Vec::with_capacity(USUAL_ROWS),
+        };
         for (nth, view) in views.iter().enumerate() {
             match found.add(&query, view, projection, allowance) {
                 Ok(Some(())) => {}

@@ -4,7 +4,7 @@
 //!
 //! 1. It skips a segment by its zone maps, or picks candidate rows from its key index or a
 //!    secondary index.
-//! 2. It skips a block by the block's zone maps.
+//! 2. It skips a block by the block's zone maps, which it searches if the column is in order.
 //! 3. It finds the range of rows by binary search, in any tested column that is in ascending order.
 //! 4. It tests the remaining rows one by one.
 //!
@@ -285,6 +285,12 @@ impl ScanPlan {
                 Passing::All => {}
             }
         }
+        // Most tails have no row for a selective scan, and their arrays would have to be built.
+        if let Block::Tail(run) = block
+            && !run.tail.iter().any(|row| undecided.iter().all(|&(at, test)| test.passes(&row[at])))
+        {
+            return Ok(None);
+        }
         let (mut rows, mut open) = (visible.span_within(block.positions()), OpenTests::new());
         for (index, test) in undecided {
             let mut exact = false;
@@ -310,8 +316,11 @@ impl ScanPlan {
                 return Ok(None);
             }
             let array = self.array(block, index)?;
-            let passed = select::passing(&array.slice(rows.start, rows.len()), test);
-            passing = Some(passing.map_or_else(|| passed.clone(), |passing| &passing & &passed));
+            let passed = select::passing_within(&array, rows.clone(), test);
+            passing = Some(match passing {
+                Some(passing) => &passing & &passed,
+                None => passed,
+            });
         }
         Ok(visible.keep(block.positions().start, rows, passing))
     }
@@ -348,27 +357,34 @@ fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)>
 pub(super) struct Cursor {
     blocks: Blocks,
     visible: Visible,
-    position: u32,
+    /// The positions still to be visited, from the start of a block to the end of one.
+    unread: Range<u32>,
 }
 
 impl Cursor {
     fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
-        Ok(Cursor { blocks: query.blocks(part)?, visible, position: 0 })
+        let blocks = query.blocks(part)?;
+        let spans = query.tests.iter().map(|(column, test)| blocks.span_for(column, test));
+        let unread =
+            spans.fold(0..part.rows(), |all, one| all.start.max(one.start)..all.end.min(one.end));
+        Ok(Cursor { blocks, visible, unread })
     }
 
     /// The next block that may have visible rows, and which of the part's rows are.
     pub fn next_block(&mut self) -> Option<(Block<'_>, &Visible)> {
-        let block = self.blocks.containing(self.visible.skip_to(self.position)?)?;
-        self.position = block.positions().end;
+        let next = self.visible.skip_to(self.unread.start).filter(|&at| at < self.unread.end);
+        let block = self.blocks.containing(next?)?;
+        self.unread.start = block.positions().end;
         Some((block, &self.visible))
     }
 
     /// The next block in which some visible rows pass.
     fn advance(&mut self, query: &ScanPlan) -> Result<Option<(Block<'_>, Chosen)>> {
-        while let Some(block) =
-            self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at))
+        while let Some(next) = self.visible.skip_to(self.unread.start)
+            && next < self.unread.end
+            && let Some(block) = self.blocks.containing(next)
         {
-            self.position = block.positions().end;
+            self.unread.start = block.positions().end;
             if let Some((rows, open)) = query.search(block, &self.visible)?
                 && let Some(chosen) = query.test(block, &self.visible, rows, open)?
             {

@@ -31,6 +31,17 @@ pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
     }
 }
 
+/// The same for some of the array's values, without slicing it if they are plain integers.
+pub(super) fn passing_within(array: &dyn Array, rows: Range<usize>, test: &Test) -> BooleanBuffer {
+    let plain = match Native::of(array) {
+        _ if array.nulls().is_some() => None,
+        Native::I32(values) => passing_integers(&values[rows.clone()], test, i32::MIN, i32::MAX),
+        Native::I64(values) => passing_integers(&values[rows.clone()], test, i64::MIN, i64::MAX),
+        _ => None,
+    };
+    plain.unwrap_or_else(|| passing(&array.slice(rows.start, rows.len()), test))
+}
+
 /// Binary search in an ascending array. Returns the range of `within` outside which no value
 /// passes, and whether every value inside it does.
 pub(super) fn search_sorted(
@@ -114,6 +125,10 @@ fn passing_integers<T: Copy + Ord + TryFrom<i128> + Into<i128>>(
         Test::Between(low, high) => {
             let (low, high) = (inclusive(low, 1, min)?, inclusive(high, -1, max)?);
             bits(values, |value| (low <= value) & (value <= high))
+        }
+        Test::OneOf(listed) if listed.len() == 1 => {
+            let only = native(&listed[0], 0)?;
+            bits(values, |value| value == only)
         }
         Test::OneOf(listed) => {
             let listed: Vec<T> =
