@@ -1,6 +1,7 @@
 //! What gateways and workers both need to run their part of a query.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::common::{Result, internal_datafusion_err};
@@ -8,7 +9,10 @@ use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::NodeId;
@@ -16,10 +20,13 @@ use understudy_placement::NodeId;
 use crate::memory::QueryMemory;
 use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::spill::Spills;
-use crate::transport::{BroadcastCache, HedgeBudget, Peers};
+use crate::transport::{BroadcastCache, BroadcastHash, HedgeBudget, Peers};
 
 /// Broadcast rows are kept in up to this fraction more than a node's memory for queries.
 const BROADCAST_CACHE_SHARE: usize = 8;
+
+/// And their hash tables in up to this fraction more.
+const HASH_TABLES_SHARE: usize = 16;
 
 /// What queries may use on one node, gateway or worker.
 #[derive(Clone, Debug)]
@@ -54,6 +61,33 @@ impl Settings {
 
 type PhysicalRules = Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>;
 
+/// A hash join with its hash table, which later queries may share.
+#[derive(Debug)]
+pub(crate) struct BuiltJoin {
+    pub join: Arc<dyn ExecutionPlan>,
+    /// How many copies of it have been run.
+    pub runs: AtomicUsize,
+    bytes: usize,
+}
+
+impl BuiltJoin {
+    pub fn new(join: Arc<dyn ExecutionPlan>, bytes: usize) -> Arc<BuiltJoin> {
+        Arc::new(BuiltJoin { join, runs: AtomicUsize::new(0), bytes })
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ByBytes;
+
+impl<Key> Weighter<Key, Arc<BuiltJoin>> for ByBytes {
+    fn weight(&self, _: &Key, built: &Arc<BuiltJoin>) -> u64 {
+        built.bytes as u64
+    }
+}
+
+/// Each is under its broadcast, and a hash of how that is joined.
+type HashTables = Cache<(BroadcastHash, u64), Arc<BuiltJoin>, ByBytes>;
+
 /// The resources that all queries share on one gateway or worker.
 pub(crate) struct Node {
     pub host: Host,
@@ -63,6 +97,7 @@ pub(crate) struct Node {
     pub peers: Arc<Peers>,
     pub hedge_budget: HedgeBudget,
     pub broadcast_cache: BroadcastCache,
+    hash_tables: OnceLock<HashTables>,
     spills: Spills,
     physical_rules: PhysicalRules,
     /// Built by the first query, so that an idle worker stays small.
@@ -99,12 +134,21 @@ impl Node {
             spills,
             physical_rules,
             hedge_budget: HedgeBudget::default(),
+            hash_tables: OnceLock::new(),
             session: OnceLock::new(),
         })
     }
 
     pub fn state(&self) -> &SessionState {
         &self.session().0
+    }
+
+    /// The hash tables of cached broadcasts.
+    pub fn hash_tables(&self) -> &HashTables {
+        /// So few that the cache has one shard, and an entry may take any part of it.
+        const EXPECTED_ENTRIES: usize = 32;
+        let bytes = (self.settings.memory_bytes / HASH_TABLES_SHARE) as u64;
+        self.hash_tables.get_or_init(|| Cache::with_weighter(EXPECTED_ENTRIES, bytes, ByBytes))
     }
 
     pub fn memory_in_use(&self) -> usize {

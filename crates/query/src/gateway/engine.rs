@@ -296,6 +296,11 @@ impl Engine {
         self.gateway.sizes.of(&self.gateway.node, table, view).await;
     }
 
+    #[cfg(test)]
+    pub(crate) fn kept_hash_tables(&self) -> usize {
+        self.gateway.node.hash_tables().len()
+    }
+
     /// About how many rows the table had when this gateway last sampled it.
     pub fn estimated_rows(&self, table: TableId) -> Option<f64> {
         self.gateway.sizes.known(table).map(|size| size.live_rows)

@@ -17,6 +17,7 @@ mod export;
 mod from_relay;
 mod given;
 mod intermediate;
+mod kept_join;
 mod key_set;
 mod materialize;
 mod measured;
@@ -192,7 +193,9 @@ pub(crate) fn for_this_worker(
 /// The rewrites that both gateways and workers make to a plan just before running it.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
     let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(plan)?)?;
-    checked::with_checkpoints(&window_memory::within_memory(&plan)?)
+    kept_join::with_kept_hash_tables(&checked::with_checkpoints(&window_memory::within_memory(
+        &plan,
+    )?)?)
 }
 
 /// A fragment's plan made ready to run over `rows`, which stand for what each of its scans gives,

@@ -171,3 +171,45 @@ async fn a_cached_aggregate_of_a_join_follows_every_table() {
     }
     assert_eq!(system.ask(&system.engine, sql).await.unwrap(), before);
 }
+
+/// These hash the same broadcast in different ways, and the last would mark its rows.
+#[tokio::test]
+async fn a_kept_hash_table_serves_only_joins_like_its_own_and_follows_the_table() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 60_000).await;
+    let product = "(SELECT sku, price FROM product) p";
+    let joins = [
+        format!("line l JOIN {product} ON p.sku = l.sku"),
+        format!("line l JOIN {product} ON p.price = l.sku"),
+        format!("line l JOIN {product} ON p.sku = l.store"),
+        format!("line l LEFT JOIN {product} ON p.sku = l.sku"),
+        format!("line l RIGHT JOIN {product} ON p.sku = l.sku"),
+    ];
+    let sum = |join: &str, store: usize| {
+        format!(
+            "SELECT count(*), sum(p.sku * p.price + l.number + l.store + l.sku) FROM {}",
+            join.replace("line l", &format!("(SELECT * FROM line WHERE store <> {store}) l"))
+        )
+    };
+    let uncached = system.engine.clone().with_reuse(Reuse::Forbidden);
+    let engines = [0, 1 << 20].map(|pushback_rows| {
+        let tuning = Tuning { pushback_rows, min_cached_broadcast_bytes: 0, ..Tuning::default() };
+        system.engine.tuned(tuning)
+    });
+    for store in 0..3 {
+        for (engine, join) in engines.iter().flat_map(|it| joins.iter().map(move |join| (it, join)))
+        {
+            system.check(engine, &sum(join, store)).await;
+        }
+    }
+    assert!(system.engine.kept_hash_tables() >= 3);
+
+    let row = "SELECT 14::bigint, name, category, price FROM product WHERE sku = 15";
+    system.insert(&system.engine, "product", row).await.unwrap();
+    let sql = sum(&joins[0], 0);
+    let after = system.ask(&uncached, &sql).await.unwrap();
+    assert_ne!(after, system.expected(&sql).await);
+    for engine in &engines {
+        assert_eq!(system.ask(engine, &sql).await.unwrap(), after);
+    }
+}
