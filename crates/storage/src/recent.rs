@@ -8,6 +8,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::ArrayRef;
 use arrow::compute::concat;
@@ -36,11 +37,18 @@ pub(crate) struct Run {
 
 #[derive(Debug)]
 pub(crate) struct Chunk {
+    /// No other chunk that this process has made has the same. It is neither saved nor replicated.
+    pub serial: u64,
     pub start: u32,
     pub rows: usize,
     pub columns: Arc<[Column]>,
     pub arrays: Vec<ArrayRef>,
     pub zone_maps: Vec<ZoneMap>,
+}
+
+fn next_serial() -> u64 {
+    static MADE: AtomicU64 = AtomicU64::new(0);
+    MADE.fetch_add(1, Ordering::Relaxed)
 }
 
 impl Run {
@@ -73,6 +81,7 @@ impl Run {
         let arrays: Vec<_> =
             (0..self.tail_columns.len()).map(|index| self.tail_array(index)).collect();
         let mut chunk = Chunk {
+            serial: next_serial(),
             start: self.tail_start(),
             rows: self.tail.len(),
             columns: self.tail_columns.clone(),
@@ -133,6 +142,7 @@ impl Chunk {
             concat(&[ours, theirs]).expect("the types are equal")
         };
         Chunk {
+            serial: next_serial(),
             start: self.start,
             rows: self.rows + next.rows,
             columns: self.columns.clone(),

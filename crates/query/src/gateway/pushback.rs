@@ -145,7 +145,11 @@ pub(super) fn is_light(node: &Plan) -> bool {
     if tests_pairs || node.is::<CrossJoinExec>() || node.is::<UnnestExec>() {
         return false;
     }
-    let input = node.children().first().map(|input| input.schema());
+    let input = match node.downcast_ref::<AggregateExec>() {
+        // The arguments of one that merges states still refer to the rows that those came from.
+        Some(aggregate) => Some(aggregate.input_schema()),
+        None => node.children().first().map(|input| input.schema()),
+    };
     let is_fixed =
         |data_type: &DataType| data_type.is_primitive() || *data_type == DataType::Boolean;
     let is_heavy = |expression: &Expression| {

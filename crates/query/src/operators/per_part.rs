@@ -5,11 +5,16 @@
 //! as its visible rows do. So an entry is named by that identity and by the plan, and is never
 //! invalidated: it just stops being asked for.
 //!
+//! Two things keep the cost of a repeated query from growing through the day. The older chunks of
+//! recent rows have identities too, and are cached as segments are. And the states of all of a
+//! task's segments are cached once more, already merged.
+//!
 //! The plan may join the segment's rows to small tables that the gateway has broadcast. Their rows,
 //! or a hash of them, are part of the encoded plan, so the entry's name stands for those too.
 
 use std::convert::Infallible;
 use std::fmt;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
@@ -21,7 +26,8 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
-use understudy_storage::PartIdentity;
+use understudy_storage::{PartIdentity, PartView};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::parallel::threads_for;
 use super::scan::{ChosenParts, Parts};
@@ -36,6 +42,9 @@ use crate::transport::QueryId;
 const MIN_ROWS: usize = 2048;
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
+
+/// The states of fewer segments than this are not worth caching together.
+const MIN_MERGED_SEGMENTS: usize = 3;
 
 /// With more segments than this to aggregate, a large scan uses several threads.
 const MAX_SERIAL_SEGMENTS: usize = 4;
@@ -77,7 +86,16 @@ pub(super) fn only_if_repeated(plan: &Plan, running: &RunningTask) -> Result<Pla
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
 }
 
-type EntryKey = (u128, SliceId, PartIdentity);
+/// The plan's fingerprint, and the rows that it was run over.
+type EntryKey = (u128, Covered);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Covered {
+    One(SliceId, PartIdentity),
+    /// A hash of the keys of several segments.
+    Several(u128),
+}
+
 type Entry = Arc<[RecordBatch]>;
 
 pub(crate) struct PartCache {
@@ -104,6 +122,57 @@ impl PartCache {
         let entries = Cache::with_weighter(bytes / (16 << 10), bytes as u64, ByBytes);
         PartCache { seen: Cache::new(PLANS_REMEMBERED), entries }
     }
+
+    /// Gives the states, and keeps them unless they are too large.
+    fn keep(&self, key: EntryKey, states: &[RecordBatch]) -> Result<Entry> {
+        let entry = states.iter().map(compact).collect::<Result<Entry>>()?;
+        if bytes_of(&entry) <= MAX_ENTRY_BYTES {
+            self.entries.insert(key, entry.clone());
+        }
+        Ok(entry)
+    }
+}
+
+/// A task's parts, by what the cache has for them.
+#[derive(Default)]
+struct Sorted {
+    /// The states of the segments that are cached.
+    segments: Vec<(Covered, Entry)>,
+    /// Those of the chunks of recent rows that are.
+    found: Vec<Entry>,
+    /// These are not cached, and should be.
+    missing: Vec<(EntryKey, SliceId, PartView)>,
+    rest: Parts,
+}
+
+impl Sorted {
+    fn of(parts: Parts, scan: &Scan, fingerprint: u128, cache: &PartCache) -> Sorted {
+        let mut sorted = Sorted::default();
+        for (slice, parts) in parts {
+            let mut rest = Vec::new();
+            for part in parts.into_iter().flat_map(|part| part.split(MIN_ROWS)) {
+                let Some(identity) = part.identity() else {
+                    rest.push(part);
+                    continue;
+                };
+                let key @ (_, covered) = (fingerprint, Covered::One(slice, identity));
+                // A damaged part is for the scan to report.
+                let is_large = || part.examines_at_least(MIN_ROWS, &scan.filter).unwrap_or(false);
+                match cache.entries.get(&key) {
+                    Some(entry) if identity.is_lasting() => sorted.segments.push((covered, entry)),
+                    Some(entry) => sorted.found.push(entry),
+                    None if is_large() => sorted.missing.push((key, slice, part)),
+                    None => rest.push(part),
+                }
+            }
+            sorted.rest.push((slice, rest));
+        }
+        sorted
+    }
+}
+
+fn batches_of(entries: Vec<Entry>) -> Batches {
+    futures::stream::iter(entries.into_iter().flat_map(|entry| entry.to_vec())).map(Ok).boxed()
 }
 
 impl Operation for PerPart {
@@ -123,23 +192,29 @@ impl Operation for PerPart {
             let scan = nodes_of(&input)
                 .find_map(Scan::of)
                 .ok_or_else(|| internal_datafusion_err!("no scan"))?;
-            let (mut found, mut missing, mut rest) = (Vec::new(), Vec::new(), Parts::new());
-            for (slice, parts) in scan.parts(&running).await? {
-                let mut uncached = Vec::new();
-                for part in parts {
-                    let key = part.identity().map(|identity| (fingerprint, slice, identity));
-                    // A damaged part is for the scan to report.
-                    let is_large =
-                        || part.examines_at_least(MIN_ROWS, &scan.filter).unwrap_or(false);
-                    match key.map(|key| (key, cache.entries.get(&key))) {
-                        Some((_, Some(entry))) => found.extend(entry.iter().cloned()),
-                        Some((key, None)) if is_large() => missing.push((key, part)),
-                        _ => uncached.push(part),
-                    }
-                }
-                rest.push((slice, uncached));
-            }
+            let parts = scan.parts(&running).await?;
+            let Sorted { segments, mut found, missing, rest } =
+                Sorted::of(parts, scan, fingerprint, &cache);
             let (partial, merging_context) = (input.clone(), context.clone());
+            let merge = |states: Batches| {
+                let states = Given::once(states).in_place_of(&partial, Vec::new());
+                with_like_inputs(&merging, vec![states])?.execute(0, merging_context.clone())
+            };
+            if segments.len() < MIN_MERGED_SEGMENTS {
+                found.extend(segments.into_iter().map(|(_, entry)| entry));
+            } else {
+                let mut hasher = Xxh3::new();
+                segments.iter().for_each(|(covered, _)| covered.hash(&mut hasher));
+                let key = (fingerprint, Covered::Several(hasher.digest128()));
+                found.push(match cache.entries.get(&key) {
+                    Some(merged) => merged,
+                    None => {
+                        let states =
+                            batches_of(segments.into_iter().map(|(_, entry)| entry).collect());
+                        cache.keep(key, &merge(states)?.try_collect::<Vec<_>>().await?)?
+                    }
+                });
+            }
             let is_long = scan.is_large && missing.len() > MAX_SERIAL_SEGMENTS;
             let threads = if is_long { threads_for(&running).max(1) } else { 1 };
             let (pools, pool) =
@@ -154,8 +229,8 @@ impl Operation for PerPart {
             if found.is_empty() && missing.is_empty() {
                 return Ok(rest);
             }
-            let computed = futures::stream::iter(missing).map(move |(key, part)| {
-                let (computing, cache) = (aggregate(vec![(key.1, vec![part])]), cache.clone());
+            let computed = futures::stream::iter(missing).map(move |(key, slice, part)| {
+                let (computing, cache) = (aggregate(vec![(slice, vec![part])]), cache.clone());
                 let pools = pools.clone();
                 async move {
                     let collecting = computing?.try_collect::<Vec<_>>();
@@ -163,20 +238,12 @@ impl Operation for PerPart {
                         1 => collecting.await?,
                         _ => pools.run(pool, collecting.err_into()).await?,
                     };
-                    let entry = batches.iter().map(compact).collect::<Result<Entry>>()?;
-                    if bytes_of(&entry) <= MAX_ENTRY_BYTES {
-                        cache.entries.insert(key, entry);
-                    }
-                    Result::<_>::Ok(futures::stream::iter(batches).map(Ok))
+                    cache.keep(key, &batches).map(|entry| batches_of(vec![entry]))
                 }
             });
-            let all = futures::stream::iter(found)
-                .map(Ok)
-                .chain(rest)
-                .chain(computed.buffer_unordered(threads).try_flatten());
-            let states = Given::once(all.boxed()).in_place_of(&partial, Vec::new());
+            let computed = computed.buffer_unordered(threads).try_flatten();
             Result::<Batches>::Ok(
-                with_like_inputs(&merging, vec![states])?.execute(0, merging_context)?.boxed(),
+                merge(batches_of(found).chain(rest).chain(computed).boxed())?.boxed(),
             )
         };
         Ok(batches.try_flatten_stream().map(move |batch| relabel(batch?, &schema)).boxed())

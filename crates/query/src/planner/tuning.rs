@@ -32,8 +32,8 @@ pub struct Tuning {
     pub pushback_rows: usize,
     /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
-    /// A query of nothing but small tables that would ask more workers than this is answered from the gateway's
-    /// table cache.
+    /// A query of nothing but small tables that would ask more workers than this is answered from
+    /// the gateway's table cache.
     pub max_workers_for_small_tables: usize,
     /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a
     /// cached broadcast. With few workers, the limit is several times higher.

@@ -1,9 +1,11 @@
 //! Every query gives the right rows in every shape that its plan can take.
 
-use crate::Tuning;
+use futures::TryStreamExt;
+
+use crate::{Reuse, Tuning};
 
 use super::shop;
-use super::system::{System, exchanging, relaying, through_aggregators};
+use super::system::{System, exchanging, relaying, text_of, through_aggregators};
 
 const QUERIES: &[&str] = &[
     "SELECT 1 + 1",
@@ -215,5 +217,35 @@ async fn cached_aggregates_follow_the_table() {
              receipt = 1 AND number = 1"
         );
         assert_eq!(system.insert(engine, "line", &row).await.unwrap(), 1);
+    }
+}
+
+/// Loads of this size go to runs, whose chunks then merge, and larger ones to segments.
+#[tokio::test]
+async fn cached_aggregates_follow_recent_rows_and_new_segments() {
+    let mut system = System::start(2, 2).await;
+    shop::stock(&mut system, 12_000).await;
+    let sql =
+        "SELECT store, count(*), sum(amount) FROM line WHERE number < 9 GROUP BY 1 ORDER BY 1";
+    let (engine, uncached) = (
+        system.engine.tuned(Tuning { pushback_rows: 0, ..Tuning::default() }),
+        system.engine.clone().with_reuse(Reuse::Forbidden),
+    );
+    let mut earlier = Vec::new();
+    for (load, receipts) in (1..).zip([700, 700, 3_000, 700, 3_000, 700, 700, 1]) {
+        let rows = format!(
+            "SELECT store, receipt + {load}00000, number, sku, day, amount, note FROM line WHERE \
+             receipt < {receipts}"
+        );
+        system.insert(&engine, "line", &rows).await.unwrap();
+        let expected = system.ask(&uncached, sql).await.unwrap();
+        for _ in 0..3 {
+            assert_eq!(system.ask(&engine, sql).await.unwrap(), expected);
+        }
+        earlier.push((system.prepare(sql).await, expected));
+    }
+    for ((plan, view, _holder), expected) in earlier {
+        let rows: Vec<_> = engine.run(plan, view).try_collect().await.unwrap();
+        assert_eq!(text_of(&rows), expected);
     }
 }

@@ -32,6 +32,17 @@ async fn each_worker_decides_by_its_own_rows() {
 }
 
 #[tokio::test]
+async fn functions_of_texts_stay_on_the_workers_and_arithmetic_does_not() {
+    let mut system = System::patient(4, 4).await;
+    shop::stock(&mut system, 400).await;
+    for (argument, moved) in [("number * store + 1", 400), ("length(repeat(note, 9))", 4)] {
+        let sql = format!("SELECT sum({argument}) FROM line");
+        let plan = system.explain(&system.engine, &sql, true).await;
+        assert!(plan.contains(&format!("400 rows read, {moved} rows moved")), "{plan}");
+    }
+}
+
+#[tokio::test]
 async fn wide_rows_count_as_several() {
     let mut system = System::patient(4, 4).await;
     let essays = "SELECT value AS id, repeat('x', 10000) AS body FROM generate_series(1, 400)";

@@ -146,8 +146,8 @@ async fn cached_columns_serve_any_value_and_follow_the_table() {
 async fn a_cached_aggregate_of_a_join_follows_every_table() {
     let mut system = System::patient(2, 2).await;
     shop::stock(&mut system, 60_000).await;
-    let sql = "SELECT region, count(*), sum(number * price) FROM line JOIN store USING (store) JOIN \
-               product USING (sku) GROUP BY 1 ORDER BY 1";
+    let sql = "SELECT region, count(*), sum(number * price) FROM line JOIN store USING (store) \
+               JOIN product USING (sku) GROUP BY 1 ORDER BY 1";
     let uncached = system.engine.clone().with_reuse(Reuse::Forbidden);
     let changes = [
         ("store", "SELECT 21::int, region || ' annex' FROM store WHERE store = 0"),
@@ -202,7 +202,8 @@ async fn a_kept_hash_table_serves_only_joins_like_its_own_and_follows_the_table(
             system.check(engine, &sum(join, store)).await;
         }
     }
-    assert!(system.engine.kept_hash_tables() >= 3);
+    let plan = system.explain(&engines[1], &sum(&joins[0], 0), true).await;
+    assert!(system.engine.kept_hash_tables() >= 3, "{plan}");
 
     let row = "SELECT 14::bigint, name, category, price FROM product WHERE sku = 15";
     system.insert(&system.engine, "product", row).await.unwrap();

@@ -219,7 +219,9 @@ impl ScanPlan {
             return Ok(None);
         }
         let visible = view.visible(candidates)?;
-        Cursor::new(self, view.part(), visible).map(Some)
+        let mut cursor = Cursor::new(self, view.part(), visible)?;
+        cursor.unread = overlap(cursor.unread, view.positions.clone());
+        Ok(Some(cursor))
     }
 
     /// The only positions that can pass, if an index knows.
@@ -353,6 +355,10 @@ fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)>
     Some((prefixes, if length == columns.len() { length } else { shortest }))
 }
 
+fn overlap(one: Range<u32>, other: Range<u32>) -> Range<u32> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
 /// The progress of a scan through one part.
 pub(super) struct Cursor {
     blocks: Blocks,
@@ -365,8 +371,7 @@ impl Cursor {
     fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
         let blocks = query.blocks(part)?;
         let spans = query.tests.iter().map(|(column, test)| blocks.span_for(column, test));
-        let unread =
-            spans.fold(0..part.rows(), |all, one| all.start.max(one.start)..all.end.min(one.end));
+        let unread = spans.fold(0..part.rows(), overlap);
         Ok(Cursor { blocks, visible, unread })
     }
 

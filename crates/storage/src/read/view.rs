@@ -19,19 +19,20 @@
 //! the versions that were created or replaced between two timestamps.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{Scan, ScanPlan, Visible};
 use crate::archive::Archive;
 use crate::escrow::Escrow;
 use crate::file::FileId;
 use crate::journal::{Effect, UndoJournal, common};
-use crate::part::Part;
+use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::parts::Parts;
 use crate::segment::{CREATED, REPLACED};
@@ -77,14 +78,31 @@ pub struct PartView {
     reader: Arc<Reader>,
     pub(super) id: PartId,
     part: Arc<Part>,
+    /// The positions that it covers, which are whole blocks: all of them, unless it has been split.
+    pub(super) positions: Range<u32>,
     /// Whether the tablet index has said that it holds some of the keys that are wanted.
     pub(super) is_located: bool,
 }
 
-/// Identifies the visible rows of a segment by its file and the set of commits that have changed
-/// it. It is the key under which results computed from those rows can be cached.
+/// Identifies the visible rows of a part, within one process. It is the key under which results
+/// computed from those rows can be cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct PartIdentity(FileId, u64);
+pub struct PartIdentity(Identity);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Identity {
+    /// Its file, and the set of commits that have changed it.
+    Segment(FileId, u64),
+    /// The chunk's serial number, and a hash of its hidden positions.
+    Chunk(u64, u128),
+}
+
+impl PartIdentity {
+    /// A segment lasts for minutes at least, and a chunk of recent rows for seconds.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self.0, Identity::Segment(..))
+    }
+}
 
 impl SliceRows {
     /// The table at `snapshot`, together with the changes that the `own` transaction made before
@@ -261,6 +279,7 @@ impl TableView {
             .chain(self.sums.iter().map(|sums| (SUMS, sums, false)))
             .map(|(id, part, is_located)| PartView {
                 reader: self.reader.clone(),
+                positions: 0..part.rows(),
                 id,
                 part: part.clone(),
                 is_located,
@@ -283,22 +302,48 @@ impl PartView {
     /// A value that is equal for two views only if they see the same rows in this part. It is
     /// `None` where that cannot be told cheaply.
     pub fn identity(&self) -> Option<PartIdentity> {
-        let snapshot = self.reader.snapshot;
-        let settled = self.reader.shape.as_of.is_none()
-            && !self.needs_stamps()
-            && self.unresolved().next().is_none();
-        let segment = self.part.segment().filter(|_| settled)?;
-        Some(PartIdentity(segment.file, self.part.history.fingerprint_at(snapshot)))
+        let run = match &self.part.body {
+            _ if self.reader.shape.as_of.is_some() => return None,
+            Body::Recent(run) => run,
+            Body::Segment(_) if self.needs_stamps() || self.unresolved().next().is_some() => {
+                return None;
+            }
+            Body::Segment(segment) => {
+                let commits = self.part.history.fingerprint_at(self.reader.snapshot);
+                return Some(PartIdentity(Identity::Segment(segment.file, commits)));
+            }
+        };
+        let chunk = run.chunk_containing(self.positions.start);
+        let chunk = chunk.filter(|chunk| chunk.rows == self.positions.len())?;
+        let Ok(Visible::AllBut(hidden)) = self.visible(None) else { return None };
+        let mut hasher = Xxh3::new();
+        hidden.range(self.positions.clone()).for_each(|at| hasher.update(&at.to_le_bytes()));
+        Some(PartIdentity(Identity::Chunk(chunk.serial, hasher.digest128())))
+    }
+
+    /// Views that between them show the same rows. A run as a whole changes with every commit, but
+    /// its older chunks seldom do. So each of at least `min_rows` gets a view, and an identity, of
+    /// its own. That is not done if the run's rows are often replaced.
+    pub fn split(self, min_rows: usize) -> Vec<PartView> {
+        const ROWS_PER_REPLACEMENT: u64 = 16;
+        let is_stable =
+            self.part.history.before_images * ROWS_PER_REPLACEMENT <= self.part.rows().into();
+        let is_whole = self.positions == (0..self.part.rows());
+        let Body::Recent(run) = &self.part.body else { return vec![self] };
+        let large = run.chunks.iter().take_while(|it| is_stable && is_whole && it.rows >= min_rows);
+        let mut spans = Vec::from_iter(large.map(|it| it.start..it.start + it.rows as u32));
+        spans.push(spans.last().map_or(self.positions.start, |last| last.end)..self.positions.end);
+        spans.into_iter().map(|positions| PartView { positions, ..self.clone() }).collect()
     }
 
     /// How many of its rows the newest committed state shows.
     pub fn live_rows(&self) -> usize {
-        self.stored_rows().saturating_sub(self.part.hidden.len() as usize)
+        self.stored_rows() - self.part.hidden.range_cardinality(self.positions.clone()) as usize
     }
 
     /// An upper bound on the visible rows.
     pub fn stored_rows(&self) -> usize {
-        self.part.rows() as usize
+        self.positions.len()
     }
 
     /// The least and greatest values stored in a column, if this is a segment and its summary has
@@ -325,8 +370,12 @@ impl PartView {
     }
 
     /// Whether a scan with `filter` would still have at least `rows` rows to examine after using
-    /// zone maps and binary search.
+    /// zone maps and binary search. Of recent rows, only those that pass are counted.
     pub fn examines_at_least(&self, rows: usize, filter: &Filter) -> Result<bool> {
+        if self.part.segment().is_none() {
+            let counts = self.scan(&[], filter).map(|batch| Ok(batch?.num_rows()));
+            return Ok(counts.sum::<Result<usize>>()? >= rows);
+        }
         ScanPlan::new(&self.reader.store, &self.reader.shape, &[], filter)
             .examines_at_least(&self.part, rows)
     }

@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{ColumnId, Filter, Key, Row, TableShape, rows_of};
-use understudy_storage::{Allowance, Current, Few, Result, TableView};
+use understudy_storage::{Allowance, Current, Few, PartView, Result, TableView};
 
 use crate::oracle::{Cells, row_of};
 use crate::{History, random, support};
@@ -126,13 +126,26 @@ impl History {
     }
 
     fn check_identities(&mut self, view: &TableView) -> Result<()> {
+        let rows_in = |part: &PartView| {
+            let batches = part.scan(&[0, 1, 2], &Filter::default());
+            batches
+                .map(|batch| Ok(rows_of(&batch?)?))
+                .collect::<Result<Vec<_>>>()
+                .map(|it| sorted(it.concat()))
+        };
         for part in view.parts(&Filter::default()) {
-            let Some(identity) = part.identity() else { continue };
-            let mut rows = Vec::new();
-            for batch in part.scan(&[0, 1, 2], &Filter::default()) {
-                rows.extend(rows_of(&batch?)?);
+            let mut of_pieces = Vec::new();
+            for piece in part.clone().split(1) {
+                let rows = rows_in(&piece)?;
+                if let Some(identity) = piece.identity() {
+                    assert_eq!(
+                        *self.identified.entry(identity).or_insert_with(|| rows.clone()),
+                        rows
+                    );
+                }
+                of_pieces.extend(rows);
             }
-            assert_eq!(*self.identified.entry(identity).or_insert_with(|| rows.clone()), rows);
+            assert_eq!(sorted(of_pieces), rows_in(&part)?);
         }
         Ok(())
     }
