@@ -10,11 +10,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
@@ -78,6 +79,14 @@ struct RetryState {
 /// `None` if the message was lost.
 type Attempt = BoxFuture<'static, (Route, Option<Result<Answer>>)>;
 
+type SliceAnswer = (SliceId, Result<Answer>);
+
+/// Where a request stands once its first message has been answered, or is late.
+enum Progress<'r> {
+    Answered(SliceAnswer),
+    Retrying(BoxFuture<'r, SliceAnswer>),
+}
+
 impl Router {
     pub fn new(host: Host, council: Client) -> Router {
         Router { host, council, refreshing: Arc::default() }
@@ -86,37 +95,44 @@ impl Router {
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
         let map = self.council.map();
         let route = Route::direct(map.roles(slice).acting);
-        let first = self.send(&map, route, &[(slice, request)]).remove(0);
-        self.retry_until_answered(slice, request, (route, first), Duration::ZERO).await
+        let message = self.first_message(&map, route, vec![(slice, request)], Duration::ZERO);
+        match message.await.remove(0) {
+            Progress::Answered((_, answer)) => answer,
+            Progress::Retrying(retrying) => retrying.await.1,
+        }
     }
 
     /// Sends the requests before returning, and yields each slice's answer as it comes.
     pub fn ask_all<'r>(
         &'r self,
         requests: &'r BTreeMap<SliceId, Request>,
-    ) -> FuturesUnordered<impl Future<Output = (SliceId, Result<Answer>)> + Send + 'r> {
+    ) -> impl Stream<Item = SliceAnswer> + Send + Unpin + 'r {
         let map = self.council.map();
         let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
         for (&slice, request) in requests {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
-        let (answers, extra_delay) =
-            (FuturesUnordered::new(), PAUSE_PER_REQUEST * requests.len() as u32);
-        for (member, requests) in by_worker {
-            let route = Route::direct(member);
-            for (first, (slice, request)) in
-                self.send(&map, route, &requests).into_iter().zip(requests)
-            {
-                answers.push(async move {
-                    (
-                        slice,
-                        self.retry_until_answered(slice, request, (route, first), extra_delay)
-                            .await,
-                    )
-                });
+        let extra_delay = PAUSE_PER_REQUEST * requests.len() as u32;
+        let send = |(member, requests)| {
+            self.first_message(&map, Route::direct(member), requests, extra_delay)
+        };
+        let mut messages = FuturesUnordered::from_iter(by_worker.into_iter().map(send));
+        let (mut replied, mut retries) = (Vec::new().into_iter(), FuturesUnordered::new());
+        futures::stream::poll_fn(move |context| {
+            loop {
+                match replied.next() {
+                    Some(Progress::Answered(answer)) => return Poll::Ready(Some(answer)),
+                    Some(Progress::Retrying(retrying)) => retries.push(retrying),
+                    None => match messages.poll_next_unpin(context) {
+                        Poll::Ready(Some(progress)) => replied = progress.into_iter(),
+                        Poll::Pending if retries.is_empty() => return Poll::Pending,
+                        Poll::Pending | Poll::Ready(None) => {
+                            return retries.poll_next_unpin(context);
+                        }
+                    },
+                }
             }
-        }
-        answers
+        })
     }
 
     /// Like [`ask_all`](Self::ask_all), for requests that never wait for a lock. Stops at the first
@@ -138,8 +154,13 @@ impl Router {
         TransactionError::Unavailable { slice, primary: home.primary, fallback: home.fallback }
     }
 
-    /// Sends one message, and gives an attempt for each request in it.
-    fn send(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
+    /// Sends one message before returning. If it is lost, there are no answers.
+    fn send(
+        &self,
+        map: &Map,
+        route: Route,
+        requests: &[(SliceId, &Request)],
+    ) -> impl Future<Output = Vec<Result<Answer>>> + Send + Unpin + use<> {
         let addressed =
             requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
         let envelope = Envelope { to: route.to, requests: addressed.collect() };
@@ -148,42 +169,63 @@ impl Router {
             requests[0].1.service(),
             codec::encode(&envelope),
         );
-        let reply = reply.map(|reply| -> Vec<Result<Answer>> {
-            reply.ok().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
-        });
-        if requests.len() == 1 {
-            return vec![reply.map(move |mut answers| (route, answers.pop())).boxed()];
-        }
-        let reply = reply.map(Arc::new).boxed().shared();
-        let attempt = |index| {
-            reply.clone().map(move |answers| (route, answers.as_slice().get(index).cloned()))
-        };
-        (0..requests.len()).map(|index: usize| attempt(index).boxed()).collect()
+        reply.map(|reply| reply.ok().and_then(|it| codec::decode(&it).ok()).unwrap_or_default())
     }
 
+    /// Sends a worker its requests. Nearly always they are all answered promptly, so until that has
+    /// failed they share one timer, and have no state of their own.
+    fn first_message<'r>(
+        &'r self,
+        map: &Map,
+        route: Route,
+        requests: Vec<(SliceId, &'r Request)>,
+        extra_delay: Duration,
+    ) -> impl Future<Output = Vec<Progress<'r>>> + Send + use<'r> {
+        let (mut reply, started) = (self.send(map, route, &requests), Instant::now());
+        let pause = if requests[0].1.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
+        let retry = move |(slice, request), retry_state, first| {
+            let retrying = self.retry_until_answered(
+                slice,
+                request,
+                retry_state,
+                first,
+                (started, extra_delay),
+            );
+            Progress::Retrying(retrying.map(move |answer| (slice, answer)).boxed())
+        };
+        async move {
+            let Ok(answers) = timeout_at(started + pause + extra_delay, &mut reply).await else {
+                let reply = reply.map(Arc::new).shared();
+                let still_waiting = |(nth, request): (usize, _)| {
+                    let first =
+                        reply.clone().map(move |all| (route, all.as_slice().get(nth).cloned()));
+                    retry(request, RetryState::default(), Some((route, first.boxed())))
+                };
+                return requests.into_iter().enumerate().map(still_waiting).collect();
+            };
+            let mut answers = answers.into_iter();
+            let progress = |request @ (slice, _)| {
+                let mut retry_state = RetryState::default();
+                match self.classify(slice, answers.next(), &mut retry_state) {
+                    Some(answer) => Progress::Answered((slice, answer)),
+                    None => retry(request, retry_state, None),
+                }
+            };
+            requests.into_iter().map(progress).collect()
+        }
+    }
+
+    /// `first` is the first attempt, if that is still under way.
     async fn retry_until_answered(
         &self,
         slice: SliceId,
         request: &Request,
-        (route, mut first): (Route, Attempt),
-        extra_delay: Duration,
+        mut retry_state: RetryState,
+        first: Option<(Route, Attempt)>,
+        (started, extra_delay): (Instant, Duration),
     ) -> Result<Answer> {
-        let started = Instant::now();
-        let mut attempts = FuturesUnordered::new();
-        let mut under_way = BTreeSet::new();
-        let mut retry_state = RetryState::default();
-        let pause = if request.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
-        match timeout_at(started + pause + extra_delay, &mut first).await {
-            Ok((_, result)) => {
-                if let Some(answered) = self.classify(slice, result, &mut retry_state) {
-                    return answered;
-                }
-            }
-            Err(_) => {
-                attempts.push(first);
-                under_way.insert(route);
-            }
-        }
+        let (mut under_way, mut attempts): (BTreeSet<_>, FuturesUnordered<_>) =
+            first.into_iter().unzip();
         loop {
             let map = self.council.map();
             if started.elapsed() >= MIN_OUTAGE_WAIT && self.host.is_being_taken_over(&map, slice) {
@@ -197,7 +239,8 @@ impl Router {
             }
             for route in self.routes(&map, slice, request) {
                 if under_way.insert(route) {
-                    attempts.extend(self.send(&map, route, &[(slice, request)]));
+                    let reply = self.send(&map, route, &[(slice, request)]);
+                    attempts.push(reply.map(move |mut answers| (route, answers.pop())).boxed());
                 }
             }
             let mut next_look = Instant::now() + LONG_PAUSE.max(extra_delay);
