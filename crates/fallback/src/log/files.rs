@@ -7,10 +7,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,10 @@ const GROWTH: u64 = 4;
 /// A file that is half full this soon is followed by a larger one.
 const FAST_FILL_TIME: Duration = Duration::from_secs(10);
 /// Zeros are synced in pieces, so that no commit waits for the device behind a whole file of them.
-const ZEROS_BYTES: u64 = 512 << 10;
+const ZEROS_PER_SYNC: u64 = 512 << 10;
+/// Linux caches a file in units as large as the writes that filled it, and each later sync goes
+/// through a whole unit, however little of it has changed.
+static ZEROS: [u8; 16 << 10] = [0; _];
 
 /// For each slice with entries in a stretch of the log, the last record and the highest index.
 #[derive(Clone, Debug, Default)]
@@ -230,11 +233,15 @@ fn new_name(host: &Host, number: u64) -> FileName {
 async fn prewrite(host: &Host, number: u64, bytes: u64) -> io::Result<Writable> {
     let name = new_name(host, number);
     let file = host.disk.create(&name.path())?;
-    let zeros = Bytes::from(vec![0; bytes.min(ZEROS_BYTES) as usize]);
-    for offset in (0..bytes).step_by(ZEROS_BYTES as usize) {
-        let piece = zeros.slice(..zeros.len().min((bytes - offset) as usize));
+    let write_zeros = async |piece: Range<u64>| {
+        for offset in piece.clone().step_by(ZEROS.len()) {
+            file.write_at(offset, &ZEROS[..ZEROS.len().min((piece.end - offset) as usize)])?;
+        }
+        file.sync().await
+    };
+    for start in (0..bytes).step_by(ZEROS_PER_SYNC as usize) {
         // On a full disk the file is merely not prewritten.
-        if host.durably(file.write_and_sync(offset, piece)).await.is_err() {
+        if host.durably(write_zeros(start..bytes.min(start + ZEROS_PER_SYNC))).await.is_err() {
             break;
         }
     }
