@@ -69,20 +69,12 @@ fn is_frugal() -> bool {
 // SAFETY: each call is passed on unchanged, and always to the same allocator.
 unsafe impl GlobalAlloc for Chosen {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if let Some(class) = class_of(layout) {
-            let block = LISTS.with(|lists| {
-                let (head, count) = lists[class].get();
-                if !head.is_null() { lists[class].set((unsafe { *head.cast::<*mut u8>() }, count - 1)); }
-                head
-            });
-            if !block.is_null() { return block; }
-        }
-        unsafe { if is_frugal() { System.alloc(layout) } else { MiMalloc.alloc(rounded(layout)) } }
+        unsafe { if is_frugal() { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         unsafe {
-            if is_frugal() { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(rounded(layout)) }
+            if is_frugal() { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
         }
     }
 
@@ -91,17 +83,12 @@ unsafe impl GlobalAlloc for Chosen {
             if is_frugal() {
                 System.realloc(block, layout, size)
             } else {
-                MiMalloc.realloc(block, rounded(layout), rounded(Layout::from_size_align_unchecked(size, layout.align())).size())
+                MiMalloc.realloc(block, layout, size)
             }
         }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if let Some(class) = class_of(layout) && LISTS.with(|lists| {
-                let (head, count) = lists[class].get();
-                if count < 128 { unsafe { *block.cast::<*mut u8>() = head }; lists[class].set((block, count + 1)); }
-                count < 128
-            }) { return; }
         unsafe {
             if is_frugal() {
                 System.dealloc(block, layout)
@@ -110,16 +97,4 @@ unsafe impl GlobalAlloc for Chosen {
             }
         }
     }
-}
-
-thread_local! { static LISTS: [std::cell::Cell<(*mut u8, usize)>; 65] = const { [const { std::cell::Cell::new((std::ptr::null_mut(), 0)) }; 65] }; }
-#[inline(always)]
-fn class_of(layout: Layout) -> Option<usize> {
-    static mut ON: u8 = 0;
-    unsafe { if ON == 0 { ON = if nix::libc::getenv(c"LIFO".as_ptr()).is_null() { 1 } else { 2 } }
-    if ON == 2 && layout.size() <= 1024 && layout.align() <= 16 { Some(layout.size().div_ceil(16)) } else { None } }
-}
-#[inline(always)]
-fn rounded(layout: Layout) -> Layout {
-    match class_of(layout) { Some(class) => unsafe { Layout::from_size_align_unchecked(class * 16, 16) }, None => layout }
 }

@@ -281,10 +281,7 @@ impl<M: Machine> SliceCopy<M> {
     /// Asks for every entry so far to be synced without delay, here and on the other workers. The
     /// caller must then call [`propagate`](Self::propagate).
     pub(crate) fn request_sync(&self, state: &mut State<M>) {
-        static DEFER: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("DEFER").is_ok());
-        if !(*DEFER && state.primary.is_some() && state.roles.standby.is_some()) {
         self.node.log.request_sync(state.last_record());
-        }
         if let Some(primary) = &mut state.primary {
             primary.sync_upto = state.last.index;
         }

@@ -89,9 +89,6 @@ fn take_acks<M: Machine>(local: &LocalCopies<M>, acks: Vec<(Sent, Ack)>) {
         }
         if let Some(primary) = &mut state.primary {
             primary.take_ack(message, ack);
-            if primary.follower.as_ref().is_some_and(|it| it.stream.durable > state.durable.index) {
-                local.node.log.request_sync(state.last_record());
-            }
             copy.propagate(state);
         }
     }
