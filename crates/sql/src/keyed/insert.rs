@@ -1,4 +1,5 @@
-//! `INSERT .. VALUES`, with or without `ON CONFLICT`.
+//! `INSERT .. VALUES`, or a [select](super::selected) that amounts to it, with or without `ON
+//! CONFLICT`.
 //!
 //! The rows are first sent to their slices as they are. If that does not settle the statement,
 //! their keys are locked, which also tells whether they are taken.
@@ -15,8 +16,9 @@ use super::KeyedResult;
 use super::additions::Additions;
 use super::projection::Projection;
 use super::row_constraints::RowConstraints;
+use super::selected::Selected;
 use super::serials::{Serial, SerialSource};
-use super::source::rows_of;
+use super::source::{rows_from, rows_of};
 use super::update::Assignments;
 use crate::catalog::Table;
 use crate::error::{UPSERT, affected_twice, unless_too_large};
@@ -28,6 +30,8 @@ use crate::targets;
 #[derive(Debug)]
 pub struct Insert {
     pub constraints: RowConstraints,
+    /// If present, `rows` is one row, which is evaluated for each that this gives.
+    pub selected: Option<Selected>,
     /// For each row, an expression for every column. A hidden row id or a serial is null here, and
     /// is filled in later.
     pub rows: Arc<Vec<Vec<CompiledExpression>>>,
@@ -56,10 +60,16 @@ impl Insert {
         let Action::Insert { columns, overrides, source, conflict } = &change.action else {
             return Ok(None);
         };
-        let Some(written) = source.as_deref().map_or(Some(vec![&[][..]]), build::rows_of_values)
-        else {
+        let (selected, items) = match source.as_deref() {
+            Some(query) => Selected::compile(compiler, query)?.unzip(),
+            None => (None, Some(Vec::new())),
+        };
+        let written = items.as_deref().map(|items| vec![items]);
+        let Some(written) = written.or_else(|| build::rows_of_values(source.as_deref()?)) else {
             return Ok(None);
         };
+        let inputs = selected.iter().map(|it| (&*it.source.name, &*it.source.columns));
+        let inputs = Vec::from_iter(inputs);
         let table = compiler.scope.writable_table(&change.table, change.privileges())?;
         let row = targets::RowPattern::new(&table, columns, written[0].len())?;
         targets::leave_generated(&table, row.overridden(&written).filter(|_| !overrides))?;
@@ -78,10 +88,10 @@ impl Insert {
                 let drawn = serials.iter().filter(|serial| serial.is_drawn_in(nth));
                 drawn.for_each(|serial| cells[serial.position] = &null);
                 let cells = cells.into_iter().zip(&assigned);
-                cells.map(|(cell, target)| compiler.compile(cell, &[], Some(target))).collect()
+                cells.map(|(cell, target)| compiler.compile(cell, &inputs, Some(target))).collect()
             };
             let rows = || written.iter().enumerate().map(&mut compile).collect::<Result<_>>();
-            scope.with_waiting(true, rows).map(Arc::new)
+            scope.with_waiting(inputs.is_empty(), rows).map(Arc::new)
         };
         let mut rows = compile_rows(&serials)?;
         let may_wait = scope.notes.lock().uses_sequences;
@@ -119,6 +129,7 @@ impl Insert {
         additions.take_if(|_| shows_conflicts || table.has_cross_row_constraints());
         Ok(Some(Insert {
             constraints: RowConstraints::compile(compiler, table.clone())?,
+            selected,
             rows,
             serials,
             may_wait,
@@ -128,7 +139,8 @@ impl Insert {
         }))
     }
 
-    /// `None` if the rows that it conflicts with are too large for the keyed path.
+    /// `None` if it has too many rows for the keyed path, or conflicts with some that are too
+    /// large.
     pub async fn run(
         &self,
         transaction: &mut Transaction,
@@ -136,6 +148,7 @@ impl Insert {
         serials: SerialSource<'_>,
     ) -> Result<Option<KeyedResult>> {
         let proposed = self.proposed(transaction.catalog(), arguments, serials).await?;
+        let Some(proposed) = proposed else { return Ok(None) };
         self.write(transaction, proposed, arguments).await
     }
 
@@ -150,6 +163,7 @@ impl Insert {
         let plain = Insert {
             additions: (!table.has_cross_row_constraints()).then(Additions::default),
             constraints: RowConstraints { table, checks: Vec::new() },
+            selected: None,
             rows: Arc::default(),
             serials: Vec::new(),
             may_wait: false,
@@ -261,8 +275,11 @@ impl Insert {
         catalog: &Catalog,
         arguments: Arguments<'_>,
         serials: SerialSource<'_>,
-    ) -> Result<Vec<Row>> {
-        let mut rows = if self.may_wait {
+    ) -> Result<Option<Vec<Row>>> {
+        let mut rows = if let Some(selected) = &self.selected {
+            let Some(inputs) = selected.rows(arguments)? else { return Ok(None) };
+            rows_from(&self.rows[0], &inputs, arguments)?
+        } else if self.may_wait {
             let (expressions, values) = (self.rows.clone(), arguments.values.to_vec());
             let Arguments { repetitions, context, .. } = arguments;
             run_blocking(move || {
@@ -281,6 +298,6 @@ impl Insert {
             }
         }
         self.constraints.enforce(&rows, arguments)?;
-        Ok(rows)
+        Ok(Some(rows))
     }
 }

@@ -56,7 +56,7 @@ pub enum Access {
     Lock(LockMode),
 }
 
-/// `a = x`, `a IN (x, y)`, `(a, b) IN ((x, y), ..)` or `a = ANY (array)`.
+/// `a = x`, `a IN (x, y)`, `(a, b) IN ((x, y), ..)`, `(a, b) IN (VALUES ..)` or `a = ANY (array)`.
 #[derive(Debug)]
 struct Term {
     positions: Vec<usize>,
@@ -70,6 +70,8 @@ enum Choices {
     /// Each choice has an expression for each position.
     Listed(Vec<Vec<CompiledExpression>>),
     Array(CompiledExpression),
+    /// Each row is a choice.
+    Values(Source),
 }
 
 impl Lookup {
@@ -154,6 +156,9 @@ impl Lookup {
                 (left, std::slice::from_ref(&**right))
             }
             Expr::InList { expr, list, negated: false } => (expr, list.as_slice()),
+            Expr::InSubquery { expr, subquery, negated: false } => {
+                return self.term_of_values(compiler, expr, subquery);
+            }
             _ => return Ok(None),
         };
         let positions: Option<Vec<_>> =
@@ -183,6 +188,26 @@ impl Lookup {
             Choices::Listed(listed)
         };
         Ok(Some(Term { positions, choices, is_exact }))
+    }
+
+    /// The term is always exact, because a residual condition cannot hold a subquery.
+    fn term_of_values(
+        &self,
+        compiler: &mut Compiler,
+        columns: &Expr,
+        values: &ast::Query,
+    ) -> Result<Option<Term>> {
+        let positions: Option<Vec<_>> = members(columns).iter().map(|it| self.column(it)).collect();
+        let Some((positions, source)) = positions.zip(Source::of_values(compiler, values)?) else {
+            return Ok(None);
+        };
+        let is_exact = |(&position, value): (&usize, &RelationColumn)| {
+            let (from, column) = (value.sql_type, self.table.columns[position].sql_type);
+            column.can_be_key() && (from == column || (from.is_integer() && column.is_integer()))
+        };
+        let is_exact = positions.len() == source.columns.len()
+            && positions.iter().zip(&source.columns).all(is_exact);
+        Ok(is_exact.then_some(Term { positions, choices: Choices::Values(source), is_exact }))
     }
 
     /// Compiles a value that the column at `position` is compared with. Returns `None` unless every
@@ -239,7 +264,10 @@ impl Lookup {
     /// Returns `None` if there are too many.
     pub fn wanted(&self, arguments: Arguments) -> Result<Option<Wanted>> {
         let source = self.source.as_ref();
-        let sources = source.map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
+        let sources = source.map(|source| source.rows_within(MAX_KEYS, arguments)).transpose()?;
+        let Some(sources) = sources.unwrap_or_else(|| Some(vec![Row::new()])) else {
+            return Ok(None);
+        };
         let keys = self.keys(&sources, arguments)?;
         Ok(keys.map(|(origins, keys)| Wanted { sources, origins, keys }))
     }
@@ -394,6 +422,23 @@ impl Term {
                 choices
                     .iter()
                     .map(|choice| choice.iter().zip(&self.positions).map(column).collect())
+                    .collect()
+            }
+            Choices::Values(values) => {
+                let choice = |row: Row| {
+                    let cells = row.into_iter().zip(&values.columns).zip(&self.positions);
+                    let column = |((value, of), &position): ((_, &RelationColumn), _)| {
+                        let value = stored(value, of.sql_type, position);
+                        reserve(sources.len() * (size_of::<Value>() + value.heap_bytes()))?;
+                        Ok(vec![value; sources.len()])
+                    };
+                    cells.map(column).collect()
+                };
+                values
+                    .rows_within(usize::MAX, arguments)?
+                    .into_iter()
+                    .flatten()
+                    .map(choice)
                     .collect()
             }
             Choices::Array(array) => {

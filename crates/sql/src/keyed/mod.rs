@@ -1,10 +1,11 @@
 //! The keyed path: a fast path for point reads and writes, which bypasses the query engine.
 //!
 //! It takes `INSERT .. VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose condition
-//! fixes the primary key or the distribution columns. The statement's expressions are compiled
-//! once. Running it reads or locks the rows, evaluates the expressions at the gateway, and buffers
-//! the changes in the transaction. Nothing is optimized, and no plan is sent to a worker. An
-//! insert, or an update that only adds, first tries to do without the rows: see `additions`.
+//! fixes the primary key or the distribution columns. It also takes `INSERT .. SELECT` and `MERGE`
+//! if their rows come with the statement. The statement's expressions are compiled once. Running it
+//! reads or locks the rows, evaluates the expressions at the gateway, and buffers the changes in
+//! the transaction. Nothing is optimized, and no plan is sent to a worker. An insert, or an update
+//! that only adds, first tries to do without the rows: see `additions`.
 //!
 //! Two rules keep its answers the same as those of the general planner:
 //!
@@ -18,9 +19,11 @@
 mod additions;
 mod insert;
 mod lookup;
+mod merge;
 mod projection;
 mod row_constraints;
 mod select;
+mod selected;
 mod serials;
 mod source;
 mod update;
@@ -43,11 +46,16 @@ use crate::catalog::Table;
 use crate::expression::{Arguments, Compiler};
 use crate::syntax::{Action, Command};
 
+/// A `COPY` or an `INSERT .. SELECT` of more rows than this takes the bulk path, which costs less
+/// for each row but more for each slice.
+pub const MAX_LOADED_ROWS: usize = 2_000;
+
 #[derive(Debug)]
 pub enum Keyed {
     Select(select::Select),
     Insert(Insert),
     Update(update::Update),
+    Merge(merge::Merge),
 }
 
 /// How many rows a statement found or changed, and what it shows of them.
@@ -67,7 +75,10 @@ impl Keyed {
             }
             Command::Change(change) if change.with.is_none() => match change.action {
                 Action::Insert { .. } => Insert::compile(compiler, change)?.map(Keyed::Insert),
-                _ => update::Update::compile(compiler, change)?.map(Keyed::Update),
+                Action::Merge { .. } => merge::Merge::compile(compiler, change)?.map(Keyed::Merge),
+                Action::Search { .. } => {
+                    update::Update::compile(compiler, change)?.map(Keyed::Update)
+                }
             },
             _ => None,
         })
@@ -84,6 +95,7 @@ impl Keyed {
             Keyed::Select(select) => select.run(transaction, arguments).await,
             Keyed::Insert(insert) => insert.run(transaction, arguments, serials).await,
             Keyed::Update(update) => update.run(transaction, arguments).await,
+            Keyed::Merge(merge) => merge.run(transaction, arguments).await,
         }
     }
 
@@ -92,6 +104,7 @@ impl Keyed {
             Keyed::Select(select) => &select.lookup.table,
             Keyed::Insert(insert) => &insert.constraints.table,
             Keyed::Update(update) => &update.lookup.table,
+            Keyed::Merge(merge) => &merge.lookup.table,
         }
     }
 
@@ -101,6 +114,7 @@ impl Keyed {
             Keyed::Select(select) => Some(&select.list),
             Keyed::Insert(insert) => insert.returning.as_ref(),
             Keyed::Update(update) => update.returning.as_ref(),
+            Keyed::Merge(_) => None,
         }
     }
 
@@ -108,8 +122,10 @@ impl Keyed {
     pub fn explanation(&self, verb: &str) -> Explanation {
         let how = match self {
             Keyed::Select(select) => select.lookup.explain(),
+            Keyed::Insert(Insert { selected: Some(_), .. }) => "Rows: as given".to_owned(),
             Keyed::Insert(insert) => format!("Rows: {}", insert.rows.len()),
             Keyed::Update(update) => update.lookup.explain(),
+            Keyed::Merge(merge) => merge.lookup.explain(),
         };
         let on = format!("on {}", self.table().name);
         Explanation::of(Step::new(

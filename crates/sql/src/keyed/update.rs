@@ -41,7 +41,7 @@ impl Update {
         let source = match from.as_slice() {
             [] => None,
             [from] => match Source::compile(compiler, from)? {
-                Some(source) if source.name != change.alias => Some(source),
+                Some(source) if source.is_named() && source.name != change.alias => Some(source),
                 _ => return Ok(None),
             },
             _ => return Ok(None),
@@ -134,7 +134,7 @@ impl Assignments {
             .map(Assignments)
     }
 
-    fn may_move(&self, shape: &TableShape) -> bool {
+    pub fn may_move(&self, shape: &TableShape) -> bool {
         self.0.iter().any(|(position, _)| shape.key.contains(position))
     }
 

@@ -65,11 +65,16 @@ impl LiteralRows {
     /// The template of a statement that has no parameters, and the literals that were taken out.
     pub fn take_from(lexed: &Lexed) -> Option<(String, LiteralRows)> {
         let mut scanner = Scanner { lexed, at: 0, literals_passed: 0 };
-        let verb = scanner.word();
-        is_any(verb, &["INSERT", "UPDATE", "DELETE"]).then_some(())?;
+        is_any(scanner.word(), &["INSERT", "UPDATE", "DELETE", "MERGE"]).then_some(())?;
         scanner.skip_past_values()?;
         let before_list = scanner;
+        // Only a list that is not in parentheses takes its types from the columns that it fills.
+        let before_values = &lexed.skeleton[..scanner.at - "VALUES".len()];
+        let is_assigned = !before_values.trim_ascii_end().ends_with('(');
         let (cells, literals) = scanner.rows()?;
+        // A second list would be repeated too.
+        let mut rest = scanner;
+        rest.skip_past_values().is_none().then_some(())?;
 
         let (mut written, mut declared) = (Vec::new(), Vec::new());
         let width = cells.iter().filter(|cell| matches!(cell, Cell::Literal { .. })).count();
@@ -80,9 +85,7 @@ impl LiteralRows {
                     written.push(text.to_owned());
                     continue;
                 }
-                Cell::Literal { cast: "" } if verb.eq_ignore_ascii_case("INSERT") => {
-                    (format!("${number}"), None)
-                }
+                Cell::Literal { cast: "" } if is_assigned => (format!("${number}"), None),
                 Cell::Literal { cast: "" } => {
                     let column = literals[index..].iter().step_by(width);
                     (format!("${number}"), Some(common_type(column)?))

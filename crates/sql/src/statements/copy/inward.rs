@@ -13,7 +13,7 @@ use understudy_transaction::{BulkAction, BulkWriter};
 use super::decoder::{BadRow, Block, Decoder};
 use crate::context::StatementContext;
 use crate::error::failed;
-use crate::keyed::{Insert, KeyedResult};
+use crate::keyed::{Insert, KeyedResult, MAX_LOADED_ROWS};
 use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};
 use crate::statements::response::Response;
 use crate::syntax::Name;
@@ -25,9 +25,6 @@ const WRITER_BYTES: usize = 128 << 20;
 
 type Task<T> = AbortOnDropHandle<Result<T>>;
 
-/// A stream of up to this many rows takes the keyed path, if it also fits in one block. The bulk
-/// path costs less for each row, but makes a segment on every slice.
-const MAX_KEYED_ROWS: usize = 2_000;
 /// So little is decoded faster than it could be handed to another thread.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
@@ -123,7 +120,7 @@ impl CopyIn {
         let batch = match last {
             _ if self.bulk.is_some() => return Ok(None),
             Err(bad) => return Err(self.decoder.locate(bad.clone(), 0)),
-            Ok(block) if block.rows.num_rows() > MAX_KEYED_ROWS => return Ok(None),
+            Ok(block) if block.rows.num_rows() > MAX_LOADED_ROWS => return Ok(None),
             // The checks could not search for arrays by their stored form.
             Ok(_) if table.has_arrays() && table.has_cross_row_constraints() => return Ok(None),
             Ok(block) => &block.rows,
