@@ -10,6 +10,8 @@ pub enum Bug {
     AcceptOldEpoch,
     /// A snapshot moves forward, and its view of the catalog stays behind.
     KeepOldCatalog,
+    /// An addition is tested on the committed row alone, as if no other were pending.
+    SkipEscrowTest,
     /// An addition does not wait for a lock on its row.
     AddPastLocks,
     /// A lock on a row does not wait for the additions to it.
@@ -45,13 +47,14 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 21] = [
+    pub const ALL: [Bug; 22] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
         Bug::SkipOneUndo,
         Bug::AcceptOldEpoch,
         Bug::KeepOldCatalog,
+        Bug::SkipEscrowTest,
         Bug::AddPastLocks,
         Bug::LockPastAdditions,
         Bug::OperatePastRanges,

@@ -115,6 +115,11 @@ fn catches_reading_past_an_undecided_stamp() {
 }
 
 #[test]
+fn catches_admitting_an_addition_that_others_may_make_fail() {
+    catches(Bug::SkipEscrowTest);
+}
+
+#[test]
 fn catches_adding_to_a_locked_row() {
     catches(Bug::AddPastLocks);
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{TableId, TableShape};
 
-use crate::escrow::Address;
+use crate::escrow::{Address, Bounds};
 use crate::journal::{Addition, Effect};
 use crate::key::IndexKey;
 use crate::part::Part;
@@ -82,6 +82,7 @@ pub struct Written {
     pub(crate) entries: Vec<(PartId, Statement, Effect)>,
     /// Each with its row's committed version, unless that is in escrow already.
     pub(crate) additions: Vec<(Addition, Option<(Address, SharedRow)>)>,
+    pub(crate) bounds: Bounds,
     /// The open run is full, so the versions that commits make of additions must start another.
     pub(crate) closes_run: bool,
 }

@@ -26,9 +26,11 @@
 //! 1. A row is in escrow exactly while some journal has an addition to it.
 //! 2. Meanwhile its committed version changes only by folds, or by the commit of a transaction that
 //!    is the only one with additions to it.
-//! 3. The committed version plus any of the pending additions is within its columns' bounds.
+//! 3. The committed version plus any of the pending additions is within the bounds of every
+//!    statement that made one of them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -59,6 +61,9 @@ pub(crate) struct Escrow {
     late: OrdMap<(Timestamp, TransactionId, Statement, IndexKey), Arc<LateAddition>>,
 }
 
+/// For each column that a statement adds to, the values on which its answer relies.
+pub(crate) type Bounds = Vec<(ColumnId, RangeInclusive<i128>)>;
+
 /// The committed version of a row in escrow, and what may yet be added to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct EscrowRow {
@@ -74,11 +79,13 @@ pub(crate) struct EscrowRow {
 }
 
 /// The sums of the negative and of the positive amounts that are pending in one column.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PendingAmounts {
     pub column: ColumnId,
     pub debits: i128,
     pub credits: i128,
+    /// The values that all the statements which have added to it allow.
+    pub bounds: RangeInclusive<i128>,
 }
 
 /// An addition that was folded at a later timestamp than its own.
@@ -119,23 +126,35 @@ impl EscrowRow {
         ADDITION_BYTES + row_bytes(&self.values) as u64
     }
 
+    fn pending_mut(&mut self, column: ColumnId) -> &mut PendingAmounts {
+        let index = self.pending.iter().position(|pending| pending.column == column);
+        let index = index.unwrap_or_else(|| {
+            let bounds = i128::MIN..=i128::MAX;
+            self.pending.push(PendingAmounts { column, debits: 0, credits: 0, bounds });
+            self.pending.len() - 1
+        });
+        &mut self.pending[index]
+    }
+
     /// Counts amounts in with a `sign` of 1, and out again with -1.
     fn count(&mut self, amounts: &Amounts, sign: i128) {
         for &(column, amount) in amounts {
-            let index = self.pending.iter().position(|pending| pending.column == column);
-            let index = index.unwrap_or_else(|| {
-                self.pending.push(PendingAmounts { column, debits: 0, credits: 0 });
-                self.pending.len() - 1
-            });
-            self.pending[index].debits += sign * amount.min(0);
-            self.pending[index].credits += sign * amount.max(0);
+            let pending = self.pending_mut(column);
+            pending.debits += sign * amount.min(0);
+            pending.credits += sign * amount.max(0);
         }
     }
 }
 
 impl Escrow {
     /// Takes in a new addition. `row` is given if the row is not in escrow yet.
-    pub fn deposit(&mut self, adder: TransactionId, addition: &Addition, row: Option<EscrowRow>) {
+    pub fn deposit(
+        &mut self,
+        adder: TransactionId,
+        addition: &Addition,
+        bounds: &Bounds,
+        row: Option<EscrowRow>,
+    ) {
         if let Some(row) = row {
             let earlier = self.rows.insert(addition.key.clone(), Arc::new(row));
             assert!(earlier.is_none(), "a row was put in escrow twice");
@@ -143,6 +162,10 @@ impl Escrow {
         let row = self.row_mut(&addition.key);
         row.adders.push(adder);
         row.count(&addition.amounts, 1);
+        for (column, new) in bounds {
+            let held = &mut row.pending_mut(*column).bounds;
+            *held = *held.start().max(new.start())..=*held.end().min(new.end());
+        }
     }
 
     /// Lets go of an addition that is no longer pending.

@@ -138,7 +138,12 @@ impl Tablet {
         }
         for (addition, version) in &written.additions {
             let row = |(address, row)| EscrowRow::new(written.shape.clone(), row, address);
-            self.escrow.deposit(written.transaction, addition, version.clone().map(row));
+            self.escrow.deposit(
+                written.transaction,
+                addition,
+                &written.bounds,
+                version.clone().map(row),
+            );
             self.journal_mut(written.transaction).additions.push(addition.clone());
         }
     }

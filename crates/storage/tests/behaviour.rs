@@ -86,8 +86,13 @@ impl Sales {
         let mut lookup = operations.lookup().unwrap();
         loop {
             let (statement, snapshot) = (Statement(1), Timestamp(self.now));
-            let applicant =
-                Applicant { transaction: transaction(adder), statement, snapshot, ranges: &[] };
+            let applicant = Applicant {
+                transaction: transaction(adder),
+                statement,
+                snapshot,
+                ranges: &[],
+                heeds_pending_amounts: true,
+            };
             match self.rows.plan_operations(&operations, &mut lookup, applicant).unwrap() {
                 Attempt::Cold => lookup.fetch().unwrap(),
                 Attempt::Ready(Admission::Admitted { change, .. }) => {

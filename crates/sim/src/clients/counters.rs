@@ -20,7 +20,7 @@ fn some_counters(session: &Session) -> Vec<i64> {
     keys
 }
 
-/// An insert, an upsert or an update of these keys, under `CHECK (amount >= 0)`.
+/// An insert, an upsert or an update of these keys, which must leave some least amount.
 pub async fn operate(session: &mut Session, table: TableId, keys: &[i64]) -> Result<()> {
     let dice = &session.dice;
     let (inserts, when_taken) = dice.pick(&[
@@ -36,7 +36,8 @@ pub async fn operate(session: &mut Session, table: TableId, keys: &[i64]) -> Res
     let amount = || dice.below(20) - if inserts { 0 } else { 12 };
     let items = keys.iter().map(|&key| Item::new(key, dice.below(BANDS), amount())).collect();
     let band_step = dice.pick(&[None, None, Some(-1), Some(1)]);
-    session.operate(Operated { table, items, inserts, when_taken, band_step, minimum: 0 }).await
+    let minimum = dice.pick(&[0, 0, 0, 15]);
+    session.operate(Operated { table, items, inserts, when_taken, band_step, minimum }).await
 }
 
 /// Sends operations, and may come back to their rows.

@@ -2,17 +2,19 @@
 //!
 //! Such a statement is sent to its slices as amounts, and shares its rows with others like it. The
 //! slices must then be able to tell that it cannot fail, so every `CHECK` on a column that is added
-//! to has to be a comparison with a constant. Whatever is not recognized here, or has a value that
-//! would be rounded, takes locks instead and gives the same answer.
+//! to has to be a comparison with a constant. So has any condition of the statement that needs more
+//! than the key, as in `WHERE k = $1 AND n >= $2`. Whatever is not recognized here, or has a value
+//! that would be rounded, takes locks instead and gives the same answer.
 
 use std::sync::Arc;
 
 use understudy_dialect::ast::{BinaryOperator, Expr};
 use understudy_dialect::{Result, SqlType, assign_value};
 use understudy_rows::{Row, Value};
-use understudy_transaction::{AddedColumn, Applied, Operation, Operations, ReadBack, Transaction};
+use understudy_transaction::{AddedColumn, Applied, Operations, ReadBack, Transaction};
 
 use crate::catalog::Table;
+use crate::error::failed;
 use crate::expression::{Arguments, CompiledExpression, Compiler, Tables};
 use crate::syntax::{Assignment, build};
 use crate::targets;
@@ -34,12 +36,14 @@ struct Added {
     bounds: Vec<Bound>,
 }
 
-/// One side of the range that a `CHECK` allows.
+/// One side of the range that a `CHECK` or the statement's condition allows.
 #[derive(Debug)]
 struct Bound {
     limit: CompiledExpression,
     is_lower: bool,
     is_strict: bool,
+    /// It applies to the value before the addition, as a condition does.
+    is_beforehand: bool,
 }
 
 impl Additions {
@@ -48,6 +52,7 @@ impl Additions {
         compiler: &mut Compiler,
         table: &Table,
         written: &[Assignment],
+        conditions: &[Expr],
         tables: &Tables,
     ) -> Option<Additions> {
         let assigned = targets::assigned(table, written).ok()?.into_iter();
@@ -58,39 +63,42 @@ impl Additions {
             let (condition, known_as) = table.condition_of(check).ok()?;
             let tables = [(&*table.name, &*known_as)];
             for part in build::conjuncts(Some(&condition)) {
-                note_bounds(compiler, &tables, part, &mut columns)?;
+                let whole =
+                    compiler.condition(part, &tables).ok().filter(|it| !it.is_volatile())?;
+                if columns.iter().any(|added| whole.columns().contains(&added.position)) {
+                    note_bounds(compiler, &tables, part, false, &mut columns)?;
+                }
             }
+        }
+        for condition in conditions {
+            note_bounds(compiler, tables, condition, true, &mut columns)?;
         }
         Some(Additions { columns, read_back: ReadBack::default() })
     }
 
-    /// The amounts for each row of the other tables. `None` if one is null, would be rounded or
-    /// cannot be computed, all of which matters only if it meets a row.
-    pub fn amounts(&self, rows: &[Row], arguments: Arguments) -> Option<Vec<Vec<i128>>> {
-        let mut amounts = vec![Vec::new(); rows.len()];
-        for Added { scale, amount, subtracts, .. } in &self.columns {
-            for (amounts, value) in amounts.iter_mut().zip(amount.values(rows, arguments).ok()?) {
-                // The sum is rounded, and that adds the same to every row unless it is a tie.
-                let tenths = in_units(value, amount.sql_type, scale + 1, arguments)?;
-                let units = (tenths % 10 == 0).then_some(tenths / 10)?;
-                amounts.push(if *subtracts { -units } else { units });
-            }
+    /// The columns with their bounds, and the amounts for each row of the other tables. `None` if a
+    /// value is null, would be rounded or cannot be computed, which matters only if it meets a row.
+    pub fn evaluate(
+        &self,
+        rows: &[Row],
+        arguments: Arguments,
+    ) -> Option<(Vec<AddedColumn>, Vec<Vec<i128>>)> {
+        let (mut columns, mut by_row) = (Vec::new(), vec![Vec::new(); rows.len()]);
+        for added in &self.columns {
+            let amounts = added.amounts(rows, arguments)?;
+            columns.push(added.with_bounds(rows, &amounts, arguments)?);
+            by_row.iter_mut().zip(amounts).for_each(|(of_row, amount)| of_row.push(amount));
         }
-        Some(amounts)
+        Some((columns, by_row))
     }
 
     /// `None` if nothing has been done, and the statement must lock its rows.
     pub async fn send(
         &self,
         transaction: &mut Transaction,
-        table: &Table,
-        rows: Vec<Operation>,
-        arguments: Arguments<'_>,
+        operations: Operations,
     ) -> Result<Option<Applied>> {
-        let columns = self.columns.iter().map(|added| added.with_bounds(arguments));
-        let Some(columns) = columns.collect() else { return Ok(None) };
-        let operations = Arc::new(Operations { table: table.shape.clone(), columns, rows });
-        transaction.try_operations(&operations, &self.read_back).await.map_err(crate::error::failed)
+        transaction.try_operations(&Arc::new(operations), &self.read_back).await.map_err(failed)
     }
 }
 
@@ -107,7 +115,7 @@ impl Added {
             other => other.is_integer().then_some(0)?,
         };
         let Expr::BinaryOp { left, op, right } = build::unnested(value) else { return None };
-        let offset: usize = tables.iter().rev().skip(1).map(|(_, columns)| columns.len()).sum();
+        let offset = start_of_target(tables);
         let mut is_the_column = |operand| {
             build::column_reference(operand).is_some()
                 && compiler.compile(operand, tables, None).ok().and_then(|it| it.as_column())
@@ -120,8 +128,7 @@ impl Added {
             _ => return None,
         };
         let amount = compiler.compile(amount, tables, None).ok()?;
-        let is_known = is_exact(&amount) && amount.columns().iter().all(|&read| read < offset);
-        (is_known && !identifies_rows(table, position)).then_some(Added {
+        (is_known(&amount, offset) && !identifies_rows(table, position)).then_some(Added {
             position,
             scale,
             amount,
@@ -130,37 +137,51 @@ impl Added {
         })
     }
 
-    fn with_bounds(&self, arguments: Arguments) -> Option<AddedColumn> {
+    fn amounts(&self, rows: &[Row], arguments: Arguments) -> Option<Vec<i128>> {
+        let in_whole_units = |value| {
+            // The sum is rounded, and that adds the same to every row unless it is a tie.
+            let tenths = in_units(value, self.amount.sql_type, self.scale + 1, arguments)?;
+            (tenths % 10 == 0).then_some(if self.subtracts { -tenths / 10 } else { tenths / 10 })
+        };
+        self.amount.values(rows, arguments).ok()?.into_iter().map(in_whole_units).collect()
+    }
+
+    /// The tightest bounds that any of the rows needs.
+    fn with_bounds(
+        &self,
+        rows: &[Row],
+        amounts: &[i128],
+        arguments: Arguments,
+    ) -> Option<AddedColumn> {
         let (mut least, mut greatest) = (i128::MIN, i128::MAX);
-        for &Bound { ref limit, is_lower, is_strict } in &self.bounds {
-            let rounded =
-                in_units(limit.value(arguments).ok()?, limit.sql_type, self.scale, arguments)?;
+        for &Bound { ref limit, is_lower, is_strict, is_beforehand } in &self.bounds {
             // A limit that may have been rounded is kept away from, which is safe either way.
             let is_whole = limit.sql_type.is_integer() && self.scale >= 0;
             let margin = i128::from(is_strict || !is_whole);
-            match is_lower {
-                true => least = least.max(rounded + margin),
-                false => greatest = greatest.min(rounded - margin),
+            for (value, &amount) in limit.values(rows, arguments).ok()?.into_iter().zip(amounts) {
+                let rounded = in_units(value, limit.sql_type, self.scale, arguments)?;
+                // A slice keeps the row within the bounds both with the amount and without it.
+                let amount = if is_beforehand { amount } else { 0 };
+                match is_lower {
+                    true => least = least.max(rounded.checked_add(margin + amount.min(0))?),
+                    false => greatest = greatest.min(rounded.checked_add(amount.max(0) - margin)?),
+                }
             }
         }
         Some(AddedColumn { position: self.position, bounds: least..=greatest })
     }
 }
 
-/// Gives the columns the bounds that one conjunct of a `CHECK` sets. `None` if it depends on one of
-/// them in any other way.
+/// Gives a column the bounds that a comparison sets. `None` if the condition is anything else.
 fn note_bounds(
     compiler: &mut Compiler,
     tables: &Tables,
-    part: &Expr,
+    condition: &Expr,
+    is_beforehand: bool,
     columns: &mut [Added],
 ) -> Option<()> {
-    let whole = compiler.condition(part, tables).ok().filter(|whole| !whole.is_volatile())?;
-    if columns.iter().all(|added| !whole.columns().contains(&added.position)) {
-        return Some(());
-    }
     // Each is a lesser operand, a greater one, and whether they must differ.
-    let comparisons = match build::unnested(part) {
+    let comparisons = match build::unnested(condition) {
         Expr::Between { expr, negated: false, low, high } => {
             vec![(low, expr, false), (expr, high, false)]
         }
@@ -173,22 +194,32 @@ fn note_bounds(
         }],
         _ => return None,
     };
+    let offset = start_of_target(tables);
     for (lesser, greater, is_strict) in comparisons {
         let [lesser, greater] = [lesser, greater].map(|it| compiler.compile(it, tables, None).ok());
         let (lesser, greater) = (lesser?, greater?);
-        let is_lower = lesser.columns().is_empty();
+        let is_lower = is_known(&lesser, offset);
         let (column, limit) = if is_lower { (greater, lesser) } else { (lesser, greater) };
-        let added = columns.iter_mut().find(|added| column.as_column() == Some(added.position))?;
-        let limit = Some(limit).filter(|limit| is_exact(limit) && limit.columns().is_empty())?;
-        added.bounds.push(Bound { limit, is_lower, is_strict });
+        let added =
+            columns.iter_mut().find(|it| column.as_column() == Some(offset + it.position))?;
+        let limit = Some(limit).filter(|limit| is_known(limit, offset))?;
+        added.bounds.push(Bound { limit, is_lower, is_strict, is_beforehand });
     }
     Some(())
 }
 
-/// Whether it gives a number that is not a float, and the same one however often it is evaluated.
-fn is_exact(expression: &CompiledExpression) -> bool {
+/// Where the columns of the last table begin.
+fn start_of_target(tables: &Tables) -> usize {
+    tables.iter().rev().skip(1).map(|(_, columns)| columns.len()).sum()
+}
+
+/// Whether it gives one exact number, which does not depend on the columns from `offset` on.
+fn is_known(expression: &CompiledExpression, offset: usize) -> bool {
     let sql_type = expression.sql_type;
-    sql_type.is_number() && !sql_type.is_float() && !expression.is_volatile()
+    sql_type.is_number()
+        && !sql_type.is_float()
+        && !expression.is_volatile()
+        && expression.columns().iter().all(|&read| read < offset)
 }
 
 /// Whether the column is in the primary key, a unique index or a foreign key. A column that other

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use understudy_dialect::{Context, Result};
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, Value, value_at};
-use understudy_transaction::{Catalog, Operation, Transaction};
+use understudy_transaction::{Catalog, Operation, Operations, Transaction};
 
 use super::KeyedResult;
 use super::additions::Additions;
@@ -117,7 +117,7 @@ impl Insert {
                 Effect::Update(written) => {
                     let assignments = Assignments::compile(compiler, &table, written, &both)?;
                     let condition = arm.condition.as_ref().map(|it| compiler.condition(it, &both));
-                    additions = Additions::compile(compiler, &table, written, &both);
+                    additions = Additions::compile(compiler, &table, written, &[], &both);
                     additions.take_if(|_| condition.is_some());
                     OnConflict::Update { assignments, condition: condition.transpose()? }
                 }
@@ -259,13 +259,16 @@ impl Insert {
         arguments: Arguments<'_>,
     ) -> Result<Option<u64>> {
         let Some(additions) = &self.additions else { return Ok(None) };
-        let Some(amounts) = additions.amounts(proposed, arguments) else { return Ok(None) };
+        let Some((columns, amounts)) = additions.evaluate(proposed, arguments) else {
+            return Ok(None);
+        };
         let operation = |(row, amounts): (&Row, _)| match self.on_conflict {
             OnConflict::Fail => Operation::Insert(row.clone()),
             _ => Operation::InsertOrAdd(row.clone(), amounts),
         };
         let rows = proposed.iter().zip(amounts).map(operation).collect();
-        let applied = additions.send(transaction, &self.constraints.table, rows, arguments).await?;
+        let table = self.constraints.table.shape.clone();
+        let applied = additions.send(transaction, Operations { table, columns, rows }).await?;
         let updates = matches!(self.on_conflict, OnConflict::Update { .. });
         Ok(applied.map(|applied| applied.inserted + if updates { applied.existing } else { 0 }))
     }

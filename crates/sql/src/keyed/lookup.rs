@@ -35,8 +35,10 @@ pub struct Lookup {
     alias: String,
     source: Option<Source>,
     terms: Vec<Term>,
-    has_whole_key: bool,
+    pub has_whole_key: bool,
     residual_conditions: Vec<CompiledExpression>,
+    /// Those of them that cannot be evaluated from a key alone, as they were written.
+    pub conditions_on_rows: Vec<Expr>,
 }
 
 /// The keys that one run of a lookup asks for.
@@ -89,6 +91,7 @@ impl Lookup {
             terms: Vec::new(),
             has_whole_key: false,
             residual_conditions: Vec::new(),
+            conditions_on_rows: Vec::new(),
         };
         let parts = build::conjuncts(condition);
         let mut terms =
@@ -110,6 +113,9 @@ impl Lookup {
             let term = terms[index].take().filter(|_| chosen.contains(&index));
             if !term.as_ref().is_some_and(|term| term.is_exact) {
                 let compiled = compiler.condition(part, &lookup.tables())?;
+                if !lookup.needs_only_the_key(&compiled) {
+                    lookup.conditions_on_rows.push(part.clone());
+                }
                 lookup.residual_conditions.push(compiled);
             }
             lookup.terms.extend(term);
@@ -255,9 +261,32 @@ impl Lookup {
         Ok((exact || converts).then_some((compiled, exact)))
     }
 
-    /// Whether the rows that it finds depend only on which keys have one.
-    pub fn depends_only_on_keys(&self) -> bool {
-        self.has_whole_key && self.residual_conditions.is_empty()
+    fn needs_only_the_key(&self, condition: &CompiledExpression) -> bool {
+        let is_known = |at: &usize| {
+            at.checked_sub(self.offset()).is_none_or(|at| self.table.shape.key.contains(&at))
+        };
+        !condition.is_volatile() && condition.columns().iter().all(is_known)
+    }
+
+    /// The indexes of the wanted keys whose rows would be found, if they exist and meet the
+    /// [`conditions_on_rows`](Self::conditions_on_rows). Each key is given once, for the first row
+    /// of the source that matches it.
+    pub fn matches(&self, wanted: &Wanted, arguments: Arguments) -> Result<Vec<usize>> {
+        let (shape, mut matches) = (&self.table.shape, Vec::from_iter(0..wanted.keys.len()));
+        let joined = |&index: &usize| {
+            let value =
+                |at| shape.key_value(&wanted.keys[index], at).map_or(Value::Null, Value::clone);
+            let source = wanted.sources[wanted.origins[index]].iter().cloned();
+            source.chain((0..shape.columns.len()).map(value)).collect()
+        };
+        for condition in self.residual_conditions.iter().filter(|it| self.needs_only_the_key(it)) {
+            let rows: Vec<Row> = matches.iter().map(joined).collect();
+            let mut outcomes = condition.values(&rows, arguments)?.into_iter();
+            matches.retain(|_| outcomes.next() == Some(Value::Boolean(true)));
+        }
+        let mut seen = HashSet::default();
+        matches.retain(|&index| seen.insert(&wanted.keys[index]));
+        Ok(matches)
     }
 
     /// For a lookup that has the whole key: the rows of the source, and the keys that they give.

@@ -7,7 +7,7 @@
 use foldhash::HashSet;
 use understudy_dialect::Result;
 use understudy_rows::{Key, Row, TableShape};
-use understudy_transaction::{LockMode, Operation, Transaction};
+use understudy_transaction::{LockMode, Operation, Operations, Transaction};
 
 use super::additions::Additions;
 use super::lookup::{Access, Lookup, Wanted};
@@ -60,8 +60,14 @@ impl Update {
         };
         let returning = Projection::compile(compiler, &change.returning, &lookup.tables())?;
         let additions = match effect {
-            Effect::Update(written) if returning.is_none() && lookup.depends_only_on_keys() => {
-                Additions::compile(compiler, &lookup.table, written, &lookup.tables())
+            Effect::Update(written) if returning.is_none() && lookup.has_whole_key => {
+                Additions::compile(
+                    compiler,
+                    &lookup.table,
+                    written,
+                    &lookup.conditions_on_rows,
+                    &lookup.tables(),
+                )
             }
             _ => None,
         };
@@ -76,12 +82,14 @@ impl Update {
         let access = Access::Lock(LockMode::Exclusive);
         let found = if let Some(additions) = &self.additions {
             let Some(wanted) = self.lookup.wanted(arguments)? else { return Ok(None) };
-            if let Some(amounts) = additions.amounts(&wanted.sources, arguments) {
-                let (table, rows) = (&self.lookup.table, first_matches(&wanted, &amounts));
-                if let Some(applied) = additions.send(transaction, table, rows, arguments).await? {
-                    let count = applied.existing;
-                    return Ok(Some(KeyedResult { count, rows: None, changed_rows: None }));
-                }
+            if let Some(operations) = self.operations(additions, &wanted, arguments)
+                && let Some(applied) = additions.send(transaction, operations).await?
+            {
+                return Ok(Some(KeyedResult {
+                    count: applied.existing,
+                    rows: None,
+                    changed_rows: None,
+                }));
             }
             self.lookup.fetch(transaction, access, wanted, arguments).await?
         } else {
@@ -108,13 +116,23 @@ impl Update {
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
         Ok(Some(KeyedResult { count: rows.len() as u64, rows: shown.transpose()?, changed_rows }))
     }
-}
 
-/// An addition for each distinct key. A row that several rows of the source match is updated once.
-fn first_matches(wanted: &Wanted, amounts: &[Vec<i128>]) -> Vec<Operation> {
-    let mut seen = HashSet::default();
-    let distinct = wanted.keys.iter().zip(&wanted.origins).filter(|(key, _)| seen.insert(*key));
-    distinct.map(|(key, &origin)| Operation::Add(key.clone(), amounts[origin].clone())).collect()
+    /// `None` if that needs a value which cannot be computed. Locking the rows then shows whether
+    /// the error matters.
+    fn operations(
+        &self,
+        additions: &Additions,
+        wanted: &Wanted,
+        arguments: Arguments,
+    ) -> Option<Operations> {
+        let matches = self.lookup.matches(wanted, arguments).ok()?;
+        let (columns, amounts) = additions.evaluate(&wanted.sources, arguments)?;
+        let addition = |index: usize| {
+            Operation::Add(wanted.keys[index].clone(), amounts[wanted.origins[index]].clone())
+        };
+        let rows = matches.into_iter().map(addition).collect();
+        Some(Operations { table: self.lookup.table.shape.clone(), columns, rows })
+    }
 }
 
 impl Assignments {

@@ -36,7 +36,8 @@ pub struct Operations {
 pub struct AddedColumn {
     /// Its position in the table.
     pub position: usize,
-    /// The values that the table's constraints allow. The column's type limits them further.
+    /// The values for which the statement is sure to succeed, and to find its rows. The column's
+    /// type limits them further.
     pub bounds: RangeInclusive<i128>,
 }
 
@@ -124,6 +125,8 @@ pub struct Applicant<'a> {
     pub snapshot: Timestamp,
     /// The ranges that other transactions have locked.
     pub ranges: &'a [&'a Filter],
+    /// False only for a bug that the simulator plants.
+    pub heeds_pending_amounts: bool,
 }
 
 impl Operations {
@@ -157,7 +160,10 @@ impl Operations {
             let lowest = value.checked_add(debits.checked_add(amount.min(0))?)?;
             let highest = value.checked_add(credits.checked_add(amount.max(0))?)?;
             let of_type = range_of(self.table.columns[added.position].column_type)?;
-            let fits = |extreme| added.bounds.contains(extreme) && of_type.contains(extreme);
+            let of_others = pending.map_or(&of_type, |pending| &pending.bounds);
+            let fits = |extreme| {
+                [&added.bounds, &of_type, of_others].iter().all(|it| it.contains(extreme))
+            };
             (fits(&lowest) && fits(&highest)).then_some((column, amount))
         };
         let is_well_formed = amounts.len() == self.columns.len()
@@ -185,7 +191,9 @@ impl SliceRows {
         &self,
         operations: &Operations,
         lookup: &mut Lookup,
-        Applicant { transaction, statement, snapshot, ranges }: Applicant<'_>,
+        Applicant { transaction, statement, snapshot, ranges, heeds_pending_amounts }: Applicant<
+            '_,
+        >,
     ) -> Result<Attempt<Admission>> {
         let (shape, since) = (&operations.table, snapshot.max(self.horizon()));
         let Some((mut rows, findings)) = self.find_rows(lookup, transaction, since)? else {
@@ -220,7 +228,7 @@ impl SliceRows {
             let key = IndexKey::from_slice(lookup.search.keys.get(index as usize));
             let (held, new) = (tablet.escrow.rows.get(&key), values.into());
             let new = EscrowRow::new(shape.clone(), new, address);
-            let row = held.map_or(&new, |held| held);
+            let row = held.filter(|_| heeds_pending_amounts).map_or(&new, |held| held);
             let is_changing = |column| {
                 row.pending_in(column).is_some()
                     || operations.columns.iter().any(|it| operations.column_id(it) == Some(column))
@@ -239,6 +247,8 @@ impl SliceRows {
             builder.additions.push((addition, held.is_none().then_some((address, new.values))));
             applied.existing += 1;
         }
+        let bounds = |it: &AddedColumn| Some((operations.column_id(it)?, it.bounds.clone()));
+        builder.bounds = operations.columns.iter().filter_map(bounds).collect();
         let change = builder.into_change(shape.clone(), transaction);
         Ok(Attempt::Ready(Admission::Admitted { change, applied, absent }))
     }

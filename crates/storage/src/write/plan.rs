@@ -13,7 +13,7 @@ use understudy_rows::TableShape;
 use super::Attempt;
 use super::request::{After, Bulk, Content, KeyedEdit};
 use super::search::FoundVersions;
-use crate::escrow::Address;
+use crate::escrow::{Address, Bounds};
 use crate::journal::{Addition, Effect};
 use crate::part_id::PartId;
 use crate::recent::SharedRow;
@@ -124,6 +124,7 @@ pub(super) struct WriteBuilder {
     segments: Vec<(PartId, Arc<Segment>)>,
     entries: BTreeMap<(PartId, Statement), Effect>,
     pub additions: Vec<(Addition, Option<(Address, SharedRow)>)>,
+    pub bounds: Bounds,
 }
 
 impl WriteBuilder {
@@ -140,6 +141,7 @@ impl WriteBuilder {
             segments: Vec::new(),
             entries: BTreeMap::new(),
             additions: Vec::new(),
+            bounds: Bounds::new(),
         }
     }
 
@@ -207,6 +209,7 @@ impl WriteBuilder {
             entries,
             closes_run: !self.additions.is_empty() && self.run.0 == self.next_part,
             additions: self.additions,
+            bounds: self.bounds,
         }))
     }
 }

@@ -65,8 +65,14 @@ impl SliceRequest<'_> {
             let ranges = state.locks.blocking_ranges(transaction, caller.start_order, table);
             let ranges = ranges.filter(|_| !self.host().planted(Bug::OperatePastRanges));
             let ranges = &Vec::from_iter(ranges.map(|(_, range)| &range.filter));
-            let applicant =
-                Applicant { transaction, statement: prepare.statement, snapshot, ranges };
+            let heeds_pending_amounts = !self.host().planted(Bug::SkipEscrowTest);
+            let applicant = Applicant {
+                transaction,
+                statement: prepare.statement,
+                snapshot,
+                ranges,
+                heeds_pending_amounts,
+            };
             let planned = state.rows.plan_operations(operations, lookup, applicant);
             let (change, applied, absent) = match planned.map_err(|error| self.explain(error))? {
                 Attempt::Cold => return Ok(Attempt::Cold),

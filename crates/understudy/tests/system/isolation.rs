@@ -262,3 +262,32 @@ async fn an_addition_waits_for_others_only_if_they_decide_its_answer() {
     assert_eq!(update("+ 1").await, "1 rows at once");
     assert_eq!(update("- 900").await, "1 rows");
 }
+
+#[tokio::test]
+async fn the_usual_ways_to_add_share_a_row_and_keep_each_others_conditions() {
+    let system = System::start(&["--workers", "4"]);
+    let (first, second) = (system.connect().await, system.connect().await);
+    let table = "
+        CREATE TABLE t (k varchar(9) PRIMARY KEY, n int CHECK (n >= 0), price numeric(9, 2));
+        INSERT INTO t VALUES ('a', 100, 0)";
+    rows(&first, table).await;
+    rows(&first, "BEGIN; UPDATE t SET n = n - 10 WHERE k = 'a' AND n >= 50").await;
+    rows(&second, "SET lock_timeout = 1").await;
+    for (statement, expected) in [
+        ("UPDATE t SET n = n - 1, price = 0.25 + price WHERE k = 'a'", "1 rows"),
+        ("UPDATE t SET n = n - d FROM (VALUES ('a', 1), ('b', 1)) v (s, d) WHERE k = s", "1 rows"),
+        (
+            "INSERT INTO t VALUES ('a', 1) ON CONFLICT (k) DO UPDATE SET n = t.n - excluded.n",
+            "1 rows",
+        ),
+        ("INSERT INTO t VALUES ('a', 1) ON CONFLICT DO NOTHING", "0 rows"),
+        ("UPDATE t SET n = n - 47 WHERE k = 'a' AND n >= 47", "1 rows"),
+        // If this committed first, the other's condition would no longer hold.
+        ("UPDATE t SET n = n - 1 WHERE k = 'a'", "55P03"),
+        ("DELETE FROM t WHERE k = 'a'", "55P03"),
+    ] {
+        assert_eq!(answer(&second, statement).await, expected, "{statement}");
+    }
+    rows(&first, "COMMIT").await;
+    assert_eq!(rows(&second, "SELECT n + price FROM t").await, ["40.25"]);
+}
