@@ -450,6 +450,11 @@ fn a_row_that_never_leaves_escrow_is_flushed_compacted_and_restored_like_any_oth
         rows.sort();
         assert_eq!((rows.len(), &rows[7]), (200, &row([7, 0, amount])));
     }
+    // No stored version has this amount, but a reader at 200 saw it, and it has changed since.
+    let test = Test::one_of(vec![Integer(10_199)]);
+    let seen = Filter { conditions: vec![Condition { column: ColumnId(2), test }] };
+    assert!(sales.view(201).unwrap().changed(&seen, Timestamp(200)).unwrap());
+    assert!(!sales.view(200).unwrap().changed(&seen, Timestamp(200)).unwrap());
     sales.forget_the_past();
     assert_eq!(sales.rows.undo_bytes(), 0);
 }

@@ -74,6 +74,10 @@ impl Buffer {
         keys.iter().map(copy).collect()
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = (TableId, &Key)> {
+        self.tables.iter().flat_map(|(&id, table)| table.versions.keys().map(move |key| (id, key)))
+    }
+
     pub fn holds(&self, table: TableId) -> bool {
         self.tables.contains_key(&table)
     }

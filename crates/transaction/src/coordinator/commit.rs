@@ -114,11 +114,11 @@ impl Transaction {
     }
 
     async fn reach_outcome(&mut self, id: TransactionId) -> Result<Option<Timestamp>> {
-        for (table, keys) in std::mem::take(&mut self.sent.unfinished_locks) {
-            if !self.coordinator.host().planted(Bug::CommitOutOfTurn) {
-                probe!("transaction: a commit first takes a lock that was cut short");
-                Box::pin(self.take_locks(&table, &keys)).await?;
-            }
+        if !self.sent.unfinished_locks.is_empty()
+            && !self.coordinator.host().planted(Bug::CommitOutOfTurn)
+        {
+            probe!("transaction: a commit first takes a lock that was cut short");
+            Box::pin(self.finish_locks()).await?;
         }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;

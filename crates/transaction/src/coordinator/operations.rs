@@ -19,7 +19,7 @@
 //!
 //! 1. The buffer leaves with the operations or before them, so each slice gets the statements in
 //!    their order.
-//! 2. A transaction that reads by key a row that it has added to locks it first. It then sees every
+//! 2. A transaction that reads a row that it has added to locks it first. It then sees every
 //!    addition that will commit before its own.
 //! 3. Such a lock does not wait for those other adders that are queued behind it, or any two of
 //!    them would deadlock. So a transaction that has asked for one does not commit without it.
@@ -30,7 +30,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use understudy_host::{Bug, probe};
 use understudy_placement::SliceId;
-use understudy_rows::{Key, TableId, TableShape};
+use understudy_rows::{Filter, Key, TableId, TableShape};
 use understudy_storage::{Applied, Operation, Operations};
 
 use super::Transaction;
@@ -71,24 +71,43 @@ pub(super) struct Sent {
     rows: usize,
     /// Few transactions come back to these rows, so they are indexed only when one may.
     unindexed: Vec<(Arc<Operations>, ReadBack)>,
-    by_key: BTreeMap<TableId, BTreeMap<Key, ReadBack>>,
+    by_key: BTreeMap<TableId, BTreeMap<Key, SentRow>>,
     /// The keys among them that it has asked to lock, in calls that were cut short.
     pub unfinished_locks: Vec<(Arc<TableShape>, Vec<Key>)>,
 }
 
+/// A row that has been sent as an operation, or beside one.
+#[derive(Default)]
+struct SentRow {
+    read_back: Option<ReadBack>,
+    /// Others may be adding to it too.
+    is_shared: bool,
+}
+
+impl SentRow {
+    fn note_read_back(&self) {
+        self.read_back.iter().for_each(|it| it.0.store(RUNS_AFTER_READ_BACK, Ordering::Relaxed));
+    }
+}
+
 impl Sent {
-    /// Those of `keys` that the transaction has sent operations for, and is now coming back to.
-    pub fn among(&mut self, table: TableId, keys: &[Key]) -> Vec<Key> {
+    fn rows_of(&mut self, table: TableId) -> Option<&mut BTreeMap<Key, SentRow>> {
         for (sent, read_back) in self.unindexed.extract_if(.., |(it, _)| it.table.id == table) {
-            let keys = sent.rows.iter().map(|row| (row.key(&sent.table), read_back.clone()));
-            self.by_key.entry(table).or_default().extend(keys);
+            let rows = self.by_key.entry(table).or_default();
+            for operation in &sent.rows {
+                let row = rows.entry(operation.key(&sent.table)).or_default();
+                row.read_back = Some(read_back.clone());
+                row.is_shared |= !sent.columns.is_empty();
+            }
         }
-        let Some(sent) = self.by_key.get(&table) else { return Vec::new() };
-        let revisit = |key: &Key| {
-            sent.get(key)?.0.store(RUNS_AFTER_READ_BACK, Ordering::Relaxed);
-            Some(key.clone())
-        };
-        keys.iter().filter_map(revisit).collect()
+        self.by_key.get_mut(&table)
+    }
+
+    /// Those of `keys` whose rows the transaction has sent, and is now coming back to.
+    pub fn among(&mut self, table: TableId, keys: &[Key]) -> Vec<Key> {
+        let Some(rows) = self.rows_of(table) else { return Vec::new() };
+        let revisited = |key: &&Key| rows.get(*key).inspect(|row| row.note_read_back()).is_some();
+        keys.iter().filter(revisited).cloned().collect()
     }
 }
 
@@ -121,6 +140,44 @@ impl Transaction {
             Box::pin(self.move_snapshot_past(newest)).await?;
         }
         Ok(Some(applied))
+    }
+
+    /// Locks the rows that the transaction has added to and that a scan may find. Otherwise any
+    /// other addition to them would fail its validation.
+    pub(super) async fn lock_added_rows(
+        &mut self,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+    ) -> Result<()> {
+        let rows = self.sent.rows_of(table.id).into_iter().flatten();
+        let rows = rows.filter(|(key, row)| row.is_shared && filter.may_pass_key(table, key));
+        let keys = Vec::from_iter(rows.map(|(key, row)| {
+            row.note_read_back();
+            row.is_shared = false;
+            key.clone()
+        }));
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.sent.unfinished_locks.push((table.clone(), keys));
+        Box::pin(self.finish_locks()).await
+    }
+
+    /// Takes the locks that the transaction still needs on rows that it has added to.
+    pub(super) async fn finish_locks(&mut self) -> Result<()> {
+        while let Some((table, mut keys)) = self.sent.unfinished_locks.last().cloned() {
+            let locked = self.take_locks(&table, &keys).await;
+            let is_too_large = locked == Err(TransactionError::FetchTooLarge) && keys.len() > 1;
+            if !is_too_large {
+                locked?;
+            }
+            self.sent.unfinished_locks.pop();
+            if is_too_large {
+                let half = keys.split_off(keys.len() / 2);
+                self.sent.unfinished_locks.extend([(table.clone(), half), (table, keys)]);
+            }
+        }
+        Ok(())
     }
 
     /// A prepare that will do for the commit, unless that has reads to validate.
@@ -161,6 +218,9 @@ impl Transaction {
         self.note_write(table.id);
         // The rest of the transaction is prepared meanwhile, so that the commit has nothing to do.
         let mut edits = self.buffered_edits()?;
+        for (table, key) in self.buffer.keys() {
+            self.sent.by_key.entry(table).or_default().entry(key.clone()).or_default();
+        }
         for (slice, _) in self.slices.iter().filter(|(_, progress)| !progress.is_prepared) {
             if !shares.contains_key(slice) {
                 edits.entry(*slice).or_default();

@@ -124,7 +124,7 @@ impl Transaction {
         if let Some(rows) = self.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }
-        // Read without a lock, a row that others are adding to would seldom pass validation.
+        // A lock on a row that it has sent costs less than validation, and cannot fail it.
         let locked = self.sent.among(table.id, keys);
         if !locked.is_empty() {
             let rows = Box::pin(self.lock(table, &locked)).await?;
@@ -199,6 +199,7 @@ impl Transaction {
 
     async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
         self.require_snapshot()?;
+        self.lock_added_rows(table, filter).await?;
         if self.reads_lock {
             self.lock_where(table, filter, LockMode::Shared).await?;
         }

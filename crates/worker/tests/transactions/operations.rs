@@ -154,16 +154,20 @@ fn a_range_waits_only_for_the_additions_that_may_enter_it() {
 }
 
 #[test]
-fn a_read_that_passed_a_row_by_its_own_addition_is_validated() {
+fn a_scan_of_a_row_that_was_added_to_locks_it_and_so_passes_validation() {
     transcript(async |system| {
         system.open(0..10).await;
         let mut reader = adder(&system, 0, 5).await;
         let mut filter = in_branch(105);
         filter.conditions[0].column = accounts().columns[2].id;
         assert_eq!(reader.total(&filter).await.unwrap(), 105);
-        adder(&system, 1, 1).await.commit().await.unwrap();
-        sleep(Duration::from_secs(1)).await;
-        assert_eq!(sqlstate(reader.commit().await), "40001");
+        let mut other = system.spawn(1, async |mut transaction| {
+            deposit(&mut transaction, &[(1, 1)]).await;
+            transaction.commit().await
+        });
+        other.assert_waits().await;
+        reader.commit().await.unwrap();
+        other.join().await.unwrap();
     });
 }
 
@@ -194,6 +198,27 @@ fn an_addition_that_is_rolled_back_to_a_savepoint_still_guards_its_row() {
         assert_eq!(deposit(&mut system.begin(1).await, &[(1, -1)]).await, None);
         first.commit().await.unwrap();
         assert_eq!(system.balances(&[1]).await, [100]);
+    });
+}
+
+#[test]
+fn a_statement_whose_row_was_read_back_takes_locks_for_a_while() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let columns = vec![AddedColumn { position: 2, bounds: 0..=i128::MAX }];
+        let rows = vec![Operation::Add(key(1), vec![1])];
+        let (operations, read_back) =
+            (Arc::new(Operations { table: accounts(), columns, rows }), ReadBack::default());
+        let mut sent = Vec::new();
+        for run in 0..36 {
+            let mut transaction = system.begin(0).await;
+            let applied = transaction.try_operations(&operations, &read_back).await.unwrap();
+            sent.extend(applied.map(|_| run));
+            if run == 1 {
+                transaction.balances(&[1]).await.unwrap();
+            }
+        }
+        assert_eq!(sent, [0, 1, 34, 35]);
     });
 }
 
