@@ -91,7 +91,7 @@ the chosen option was built, so that no measurement decided it.
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
 | [How are writes planned?](two-write-paths.md) | A fast path for statements by key, and our own writer for the rest | An `UPDATE`: 3.84 ms, against 9.98 by the general path | Yes |
-| [What do loaders' small writes cost?](small-writes.md) | Literal lists run through one template, and a small `COPY` goes by key | See its table | Yes |
+| [What do loaders' small writes cost?](small-writes.md) | Literal lists run through one template, and a small `COPY` goes by key | A `COPY` of 200 rows: 61 processor ms before, 19 after | Yes |
 | [How do many gateways share a sequence?](sequences.md) | A lease is one addition at the council | 400 gateways: 214 of 715 leases failed before, and none of 800 after | Yes |
 | [Who parses statements, and when is a cached plan valid?](statement-grammar-and-plans.md) | Our own grammar; while the catalog entries that it read are unchanged | Reasoned | Yes, but stored SQL is now rewritten, as in the next row |
 | [How are views, checks and defaults stored?](stored-sql.md) | As text that depends on no setting, and is never pasted into a statement | Reasoned; the old way let any user read any table | Yes |

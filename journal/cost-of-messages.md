@@ -93,3 +93,48 @@ threads for queries, and got less of a core than the feed needs. What the feed g
 lose, since the cores are full either way. We chose 7. A process cannot raise its own priority
 without a privilege, so it is the other threads that are lowered. The price is that another program
 in the same scheduling group now takes more from queries than it did.
+
+We ran it again later with release builds, which by then also had single-visit additions and no
+witness. Of 12,500 changes a second on offer:
+
+| | changes/s | basket p50, ms | queries/s |
+| --- | --- | --- | --- |
+| `09d2f33` | 7,897; 6,218 | 5,500; 8,600 | 875; 727 |
+| with everything | 12,021; 11,964 | 55; 32 | 647; 688 |
+
+## What did not help
+
+`38e4542` tried two things, and `18d8390` removes them. In one, a primary put off its own
+sync. In the other, the allocator kept freed blocks and reused the latest first. The three debug
+builds ran at the same time, so that they met the same noise.
+
+| | ms for each basket | ms for each upload |
+| --- | --- | --- |
+| neither | 11.8, 10.7 | 33.7 |
+| the deferred sync | 12.2, 10.6 | 34.0 |
+| the kept blocks | 12.3, 10.5 | 33.3 |
+
+The wrapper that counts allocations is about 1% of a profile, so it is not why small requests had
+seemed 12% dearer. Nor could we find that loss: a point read cost 0.345 ms at `c883f58`, 0.321 at
+`09d2f33` and 0.293 at `47f63bb`.
+
+## What is left
+
+The aim was a third of the processor time, and it was missed. These are release builds, and
+`47f63bb` includes single-visit additions. PostgreSQL had a synchronous standby.
+
+| processor ms | `c883f58` | `47f63bb` | PostgreSQL |
+| --- | --- | --- | --- |
+| a basket, from 4 clients | 13.1 | 7.2 | 0.86 |
+| an upload of 400 changes | 46 | 29 | not run |
+| pgbench's simple-update, 64 clients | 1.87 | 1.53 | 0.36 |
+| pgbench's tpcb-like, 64 clients | 2.66 | 2.28 | 1.09 |
+
+In the same order, simple-update ran at 2,006, 2,853 and 10,642 transactions a second, and tpcb-like
+at 2,799, 2,786 and 3,995. On a shared machine those rates are only a rough guide.
+
+A basket's profile is now flat. Writing and syncing logs is 21%, `send` 12%, `epoll_wait` 7%, and
+finding and applying rows 12%. The gateway has 18% in all, and the council 14%. In pgbench the
+gateway's largest items are the reply to the client and running the plan, each 5% of the total. An
+upload needs an estimated 256 messages before its settlement. So a further large gain has to come
+from visiting fewer workers, and not from a cheaper visit.

@@ -29,3 +29,29 @@ before anything is changed. `ON CONFLICT` on a `UNIQUE` constraint other than th
 takes the bulk path, since no index leads to the conflicting row.
 
 **The time** is now an input of a keyed plan, like a parameter.
+
+## What a statement of 200 rows costs
+
+Each form was run 60 times with 150 to 250 rows in its text, on 16 workers, with release builds. The
+figures are processor milliseconds for each statement, from one run of each on a heavily shared
+machine. The later build also has the [cheaper messages](cost-of-messages.md) and the newer commit
+protocol, so the gateway's share says more about the changes above than the total does.
+
+| form | total at `c883f58` | total now | gateway at `c883f58` | gateway now |
+| --- | --- | --- | --- | --- |
+| `INSERT .. VALUES` | 39.0 | 23.8 | 6.7 | 3.2 |
+| with `ON CONFLICT DO NOTHING` | 36.5 | 20.8 | 6.5 | 2.8 |
+| an upsert that adds | 42.3 | 23.2 | 7.2 | 3.3 |
+| with an identity column and `now()` | 47.2 | 20.2 | 10.8 | 3.2 |
+| `COPY` | 60.8 | 19.2 | 8.3 | 2.3 |
+| `INSERT .. SELECT` from `unnest` | 69.3 | 22.7 | 13.7 | 3.8 |
+| `INSERT .. SELECT` from `VALUES` | 69.0 | 19.8 | 16.3 | 3.0 |
+| `UPDATE .. FROM (VALUES ..)` | 42.3 | 29.2 | 7.0 | 3.7 |
+| `DELETE` by a list | 39.8 | 31.8 | 6.2 | 4.5 |
+| `DELETE .. IN (VALUES ..)` | 98.5 | 31.0 | 20.2 | 3.7 |
+| `DELETE .. = ANY (..)` | 36.5 | 33.8 | 5.3 | 4.0 |
+| `MERGE` | 101.0 | 42.7 | 24.7 | 5.8 |
+
+The forms that took the bulk path now cost about a third of what they did, and the way a statement
+is written matters little. The forms that were keyed already gained much less. Rows that fall on
+every slice still cost a message and a sync at every worker, and at its standbys.
