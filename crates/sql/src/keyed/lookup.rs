@@ -261,6 +261,11 @@ impl Lookup {
         Ok((exact || converts).then_some((compiled, exact)))
     }
 
+    /// Whether the rows that it finds depend only on which keys have one.
+    pub fn depends_only_on_keys(&self) -> bool {
+        self.has_whole_key && self.residual_conditions.is_empty()
+    }
+
     fn needs_only_the_key(&self, condition: &CompiledExpression) -> bool {
         let is_known = |at: &usize| {
             at.checked_sub(self.offset()).is_none_or(|at| self.table.shape.key.contains(&at))
