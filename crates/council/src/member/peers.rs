@@ -145,13 +145,15 @@ pub(super) struct Peers(pub Host);
 pub(super) struct Peer {
     host: Host,
     id: CouncilId,
+    /// Where the entries ended that the member has just acknowledged, and under which vote.
+    acknowledged: Option<(Vote, Option<LogId>)>,
 }
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        Peer { host: self.0.clone(), id: CouncilId(target) }
+        Peer { host: self.0.clone(), id: CouncilId(target), acknowledged: None }
     }
 }
 
@@ -176,11 +178,23 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let leader = request.vote.leader_id.node_id;
+        // The library follows each acknowledged append with an empty one, to say that the entries
+        // are committed. A follower answers no question from its state, so it can hear that with
+        // the next entries or heartbeat. The member's last answer is given again, which is all that
+        // it could say.
+        let (vote, has_entries) = (request.vote, !request.entries.is_empty());
+        if self.acknowledged.take() == Some((vote, request.prev_log_id)) && !has_entries {
+            return Ok(Ok(request.prev_log_id));
+        }
+        let leader = vote.leader_id.node_id;
         Ok(match self.call(Message::Append(request), RAFT_TIMEOUT).await? {
             // From a campaign that its disk has forgotten.
             Appended::HigherVote(vote) if vote.leader_id.node_id == leader => {
                 Err(AppendError::HigherVote(Vote::new(vote.leader_id.term, NOBODY)))
+            }
+            Appended::Matching(last) => {
+                self.acknowledged = has_entries.then_some((vote, last));
+                Ok(last)
             }
             appended => appended.into(),
         })
