@@ -182,7 +182,9 @@ impl Router {
         extra_delay: Duration,
     ) -> impl Future<Output = Vec<Progress<'r>>> + Send + use<'r> {
         let (mut reply, started) = (self.send(map, route, &requests), Instant::now());
-        let pause = if requests[0].1.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
+        // A read has another copy to go to. A slice with one copy may lie behind a partition.
+        let is_degraded = requests.iter().any(|&(slice, _)| map.roles(slice).standby.is_none());
+        let pause = if requests[0].1.is_read() || is_degraded { SHORT_PAUSE } else { LONG_PAUSE };
         let retry = move |(slice, request), retry_state, first| {
             let retrying = self.retry_until_answered(
                 slice,
@@ -306,8 +308,10 @@ impl Router {
         routes.extend(roles.standby.filter(|_| request.is_read()).map(Route::direct));
         if self.is_silent(roles.acting) {
             self.refresh(slice);
-            let through = map.layout.slice(slice).peer_of(roles.acting.worker);
-            routes.push(Route { to: roles.acting, through });
+            // An evicted peer may be the very worker that cannot reach it, and the third worker can.
+            let peer = map.layout.slice(slice).peer_of(roles.acting.worker);
+            let intermediaries = [peer].into_iter().chain(roles.third_worker.map(|it| it.worker));
+            routes.extend(intermediaries.map(|through| Route { to: roles.acting, through }));
         }
         routes
     }

@@ -115,6 +115,9 @@ impl Link {
 
     async fn ask_members(&self, question: Question) -> Bytes {
         let (began, delay) = (Instant::now(), question.delay());
+        // The leader has often failed together with the worker that is suspected, so a second
+        // member is asked without allowing for the leader's own check.
+        let is_urgent = matches!(question, Question::Reconfigure { .. });
         let request = Request::Ask(question);
         let mut attempts = FuturesUnordered::new();
         let (mut unheard, mut waiting_for) = (BTreeSet::new(), BTreeSet::new());
@@ -128,7 +131,8 @@ impl Link {
                     .push(async move { (member, timeout(ATTEMPT_TIMEOUT + delay, reply).await) });
             }
             next = CouncilId((next.0 + 1) % self.members);
-            let mut next_attempt = Instant::now().max(began + delay) + ASK_ANOTHER_AFTER;
+            let due = if is_urgent && unheard.len() < 2 { began } else { began + delay };
+            let mut next_attempt = Instant::now().max(due) + ASK_ANOTHER_AFTER;
             loop {
                 let (member, reply) = tokio::select! {
                     biased;

@@ -5,6 +5,9 @@
 //! next, and asks their gateways about them. It resolves one only if the gateway no longer knows
 //! it, is dead, or is silent while others wait.
 //!
+//! A standby asks too, though it can resolve nothing. A gateway often fails together with a worker,
+//! and its silence must not have to be measured again once the standby has taken over.
+//!
 //! The invariants are these:
 //!
 //! 1. A slice aborts a transaction by itself only if it has not prepared it. That keeps the
@@ -18,10 +21,12 @@
 //! no limit on the age of a transaction whose gateway answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::CouncilError;
+use understudy_fallback::Role;
 use understudy_host::{HUNG_AFTER, NetworkError, Service, codec, probe};
 use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, TransactionId};
 
@@ -34,8 +39,12 @@ const SWEEP_EVERY: Duration = Duration::from_millis(200);
 const WATCH_AFTER: Duration = Duration::from_millis(100);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 
-/// A transaction that blocks nobody is checked only once in this many sweeps.
+/// A transaction that blocks nobody is checked at its second sweep, and then only once in this
+/// many.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
+
+/// How often the transactions of a gateway that has been found silent are looked at.
+const SILENT_SWEEP_EVERY: Duration = Duration::from_millis(50);
 
 /// Every worker may be asking one gateway about the same transaction. The interval grows with their
 /// number, so that the questions do not overload that gateway.
@@ -45,18 +54,21 @@ const CHECK_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 /// are waiting for.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
-/// A transaction that is open on a slice of which this worker is the acting primary.
+/// A transaction that is open on a slice of which this worker has a current copy.
 struct OrphanCandidate {
     slice: SliceId,
     transaction: TransactionId,
+    /// It is prepared, and this copy is the acting primary.
     is_prepared: bool,
-    /// Others are waiting for it, or may be on the standby, or the council thinks its gateway gone.
+    /// This copy is the acting primary, and others are waiting for it, or may be on the standby, or
+    /// the council thinks its gateway gone.
     is_urgent: bool,
 }
 
 impl Participant {
     pub(super) async fn resolve_orphans(self) {
-        let mut seen = BTreeSet::new();
+        // The sweep at which each was first seen.
+        let mut seen = BTreeMap::new();
         let workers = self.0.router.council.map().layout.worker_count() as u32;
         let check_interval = (CHECK_INTERVAL_PER_WORKER * workers).saturating_sub(SWEEP_EVERY);
         for sweep in 0_u64.. {
@@ -71,9 +83,13 @@ impl Participant {
             let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
             for candidate in self.orphan_candidates() {
                 let OrphanCandidate { slice, transaction, is_prepared, is_urgent } = candidate;
-                let is_due = is_urgent || is_prepared || sweep % SWEEPS_BETWEEN_CHECKS == 0;
-                seen.insert((slice, transaction));
-                if is_due && seen_before.contains(&(slice, transaction)) {
+                let first_seen = seen_before.get(&(slice, transaction)).copied().unwrap_or(sweep);
+                seen.insert((slice, transaction), first_seen);
+                let is_due = is_urgent
+                    || is_prepared
+                    || sweep == first_seen + 1
+                    || sweep % SWEEPS_BETWEEN_CHECKS == 0;
+                if is_due && sweep > first_seen {
                     by_gateway.entry(transaction.gateway).or_default().push(candidate);
                 }
             }
@@ -92,12 +108,14 @@ impl Participant {
     fn orphan_candidates(&self) -> Vec<OrphanCandidate> {
         let mut candidates = Vec::new();
         for copy in self.0.fallback.copies() {
-            let Ok(state) = copy.primary(Epoch::default()) else { continue };
+            let Ok(state) = copy.current(Epoch::default()) else { continue };
+            let is_acting = state.role() == Role::Acting;
             for (&transaction, record) in &state.transactions.open {
                 let is_urgent = state.is_awaited(transaction)
                     || record.prepared.is_some_and(|prepared| prepared.takes_early_stamp)
                     || self.0.router.council.is_orphan(transaction);
-                let (slice, is_prepared) = (copy.slice(), record.prepared.is_some());
+                let (slice, is_prepared) = (copy.slice(), is_acting && record.prepared.is_some());
+                let is_urgent = is_acting && is_urgent;
                 candidates.push(OrphanCandidate { slice, transaction, is_prepared, is_urgent });
             }
         }
@@ -105,34 +123,49 @@ impl Participant {
     }
 
     async fn check_orphans(&self, gateway: GatewayId, mut candidates: Vec<OrphanCandidate>) {
-        let transactions = candidates.iter().map(|one| one.transaction).collect();
-        match self.ask_which_are_known(gateway, transactions).await {
-            Ok(known) => {
-                let mut known = known.into_iter();
-                candidates.retain(|_| known.next() == Some(false));
+        let ids = |all: &[OrphanCandidate]| Vec::from_iter(all.iter().map(|it| it.transaction));
+        let mut known = self.ask_which_are_known(gateway, ids(&candidates)).await;
+        // For as long as the gateway stays silent, whoever comes to wait for one of its
+        // transactions need not sit through another silence.
+        while known.as_ref().is_err_and(|error| !matches!(error, NetworkError::Refused(_))) {
+            candidates = self.orphan_candidates();
+            candidates.retain(|it| it.transaction.gateway == gateway);
+            if candidates.is_empty() {
+                return;
             }
-            Err(NetworkError::Refused(_)) => {}
-            // More of its transactions have come to be waited for during the silence, and they need
-            // not sit through another.
-            Err(_) => {
-                candidates = self.orphan_candidates();
-                candidates.retain(|it| it.transaction.gateway == gateway && it.is_urgent);
+            known = tokio::select! {
+                biased;
+                known = self.ask_which_are_known(gateway, ids(&candidates)) => known,
+                never = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates))) => match never {},
+            };
+        }
+        if let Ok(known) = known {
+            let mut known = known.into_iter();
+            candidates.retain(|_| known.next() == Some(false));
+        }
+        candidates.into_iter().for_each(|orphan| self.resolve_in_background(orphan));
+    }
+
+    async fn resolve_once_urgent(&self, transactions: BTreeSet<TransactionId>) -> Infallible {
+        loop {
+            let mut urgent = self.orphan_candidates();
+            urgent.retain(|it| it.is_urgent && transactions.contains(&it.transaction));
+            urgent.into_iter().for_each(|orphan| self.resolve_in_background(orphan));
+            sleep(SILENT_SWEEP_EVERY).await;
+        }
+    }
+
+    fn resolve_in_background(&self, OrphanCandidate { slice, transaction, .. }: OrphanCandidate) {
+        let job = BackgroundJob::Resolve(slice, transaction);
+        self.spawn_unless_running(job, |participant| async move {
+            let resolving = async {
+                let request = participant.slice_request(slice, Epoch::default()).await?;
+                request.resolve_orphan(transaction).await
+            };
+            if let Err(error) = resolving.await {
+                tracing::debug!(%slice, %transaction, %error, "orphan not resolved yet");
             }
-        }
-        for OrphanCandidate { slice, transaction, .. } in candidates {
-            self.spawn_unless_running(
-                BackgroundJob::Resolve(slice, transaction),
-                |participant| async move {
-                    let resolving = async {
-                        let request = participant.slice_request(slice, Epoch::default()).await?;
-                        request.resolve_orphan(transaction).await
-                    };
-                    if let Err(error) = resolving.await {
-                        tracing::debug!(%slice, %transaction, %error, "orphan not resolved yet");
-                    }
-                },
-            );
-        }
+        });
     }
 
     /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a

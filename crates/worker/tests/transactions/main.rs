@@ -11,5 +11,6 @@ mod old_disks;
 mod operations;
 mod outcomes;
 mod regressions;
+mod stalls;
 mod system;
 mod takeover;

@@ -1,0 +1,114 @@
+//! The longest that a small transaction waits when faults come together, in simulated time.
+//!
+//! Each of four machines has a worker, and the first three have a council member. Clients of both
+//! gateways lock the same few rows, so the clients of one also wait for what the other leaves
+//! behind.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_host::simulated::World;
+use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
+
+use crate::system::*;
+
+const ACCOUNTS: u64 = 24;
+const AFTER_A_KILL: Duration = Duration::from_secs(1);
+const AFTER_SILENCE: Duration = Duration::from_secs(3);
+
+/// The nodes of one machine. Gateway 0 is with the council's leader, and gateway 1, whose clients
+/// are timed, is on the fourth machine.
+fn machine(number: u32, leader: CouncilId) -> Vec<NodeId> {
+    let mut nodes = vec![WorkerId(number).into()];
+    nodes.extend((number < 3).then_some(NodeId::from(CouncilId(number))));
+    nodes.extend((number == leader.0).then_some(NodeId::from(GatewayId(0))));
+    nodes.extend((number == 3).then_some(NodeId::from(GatewayId(1))));
+    nodes
+}
+
+fn cut_one_way(world: &World, from: &[NodeId], to: &[NodeId]) {
+    from.iter().for_each(|&from| to.iter().for_each(|&to| world.cut_one_way(from, to)));
+}
+
+fn cut(world: &World, one: &[NodeId], other: &[NodeId]) {
+    cut_one_way(world, one, other);
+    cut_one_way(world, other, one);
+}
+
+fn all_but(world: &World, nodes: &[NodeId]) -> Vec<NodeId> {
+    world.running().into_iter().filter(|node| !nodes.contains(node)).collect()
+}
+
+fn assert_stall_is_under(limit: Duration, fault: impl Fn(&World, CouncilId)) {
+    transcript(async |system| {
+        system.open(0..ACCOUNTS as i64).await;
+        let (end, longest) = (Instant::now() + Duration::from_secs(6), Arc::<Mutex<_>>::default());
+        let client = |id| {
+            let (gateway, world, longest) =
+                (system.gateway(id), system.world.clone(), longest.clone());
+            on(system.gateway(id).host(), async move {
+                while Instant::now() < end {
+                    let (began, from) = (Instant::now(), world.roll(0..=ACCOUNTS - 2) as i64);
+                    let sold =
+                        add_and_commit(gateway.begin(), vec![(from, -1), (from + 1, 1)]).await;
+                    if id == 1 {
+                        sold.unwrap();
+                        let longest: &mut Duration = &mut longest.lock().unwrap();
+                        *longest = began.elapsed().max(*longest);
+                    }
+                    sleep(Duration::from_millis(20)).await;
+                }
+            })
+        };
+        let clients = [0, 0, 0, 0, 1, 1, 1, 1].map(client);
+        sleep(Duration::from_millis(system.world.roll(500..=900))).await;
+        let status = system.gateway(1).council().status().await;
+        fault(&system.world, status[0].unwrap().leader.unwrap());
+        for client in clients.into_iter().skip(4) {
+            client.join().await;
+        }
+        let longest = *longest.lock().unwrap();
+        println!("the longest took {longest:?}");
+        assert!(longest < limit, "{longest:?}");
+    });
+}
+
+#[test]
+fn a_worker_is_killed() {
+    assert_stall_is_under(AFTER_A_KILL, |world, _| world.kill(WorkerId(1)));
+}
+
+#[test]
+fn the_leader_and_a_gateway_are_cut_off_together() {
+    assert_stall_is_under(AFTER_SILENCE, |world, leader| {
+        let nodes = [leader.into(), GatewayId(0).into()];
+        cut(world, &nodes, &all_but(world, &nodes));
+    });
+}
+
+#[test]
+fn the_leaders_machine_is_cut_off() {
+    assert_stall_is_under(AFTER_SILENCE, |world, leader| {
+        let nodes = machine(leader.0, leader);
+        cut(world, &nodes, &all_but(world, &nodes));
+    });
+}
+
+#[test]
+fn the_leaders_machine_can_send_but_not_hear() {
+    assert_stall_is_under(AFTER_SILENCE, |world, leader| {
+        let nodes = machine(leader.0, leader);
+        cut_one_way(world, &all_but(world, &nodes), &nodes);
+    });
+}
+
+#[test]
+fn any_two_machines_lose_touch() {
+    for (one, other) in [(0, 1), (1, 2), (0, 3), (1, 3)] {
+        assert_stall_is_under(AFTER_SILENCE, |world, leader| {
+            let nth = |nth| machine(if nth == 3 { 3 } else { (leader.0 + nth) % 3 }, leader);
+            cut(world, &nth(one), &nth(other));
+        });
+    }
+}
