@@ -43,6 +43,7 @@ the chosen option was built, so that no measurement decided it.
 | [What if the only current copy is lost?](third-copy.md) | A third worker stores the missed-change record | No cost to a degraded commit: 1,425 µs before, 1,269 after | Yes |
 | [How does a returning copy catch up?](catch-up.md) | It applies the log first, and fetches files afterwards | Serving 2.6 s after being down for 60 s under the feed | Yes, but a checkpoint now waits for its entries to be committed |
 | [How is a dead worker noticed?](failure-detection.md) | Long-polled heartbeats, on a thread of their own | Failover 5 to 6 ms after a kill | In part: the council's single ping was replaced by the next row |
+| [Why do faults that come together take so long?](faults-together.md) | The detectors ran one after another, and now run side by side | The leader's machine is cut off: 5.3 s before, 2.7 after | Yes |
 | [Who is evicted when a machine loses packets?](failure-detection.md#a-lossy-machine) | The leader measures the links, and quarantines the machine | Rounds that evicted a healthy copy: 362 of 749, then 0 of 825 | Yes |
 | [What happens when one disk is full?](failure-detection.md#a-full-disk) | Its slices fail over | No error but conflicts in 28,496 transactions | Yes |
 | [Can a council member trust its own disk?](council-recovery.md) | No: it recovers from a majority of the others before it votes | Without that, seed 8 makes a timestamp go back | Yes |

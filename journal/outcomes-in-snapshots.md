@@ -46,6 +46,22 @@ Storage then turned out to fold amounts in any order of arrival, in about 30 lin
 took the ordering out again. A settlement now names only its own gateway's outcomes, and no commit
 waits for another. The two were not timed against each other.
 
+## Cost
+
+In the example `commits`, at 2,500 baskets a second, the list had 19 to 101 entries when it was
+sampled, and took at most 971 bytes.
+
+A basket visits about eleven slices. It used to make three log entries on each: to lock, to prepare
+and to resolve. With [one visit](../docs/design/transactions.md) to each slice and settlements, it
+makes 10.6 in all on 16 workers through one gateway, and 13.1 through four. On 400 workers with 50
+gateways it makes 22.5, because no two commits of a batch then share a slice. Batching saves nothing
+there.
+
+The Raft library followed each entry of the council's log with an empty message to each follower, to
+say that it was committed. No follower answers from its state, so those are no longer sent. A lone
+one-row commit went from 18.6 messages to 14.5, of which the council's share went from 14 to 10:
+four for the snapshot, two for the proposal and four for the log.
+
 ## What a reader still waits for
 
 `crates/worker/tests/transactions/outcomes.rs` has twelve clients transfer money through one

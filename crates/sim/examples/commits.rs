@@ -236,6 +236,14 @@ impl System {
         [self.messages.load(Ordering::Relaxed), syncs.sum()].map(|count| count as f64)
     }
 
+    /// How many entries the slices' logs have, as far as the council has heard.
+    async fn log_entries(&self) -> f64 {
+        let council = self.gateways[0].council();
+        let map = council.map();
+        let ends = join_all(map.layout.slices().iter().map(|it| council.recorded(it.id))).await;
+        ends.into_iter().map(|end| end.expect("a council").index as f64).sum()
+    }
+
     /// With a receipt, it is `BEGIN`, `INSERT`, `UPDATE` and `COMMIT`. Otherwise it is the
     /// `UPDATE`.
     async fn sell(&self, client: usize, receipt: Option<i64>, keys: &[Key]) -> Result<()> {
@@ -268,12 +276,16 @@ impl System {
         loading.commit().await.expect("no error");
         sleep(Duration::from_secs(2)).await;
 
+        let entries_before = self.log_entries().await;
         let before_idling = self.work();
         sleep(Duration::from_secs(1)).await;
         let (before, began) = (self.work(), Instant::now());
         let fault = OptionFuture::from(self.arguments.fault.map(|fault| self.strike(fault)));
         let (mut sales, _) = join(clients(began), fault).await;
         let (after, seconds) = (self.work(), began.elapsed().as_secs_f64());
+
+        sleep(Duration::from_secs(1)).await;
+        let entries = self.log_entries().await - entries_before;
 
         let mut audit = self.gateways[0].begin();
         audit.next_statement().await.expect("no error");
@@ -293,8 +305,10 @@ impl System {
         }
         println!(
             "{:.0} commits a second, p50 {p50:?}, p99 {p99:?}; \
-             {messages:.1} messages and {syncs:.1} syncs each, above those of an idle system",
-            commits / seconds
+             {messages:.1} messages, {:.1} log entries and {syncs:.1} syncs each, \
+             above those of an idle system",
+            commits / seconds,
+            entries / commits
         );
     }
 

@@ -308,7 +308,8 @@ impl Router {
         routes.extend(roles.standby.filter(|_| request.is_read()).map(Route::direct));
         if self.is_silent(roles.acting) {
             self.refresh(slice);
-            // An evicted peer may be the very worker that cannot reach it, and the third worker can.
+            // An evicted peer may be the very worker that cannot reach it, and the third worker
+            // can.
             let peer = map.layout.slice(slice).peer_of(roles.acting.worker);
             let intermediaries = [peer].into_iter().chain(roles.third_worker.map(|it| it.worker));
             routes.extend(intermediaries.map(|through| Route { to: roles.acting, through }));

@@ -39,8 +39,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(200);
 const WATCH_AFTER: Duration = Duration::from_millis(100);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 
-/// A transaction that blocks nobody is checked at its second sweep, and then only once in this
-/// many.
+/// A transaction that blocks nobody is checked each time that its age doubles, and at least once in
+/// this many sweeps.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 
 /// How often the transactions of a gateway that has been found silent are looked at.
@@ -87,7 +87,7 @@ impl Participant {
                 seen.insert((slice, transaction), first_seen);
                 let is_due = is_urgent
                     || is_prepared
-                    || sweep == first_seen + 1
+                    || (sweep - first_seen).is_power_of_two()
                     || sweep % SWEEPS_BETWEEN_CHECKS == 0;
                 if is_due && sweep > first_seen {
                     by_gateway.entry(transaction.gateway).or_default().push(candidate);
