@@ -3,6 +3,7 @@
 //! Additions change the band as well as the amount, so that rows move in and out of what is read
 //! and of what is locked.
 
+use futures::future::join;
 use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result};
@@ -77,6 +78,23 @@ async fn give_up_on_lock(session: &mut Session, key: i64) -> Result<()> {
     session.dice.sleep_ms(0..=10).await;
     _ = timeout(session.dice.milliseconds(1..=30), session.lock(COUNTERS, &[key])).await;
     session.roll_back_to_savepoint().await
+}
+
+/// Two transactions each take more than half of what a counter holds, which only one may do.
+pub async fn overdraw(session: &mut Session) -> Result<()> {
+    let key = some_counters(session)[0];
+    let Some(counter) = session.get(COUNTERS, &[key]).await?.remove(0) else { return Ok(()) };
+    let withdraw = async |mut session: Session| {
+        let (table, items) = (COUNTERS, vec![Item::new(key, 0, -counter.amount / 2 - 1)]);
+        let when_taken = WhenTaken::Add;
+        let update =
+            Operated { table, items, inserts: false, when_taken, band_step: None, minimum: 0 };
+        let statements = session.operate(update).await;
+        session.finish_carelessly(statements).await;
+    };
+    let [one, other] = [(); 2].map(|()| session.begin_another(Kind::Contended));
+    join(withdraw(one), withdraw(other)).await;
+    Ok(())
 }
 
 /// Replaces or deletes counters, under key locks or under a range.

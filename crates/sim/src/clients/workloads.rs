@@ -5,7 +5,7 @@ use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
-use super::counters::{act_on_band, count, cut_short, reset};
+use super::counters::{act_on_band, count, cut_short, overdraw, reset};
 use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, read_during_fill, refill};
 use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
@@ -46,6 +46,7 @@ pub enum Program {
     ActOnTotals,
     Count,
     CutShort,
+    Overdraw,
     Reset,
     ActOnBand,
     ReadCounters,
@@ -64,7 +65,7 @@ impl Workload {
             Self::Medley => &[Medley, Medley, Medley, Rota],
             Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable, CrossCommits],
             Self::Counters => {
-                &[Count, Count, Count, Count, CutShort, Reset, ActOnBand, ReadCounters]
+                &[Count, Count, Count, Count, CutShort, Overdraw, Reset, ActOnBand, ReadCounters]
             }
             Self::Fills => &[
                 FillTotals,
@@ -121,6 +122,7 @@ impl Program {
             Self::ActOnTotals => act_on_totals(session).await,
             Self::Count => count(session).await,
             Self::CutShort => cut_short(session).await,
+            Self::Overdraw => overdraw(session).await,
             Self::Reset => reset(session).await,
             Self::ActOnBand => act_on_band(session).await,
             Self::ReadCounters => session.select(COUNTERS, Selection::All).await.map(drop),
