@@ -55,7 +55,7 @@ impl Transaction {
         if self.snapshot_is_behind || self.backdating.is_pinned {
             self.refresh_snapshot().await?;
         }
-        Ok(self.open_grant(table.clone(), false))
+        self.open_grant(table.clone(), false).await
     }
 
     /// About how many rows bulk writers have inserted in each slice of each table, since this was
@@ -71,7 +71,10 @@ impl Transaction {
         self.written.insert(table);
     }
 
-    fn open_grant(&mut self, table: Arc<TableShape>, once_only: bool) -> BulkGrant {
+    async fn open_grant(&mut self, table: Arc<TableShape>, once_only: bool) -> Result<BulkGrant> {
+        // Batches are not numbered, so a slice that had lost an earlier write or undo would judge
+        // them by the wrong rows.
+        self.record_writes().await?;
         let (transaction, statement) = (self.ensure_id(), self.advance_statement());
         self.advance_statement();
         self.granted_bulk = true;
@@ -88,7 +91,7 @@ impl Transaction {
         });
         let map_version = self.coordinator.council().map().version;
         let Transaction { start_order, lock_timeout, .. } = *self;
-        BulkGrant {
+        Ok(BulkGrant {
             table,
             once_only,
             transaction,
@@ -96,7 +99,7 @@ impl Transaction {
             start_order,
             map_version,
             lock_timeout,
-        }
+        })
     }
 
     /// Refuses further bulk writers, and learns where those so far have sent rows.
@@ -133,7 +136,7 @@ impl Transaction {
         view: ReadView,
     ) -> Result<(BulkGrant, ReadView)> {
         self.undo(grant.statement, None).await?;
-        Ok((self.open_grant(grant.table.clone(), grant.once_only), view))
+        Ok((self.open_grant(grant.table.clone(), grant.once_only).await?, view))
     }
 
     /// Undoes what the statement that began with `grant` has written to these slices, and gives the
@@ -156,7 +159,7 @@ impl Transaction {
             withdraws: None,
         });
         self.send_until_granted(requests).await?;
-        Ok(self.open_grant(grant.table.clone(), grant.once_only))
+        self.open_grant(grant.table.clone(), grant.once_only).await
     }
 
     /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.

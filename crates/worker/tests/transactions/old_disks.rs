@@ -59,6 +59,26 @@ fn a_transaction_does_not_read_past_a_write_that_it_has_lost() {
 }
 
 #[test]
+fn a_bulk_insert_does_not_meet_rows_whose_undoing_was_lost() {
+    transcript(async |system| {
+        image(&system).await;
+        let id = (10..).find(|&id| system.slice_of(id) == system.slice_of(0)).unwrap();
+        let mut loader = system.begin(0).await;
+        let savepoint = loader.savepoint();
+        let load = async |loader: &mut Transaction| {
+            let grant = loader.bulk_grant(&accounts()).await?;
+            system.write_bulk(&grant, BulkAction::Insert, vec![account(id, 5)]).await
+        };
+        load(&mut loader).await.unwrap();
+        loader.next_statement().await.unwrap();
+        let image = system.world.disk(system.slice_of(0).primary).image();
+        loader.rollback_to(&savepoint).await.unwrap();
+        come_back_on(&system, image).await;
+        assert_eq!(sqlstate(load(&mut loader).await), "40001");
+    });
+}
+
+#[test]
 fn a_write_that_was_read_back_is_not_lost() {
     transcript(async |system| {
         let image = image(&system).await;
