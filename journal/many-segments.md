@@ -32,5 +32,5 @@ code that walked through all the segments, often and under the slice's lock:
 An interval tree would not care in what order rows arrive, but needs one for each column and
 rebalancing in a structure that readers share. Segment groups are formed in order of arrival, and
 are never rebuilt. **They do nothing where segments all overlap**, as for a key that is unrelated to
-the table's order: a search then still reads every segment's Bloom filter, which at this size would
-be far too slow.
+the table's order: a search then still read every segment's Bloom filter, which at this size was
+far too slow. [The tablet index](tablet-index.md) was added for that case.
