@@ -142,7 +142,11 @@ impl Attempt {
     /// Tasks that are sure to outlast the quick pool stay out of it. There they would all start at
     /// once, and for some milliseconds take every core from the commits and the short queries.
     pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
-        if fragment.rows / self.context.layout.worker_count() as f64 >= ROWS_TO_OUTLAST_QUICK {
+        let layout = &self.context.layout;
+        let workers = || fragment.slices(layout).len().clamp(1, layout.worker_count());
+        // Most fragments would be short even on one worker, and their slices need not be listed.
+        let tasks_kept_busy = fragment.rows / ROWS_TO_OUTLAST_QUICK;
+        if tasks_kept_busy >= 1.0 && tasks_kept_busy >= workers() as f64 {
             PriorityPool::Steady
         } else {
             PriorityPool::Quick

@@ -94,6 +94,21 @@ async fn the_keys_of_a_small_side_filter_the_large_one() {
     assert!(plan.contains("Runtime filter") && !plan.contains("Join"), "{plan}");
 }
 
+#[tokio::test]
+async fn a_scan_is_large_by_the_workers_that_it_visits() {
+    let mut system = System::patient(4, 4).await;
+    shop::stock(&mut system, 8_000).await;
+    let sales = "SELECT store % 4 AS store, receipt, number, sku FROM line";
+    system.create_as("sale", 3, &[0], sales).await;
+    // A store has about 2,000 rows, which would be few if all four workers shared them.
+    let tuning = Tuning { large_scan_rows: 1000.0, ..Tuning::runtime_filters() };
+    let engine = &system.engine.tuned(tuning).with_reuse(Reuse::Forbidden);
+    let sql = "SELECT receipt FROM sale JOIN product USING (sku) WHERE store = 1 AND price < 30";
+    system.check(engine, sql).await;
+    let plan = system.explain(engine, sql, false).await;
+    assert!(plan.contains("from 1 worker") && plan.contains("Runtime filter"), "{plan}");
+}
+
 /// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by
 /// ours.
 #[tokio::test]

@@ -198,9 +198,12 @@ impl Distributor<'_> {
         }
     }
 
-    fn is_large(&self, scan: &Plan) -> bool {
-        self.estimator.of(scan).rows
-            >= self.context.tuning.large_scan_rows * self.estimator.workers as f64
+    /// Whether a scan gives many rows on each of the workers that it visits.
+    fn is_large(&self, node: &Plan) -> bool {
+        let layout = &self.context.layout;
+        let visited = |scan: &Scan| layout.slices_for_filter(&scan.table, &scan.filter).len();
+        let workers = Scan::of(node).map_or(usize::MAX, visited).clamp(1, layout.worker_count());
+        self.estimator.of(node).rows >= self.context.tuning.large_scan_rows * workers as f64
     }
 
     /// Each task sorts, or keeps its top rows, and the gateway merges.
