@@ -56,6 +56,7 @@ the chosen option was built, so that no measurement decided it.
 | [What does the undo journal hold?](before-images-by-reference.md) | The addresses of old versions, never copies | Rollback of 416,000 rows: 0.05 ms, against 77 by value | Yes |
 | [What is in a segment?](segment-format-and-key-index.md) | Parquet columns in blocks of 8,192 rows, our own directory, and a sorted key index | A cold point read: 0.36 ms, against 2.2 with blocks of 65,536 | Yes |
 | [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
+| [How is a key found when all those segments overlap?](tablet-index.md) | A replicated hash index from keys to segments, built in the background | An insert: 278 ms before, 0.24 after | Yes |
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
 | [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Reasoned: holding the horizon back takes 29 GB an hour | Yes |
@@ -65,6 +66,7 @@ the chosen option was built, so that no measurement decided it.
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
 | [Who splits a plan among workers?](distributing-plans.md) | We do, and fragments without exchanges bypass the library | A count on 16 workers: 1.17 ms, against 2.03 as stages | Yes |
+| [How does one store's query avoid most workers?](two-level-hashing.md) | The store picks a few slices of one cluster, and the whole key picks among them | A store's week on 512 workers: 140 processor ms before, 2.9 after | Yes, at a high price in skew |
 | [How do 3,200 workers shuffle?](wide-systems.md) | In three hops round a ring, with cached broadcasts | 144,000 streams instead of 10,240,000 | The broadcasts do; the next row replaces the ring |
 | [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
@@ -114,6 +116,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can a user without grants read or harm others?](break-in-review.md) | An independent attack, and a fix for each of ten kinds of harm | No row leaked in some 150 attempts | Yes; it lists the holes that remain |
 | [Does the day hold beside a hostile user?](hostile-user.md) | A record, and not a decision | Nothing failed, but dashboard p99 was 2.1 to 3.0 times as long in four of five pairs | The aim of twice is missed |
 | [What bounds the catalog?](bounded-catalog.md) | A quota for each user, checked by the council at commit | One default of 200 MB had taken the council to 3.9 GB | Yes |
+| [How are past queries kept?](query-history.md) | In four bounded lists on each gateway, with plans that are written out once | 0.4% of the gateway's time for a read by key | Yes |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 
