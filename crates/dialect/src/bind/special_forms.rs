@@ -264,7 +264,9 @@ impl Binder<'_> {
             None if !nodes::contains(&seconds, |part| matches!(part, Expr::Placeholder(_))) => {
                 return Err(SqlError::unsupported("pg_sleep for a time that is not a constant"));
             }
-            _ => {}
+            // The pause is known only to a plan that has the values written in.
+            None => self.momentary = true,
+            Some(_) => {}
         }
         Ok(Typed::new(text(""), SqlType::Void))
     }
