@@ -84,7 +84,7 @@ cores that were shared with other work, with a debug build.
 | on the session's task | 756; 704 | 33 / 85; 40 / 120 |
 
 The feed kept its rate in all four runs. When the cores are full, baskets wait about half as long
-again, and a third more queries are answered.
+again, and a quarter to a half more queries are answered.
 
 ## What it gained
 
@@ -103,7 +103,7 @@ random values into the text. The machine's load average was over 300, which infl
 
 The last two columns are one program, which also has the work on the workers' side up to that point.
 The aim was a fifth, and the stock level came to between a quarter and a fifth. In its profile,
-lexing, binding constants and filling in the plan are together about 8% of the gateway's time. The
+lexing, binding constants and filling in the plan are together about 7% of the gateway's time. The
 kernel is 35%, for the messages to the client, the council and one worker. Most of the rest is
 spread thinly over starting and running DataFusion's operators. The other two queries also send a
 message to each of the 16 workers.

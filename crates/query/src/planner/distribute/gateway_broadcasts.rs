@@ -40,6 +40,10 @@ const WORKERS_AT_MIN_INLINE: usize = 128;
 /// A broadcast is abandoned if its rows turn out this many times as large as the planner allows.
 const MAX_OVERRUN: f64 = 4.0;
 
+/// A lookup by key in a larger table is seldom repeated, and would only push other rows out of the
+/// table cache.
+const MAX_ROWS_TO_CACHE_LOOKUPS: f64 = 50e3;
+
 /// The operator that gives a broadcast's rows to a task, and those rows.
 pub(super) type Fetched = (Placed, RecordBatch);
 
@@ -96,7 +100,12 @@ impl Distributor<'_> {
         placed: &Placed,
         once: bool,
     ) -> Result<Option<Fetched>> {
-        let is_cacheable = self.cacheable_scan(placed).is_some() && self.context.executes;
+        let is_lookup = |scan: &Scan| {
+            self.estimator.table_rows(scan.table.id) > MAX_ROWS_TO_CACHE_LOOKUPS
+                && self.context.layout.slices_for_filter(&scan.table, &scan.filter).len() == 1
+        };
+        let is_cacheable = self.cacheable_scan(placed).is_some_and(|scan| !is_lookup(scan))
+            && self.context.executes;
         let outline = is_cacheable.then(|| Outline::of(&placed.plan)).transpose()?;
         self.fetch_rows(placed, once, outline).await
     }
