@@ -26,8 +26,11 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, Operator, lit, not,
 };
 
+use crate::Result;
 use crate::functions::{self, IS_LISTED, PARAMETER};
-use crate::{Binder, Result};
+
+/// The id of the placeholder for the transaction's start.
+pub(crate) const NOW: &str = "$now";
 
 /// A longer list is worth a hash table, which needs its values.
 const MAX_UNROLLED_ITEMS: usize = 8;
@@ -257,7 +260,7 @@ fn compute(expr: &Expr, values: &[ScalarValue], now: i64) -> Option<ScalarValue>
                 _ => None,
             }
         }
-        Expr::Placeholder(placeholder) if placeholder.id == Binder::NOW => {
+        Expr::Placeholder(placeholder) if placeholder.id == NOW => {
             Some(ScalarValue::TimestampMicrosecond(Some(now), Some("+00:00".into())))
         }
         _ => values.get(parameter_of(expr)?).cloned(),

@@ -201,7 +201,8 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_partition_ancestors", &[RegClass], 0, RegClass, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(
-        "pg_get_function_sqlbody pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
+        "pg_get_function_sqlbody pg_get_triggerdef pg_get_partkeydef \
+         pg_get_statisticsobjdef_columns",
         &[OID, Bool],
         1,
         Text,

@@ -27,7 +27,8 @@ const DASHBOARDS: &[&str] = &[
     "SELECT * FROM (SELECT * FROM {1} a WHERE a{?}) b WHERE b{?}",
     "SELECT * FROM (SELECT * FROM {1} WHERE id IN ({k}, {k}, {k}, {k})) a \
      WHERE id IN ({k}, {k}, {k}, {k})",
-    "SELECT current_date - sold_on > 900, current_date > sold_on, count(*) FROM {1} a WHERE a{?} GROUP BY 1, 2",
+    "SELECT current_date - sold_on > 900, current_date > sold_on, count(*) FROM {1} a \
+     WHERE a{?} GROUP BY 1, 2",
     "SELECT sold_on, count(*), max(n) FROM {1} a WHERE a{?} AND a{?} GROUP BY 1",
     "SELECT store, sum(CASE WHEN a{?} THEN price END), count(*) FILTER (WHERE a{?}) FROM {1} a \
      WHERE a{?} GROUP BY 1 HAVING count(*) > {k}",

@@ -209,7 +209,7 @@ impl<'a> Binder<'a> {
     }
 
     /// The id of the placeholder for the transaction's start. No statement can spell it.
-    pub const NOW: &'static str = "$now";
+    pub const NOW: &'static str = crate::parameters::NOW;
 
     /// `FOR UPDATE` and `INTO` are refused: the caller takes them out first.
     pub fn query(&mut self, query: &ast::Query) -> Result<BoundQuery> {

@@ -111,7 +111,8 @@ pub(super) fn declare(library: &mut Library) {
         }
         "parse_ident"(name: &str) -> Texts {
             let invalid = |_| {
-                crate::SqlError::invalid_parameter(format!("string is not a valid identifier: \"{name}\""))
+                let message = format!("string is not a valid identifier: \"{name}\"");
+                crate::SqlError::invalid_parameter(message)
             };
             Texts(crate::parse_name(name).map_err(invalid)?.into_iter().map(Some).collect())
         }

@@ -254,8 +254,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_exclusive_request_waits_for_its_own_user_and_lets_those_behind_it_go_when_withdrawn()
-     {
+    async fn an_exclusive_request_waits_for_its_own_user_and_frees_those_behind_it_if_withdrawn() {
         let queue = FairQueue::new(3, EXPIRY);
         let _running = try_acquire(&queue, 1);
         let (exclusive, behind) = (enqueue(&queue, 1, true), enqueue(&queue, 1, false));

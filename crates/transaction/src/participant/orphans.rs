@@ -136,7 +136,9 @@ impl Participant {
             known = tokio::select! {
                 biased;
                 known = self.ask_which_are_known(gateway, ids(&candidates)) => known,
-                never = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates))) => match never {},
+                never = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates))) => {
+                    match never {}
+                }
             };
         }
         if let Ok(known) = known {

@@ -15,7 +15,8 @@ const SHOP: &str = "CREATE TABLE store (id int PRIMARY KEY, region text);
 async fn statements_that_have_ended_are_shown_to_those_who_act_for_their_users() {
     let system = System::start(&["--workers", "2", "--gateways", "2"]);
     let root = system.connect().await;
-    let users = "CREATE USER ann; CREATE USER eve PASSWORD 'hunter2'; CREATE USER bob; GRANT ALL ON sale TO ann;
+    let users = "CREATE USER ann; CREATE USER eve PASSWORD 'hunter2'; CREATE USER bob;
+        GRANT ALL ON sale TO ann;
         CREATE VIEW some_sales AS SELECT sale.* FROM sale JOIN store ON store.id = store
         WHERE region = 'region 1'; GRANT SELECT ON some_sales TO ann";
     rows(&root, &format!("{SHOP}; {users}")).await;
