@@ -27,6 +27,7 @@ the chosen option was built, so that no measurement decided it.
 | [How are timestamps issued?](timestamps.md) | By the council's leader, confirmed by a majority for each batch | 123,872 a second from 400 gateways, where 1,600 are needed | Yes |
 | [How are rows on many slices locked?](locks.md) | All at once, with every queue in one order | Reasoned: no round trip while a hot row is held | Yes |
 | [How can a hot row commit faster?](early-lock-release.md) | Early lock release: the next writer uses the row once it is prepared | Basket p99: 12 s before, 0.6 to 5.1 s after | No: additions share the row instead |
+| [How can a hot row have no queue?](additions.md) | Send inserts and additions whole, and keep the amounts in escrow | One row through 16 gateways: 128 commits a second before, 5,340 after | Yes; the busiest store is now limited by its tills |
 | [What does a reader do at a prepared row, and who resolves orphans?](resolving-transactions.md) | Ask the transaction's gateway; no leases | A read of 48 slices under the feed: 7.1 ms at p99 | For orphans; readers no longer ask |
 | [How does a reader learn of commits that a slice has not heard of?](outcomes-in-snapshots.md) | The council lists them, and the read carries the list | A reader beside a paused gateway: 2.1 s before, 9 ms after | Yes |
 | [How do rows and the catalog stay consistent?](one-snapshot.md) | One function moves both to a newer snapshot | 68 of about 750 transactions saw two states; then none of about 700 | Yes |
