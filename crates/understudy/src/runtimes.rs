@@ -10,6 +10,8 @@ use crate::system::System;
 
 /// Planning and the query engine recurse over statements, whose depth the parser bounds.
 const GATEWAY_STACK_BYTES: usize = 32 << 20;
+/// Brief tasks of queries start on this thread, and recurse over their plans.
+const STREAMS_STACK_BYTES: usize = 16 << 20;
 /// Linux may allow only 32,768 threads in all.
 const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 /// On a machine more crowded than this, a second thread for each worker would only cost memory.
@@ -56,6 +58,7 @@ impl NodeRuntimes {
                         Builder::new_multi_thread()
                             .worker_threads(1)
                             .thread_name("streams")
+                            .thread_stack_size(STREAMS_STACK_BYTES)
                             .on_thread_start(|| Priority::Quick.adopt())
                             .enable_all()
                             .build()?,

@@ -60,6 +60,8 @@ pub(crate) struct Job {
     pub leader: SliceId,
     pub page_bytes: usize,
     pub pool: PriorityPool,
+    /// Whether each task should take less than a millisecond, judging by the last run.
+    pub is_brief: bool,
     /// The number of tasks. With more of them the slowest usually takes longer, so hedges are sent
     /// later.
     pub tasks: usize,
@@ -133,7 +135,14 @@ impl Work for Job {
         let task = Task { fragment, view: view.clone(), slices, leads, pool };
         let run = |handle| {
             let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
-            Request::Run { handle, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
+            Request::Run {
+                handle,
+                task: task.clone(),
+                plan: plan.clone(),
+                broadcasts,
+                page_bytes,
+                is_brief: self.is_brief,
+            }
         };
         // Each worker's message is a copy of the plan.
         understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;

@@ -15,18 +15,21 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use super::groups::in_groups;
-use super::pushback::Pushback;
+use super::pushback::{Pushback, is_light};
 use super::{Attempt, redo, small_tables};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, pack,
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, nodes_of, pack,
 };
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
 
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
+
+/// A task aggregates this many rows in well under a millisecond.
+const BRIEF_ROWS: usize = 16 << 10;
 
 /// Routes the fragment's tasks, sends them, and combines their rows into one stream.
 pub(super) fn gather(
@@ -90,6 +93,8 @@ fn start_tasks(
         leader: assignments[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         pool: attempt.first_pool(fragment),
+        is_brief: attempt.gateway.feedback.reads_at_most(fragment, BRIEF_ROWS * assignments.len())
+            && nodes_of(plan).all(|node| is_light(node) && Sink::of(node).is_none()),
         tasks: assignments.len(),
         repeatable: Sink::of(&fragment.plan).is_none(),
         holds_rows: attempt.retry_state.holds_rows(),

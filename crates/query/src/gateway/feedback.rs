@@ -39,6 +39,12 @@ impl CardinalityFeedback {
         last_time.map_or(fragment.rows, |rows| fragment.rows.min(rows as f64))
     }
 
+    /// Whether the fragment is a cached aggregate that read no more than `rows` last time.
+    pub fn reads_at_most(&self, fragment: &Fragment, rows: usize) -> bool {
+        let last_time = fingerprint_of(fragment).and_then(|it| self.rows_read.get(&it));
+        last_time.is_some_and(|read| read <= rows as u64) && is_cached(fragment)
+    }
+
     /// About what share of a plan's work is left once cached results are used, if these are all of
     /// its fragments. Other work may need much memory, so it is never judged by an earlier run.
     pub fn uncached_share<'f>(&self, mut fragments: impl Iterator<Item = &'f Fragment>) -> f64 {

@@ -34,17 +34,21 @@ use super::scan::{ChosenParts, Parts};
 use super::{Given, Operation, Plan, RunningTask, Scan, nodes_of, relabel, with_like_inputs};
 use crate::batches::{Batches, compact};
 use crate::node::provided;
-use crate::pools::PriorityPool;
+use crate::pools::{PriorityPool, leave_caller};
 use crate::transport::QueryId;
 
-/// A segment with fewer rows to examine is not cached, because scanning them costs less than
-/// starting a plan for that segment.
-const MIN_ROWS: usize = 2048;
+/// A part with fewer rows to examine is not cached, because the plan that would be started for it
+/// costs more than many scans of them do. A chunk has less time in which to repay that.
+const MIN_SEGMENT_ROWS: usize = 512;
+const MIN_CHUNK_ROWS: usize = 2048;
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
 /// The states of fewer segments than this are not worth caching together.
 const MIN_MERGED_SEGMENTS: usize = 3;
+
+/// A larger part takes a while to aggregate, and may have to be read from the disk.
+const MAX_ROWS_IN_PLACE: usize = 8 << 10;
 
 /// With more segments than this to aggregate, a large scan uses several threads.
 const MAX_SERIAL_SEGMENTS: usize = 4;
@@ -150,14 +154,16 @@ impl Sorted {
         let mut sorted = Sorted::default();
         for (slice, parts) in parts {
             let mut rest = Vec::new();
-            for part in parts.into_iter().flat_map(|part| part.split(MIN_ROWS)) {
+            for part in parts.into_iter().flat_map(|part| part.split(MIN_CHUNK_ROWS)) {
                 let Some(identity) = part.identity() else {
                     rest.push(part);
                     continue;
                 };
                 let key @ (_, covered) = (fingerprint, Covered::One(slice, identity));
+                let min_rows =
+                    if identity.is_lasting() { MIN_SEGMENT_ROWS } else { MIN_CHUNK_ROWS };
                 // A damaged part is for the scan to report.
-                let is_large = || part.examines_at_least(MIN_ROWS, &scan.filter).unwrap_or(false);
+                let is_large = || part.examines_at_least(min_rows, &scan.filter).unwrap_or(false);
                 match cache.entries.get(&key) {
                     Some(entry) if identity.is_lasting() => sorted.segments.push((covered, entry)),
                     Some(entry) => sorted.found.push(entry),
@@ -214,6 +220,12 @@ impl Operation for PerPart {
                         cache.keep(key, &merge(states)?.try_collect::<Vec<_>>().await?)?
                     }
                 });
+            }
+            if found.len() == 1 && missing.is_empty() && rest.iter().all(|(_, it)| it.is_empty()) {
+                return Ok(batches_of(found));
+            }
+            if missing.iter().any(|(_, _, part)| part.stored_rows() > MAX_ROWS_IN_PLACE) {
+                leave_caller().await;
             }
             let is_long = scan.is_large && missing.len() > MAX_SERIAL_SEGMENTS;
             let threads = if is_long { threads_for(&running).max(1) } else { 1 };

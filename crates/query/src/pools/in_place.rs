@@ -4,8 +4,10 @@
 //! pool's thread for each of those steps, and being woken by it, took longer than all of them. So
 //! such a query is polled by its session's own task, as a keyed statement is.
 //!
-//! That thread also carries commits, so the allowance is small. Work that knows that it will need
-//! more calls [`leave_caller`] first.
+//! So is a task on a worker that is expected to find most of its result cached.
+//!
+//! The caller's thread carries other work, even commits, so the allowance is small. Work that knows
+//! that it will need more calls [`leave_caller`] first.
 
 use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
@@ -15,8 +17,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, poll_fn};
-use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::sync::oneshot;
 use understudy_budget::Budget;
 
 use super::charging::{charged, wall_time};
@@ -94,6 +97,34 @@ impl Future for InPlace {
     }
 }
 
+/// Whether the calling work is still on its caller's thread.
+pub(super) fn is_in_place() -> bool {
+    GUEST.get() != Guest::Absent
+}
+
+impl PriorityPools {
+    /// As [`stream`](Self::stream) in the quick pool, but the first item is begun on the thread
+    /// that polls for it. If `is_last` holds for that item, no other thread may be needed at all.
+    pub fn stream_in_place<T: Send + 'static>(
+        self: Arc<Self>,
+        budget: Budget,
+        user: UserId,
+        mut items: BoxStream<'static, Result<T, Failure>>,
+        is_last: fn(&T) -> bool,
+    ) -> BoxStream<'static, Result<T, Failure>> {
+        let (pools, (sender, receiver)) = (self.clone(), oneshot::channel());
+        let work = async move {
+            let first = items.try_next().await?;
+            let goes_on = first.as_ref().is_some_and(|first| !is_last(first));
+            let rest = goes_on.then(|| pools.stream(PriorityPool::Quick, items));
+            _ = sender.send(stream::iter(first.map(Ok)).chain(stream::iter(rest).flatten()));
+            Ok(())
+        };
+        let started = InPlace::new(self, budget, user, work);
+        started.and_then(|()| receiver.map_err(Failure::internal)).try_flatten_stream().boxed()
+    }
+}
+
 /// Moves the calling work to the quick pool, if it is still on its caller's thread.
 pub(crate) async fn leave_caller() {
     poll_fn(|context| {
@@ -125,6 +156,18 @@ mod tests {
             assert_eq!(CURRENT.get(), Some(PriorityPool::Quick));
         })
         .await;
+    }
+
+    #[tokio::test]
+    async fn only_the_first_item_of_a_stream_is_made_in_place() {
+        let (pools, budget) = (PriorityPools::new(1, QUICK_FOR_A_QUERY), Budget::until_dropped());
+        let places = stream::repeat_with(|| Ok(CURRENT.get())).take(2).boxed();
+        let places =
+            pools.clone().stream_in_place(budget.budget(), UserId::default(), places, |_| false);
+        assert_eq!(
+            places.try_collect::<Vec<_>>().await.unwrap(),
+            [None, Some(PriorityPool::Quick)]
+        );
     }
 
     #[tokio::test]

@@ -179,7 +179,7 @@ impl PriorityPools {
         self: &Arc<Self>,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
-        if CURRENT.get() == Some(PriorityPool::Quick) {
+        if CURRENT.get() == Some(PriorityPool::Quick) || in_place::is_in_place() {
             work.await
         } else {
             self.run(PriorityPool::Quick, work).await

@@ -125,6 +125,8 @@ pub(crate) enum Request {
         plan: Bytes,
         broadcasts: Vec<BroadcastHash>,
         page_bytes: usize,
+        /// Whether it should take less than a millisecond, judging by its last run.
+        is_brief: bool,
     },
     /// Keeps a stage's plan, for the next stage to `Open`, until the handle is closed.
     Install {

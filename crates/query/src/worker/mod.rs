@@ -5,7 +5,8 @@
 //! request.
 //!
 //! Handlers run on the threads that carry messages, so they only start work in a pool and wait for
-//! it. The exception is a `Read` of a few rows, which takes less time than handing it over would.
+//! it. The exceptions take less time than handing them over would: a `Read` of a few rows, and the
+//! first millisecond of a task whose result is mostly cached.
 
 mod read;
 mod sample;
@@ -16,6 +17,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use understudy_host::Service;
 use understudy_worker::Worker;
 
@@ -107,9 +109,11 @@ impl Server {
                 let caller = Caller { node: self.node.clone(), query, row_counts: Arc::default() };
                 read::from_group(caller, read, copies).map_ok(Reply::Scanned).boxed()
             }
-            Request::Run { handle, task, plan, broadcasts, page_bytes } => {
+            Request::Run { handle, task, plan, broadcasts, page_bytes, is_brief } => {
                 match self.node.broadcast_cache.get_all(&broadcasts) {
-                    Ok(broadcasts) => self.run(handle, task, plan, broadcasts, page_bytes),
+                    Ok(broadcasts) => {
+                        self.run(handle, task, plan, broadcasts, page_bytes, is_brief)
+                    }
                     Err(missing) => futures::future::err(missing).boxed(),
                 }
             }
@@ -159,6 +163,7 @@ impl Server {
         plan: Bytes,
         broadcasts: Vec<Arc<CachedBroadcast>>,
         page_bytes: usize,
+        is_brief: bool,
     ) -> BoxFuture<'static, Answer> {
         let (held, fragment, pool) = (self.registry.hold(handle), task.fragment, task.pool);
         if pool == PriorityPool::Quick {
@@ -174,7 +179,18 @@ impl Server {
             let plan = for_this_worker(&plan, Some(&plan).filter(|_| is_fragment), &running)?;
             plan.execute(0, node.context(node.config().with_extension(running)))
         };
-        self.start(held, fragment, pool, page_bytes, batches.try_flatten_stream().boxed())
+        let batches = batches.try_flatten_stream().boxed();
+        // On a crowded machine a worker has one thread, of the other kind, and that carries
+        // commits.
+        if !is_brief || Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread {
+            return self.start(held, fragment, pool, page_bytes, batches);
+        }
+        let OpenHandle { row_counts, budget, .. } = held;
+        let pages = paginate(batches, page_bytes, row_counts, (fragment, self.worker.id())).boxed();
+        let pools = self.node.pools.clone();
+        let pages = pools.stream_in_place(budget, handle.query.user, pages, |page| page.last);
+        self.registry.keep_pages(handle, pages);
+        self.registry.next_page(handle, self.worker.id()).boxed()
     }
 
     /// Starts making pages of `batches`, and answers with the first.

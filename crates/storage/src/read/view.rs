@@ -333,6 +333,7 @@ impl PartView {
         let large = run.chunks.iter().take_while(|it| is_stable && is_whole && it.rows >= min_rows);
         let mut spans = Vec::from_iter(large.map(|it| it.start..it.start + it.rows as u32));
         spans.push(spans.last().map_or(self.positions.start, |last| last.end)..self.positions.end);
+        spans.retain(|span| !span.is_empty());
         spans.into_iter().map(|positions| PartView { positions, ..self.clone() }).collect()
     }
 
