@@ -50,8 +50,8 @@ newest's.
 `cargo run -p understudy-sim --example commits`. Processors are free, and a sync takes 1 ms. A
 basket's time includes its client's four round trips. There are 20,000 stores of four tills each,
 and the busiest sends a tenth of the baskets. Each figure is one run of 2 or 3 s, and every run
-checks its totals. "Before" is `09d2f33`. "After" is `7e78b27`, which also has [outcomes in
-snapshots](outcomes-in-snapshots.md) and [no witness](recorded-positions.md).
+checks its totals. "Before" is `09d2f33`. "After" is `7e78b27` just before its last rebase, which
+also has [outcomes in snapshots](outcomes-in-snapshots.md) and [no witness](recorded-positions.md).
 
 | workers, gateways | baskets a second | round trip | p50, before and after | p99 | messages | syncs |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -84,9 +84,9 @@ quarters of their rate through one gateway, which is the price of deleting early
 
 ## Measured on real processes
 
-These are release builds of the same two commits, with 16 workers. Both also include other work of
-that day on [small writes](small-writes.md). The machine was far overloaded by other work, so rates
-and waits meant nothing, and even processor time moved by half between runs. Every run is given.
+These are release builds of the same two commits, with 16 workers. The later one also includes other
+work on [small writes](small-writes.md). The machine was far overloaded by other work, so rates and
+waits meant nothing, and even processor time moved by half between runs. Every run is given.
 
 | milliseconds of processor time | before | after |
 | --- | --- | --- |
