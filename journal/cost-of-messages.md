@@ -45,11 +45,23 @@ So a worker's commit thread now syncs the log itself, after letting its other ta
 to the standby. That is safe only because nothing else needs the thread:
 
 - Reads by key moved to the thread that serves queries, so no dashboard waits for a disk.
-- If recent syncs have averaged over 2 ms, they go to another thread again. One sync of 64 ms is
+- If recent syncs have averaged over 0.4 ms, they go to another thread again. One sync of 13 ms is
   enough for that. A disk that hangs without warning now stops the commit thread, and its worker is
   evicted as stuck and not as slow.
 - A worker on a crowded machine has one thread for everything, and never syncs in place. Nor does
   the council, since every snapshot would wait for it.
+
+The limit was 2 ms at first, and the other figures here were taken with that. But a statement waits
+behind the sync in progress at each worker that it visits, and at `box` all the logs share one disk.
+On a machine that ran nothing else, that disk was 94% busy, with 5,400 flushes a second:
+
+| limit | basket p50 / p99, ms |
+| --- | --- |
+| never in place (the host was noisy in this run) | 21 / 575 |
+| **0.4 ms** | 13.5 / 93; 11.7 / 69 |
+| 2 ms | 19 / 180 |
+
+In the small stampede below, two runs with each limit showed no difference beyond the noise.
 
 ## Sending a message
 

@@ -23,7 +23,7 @@ const FORMAT_MARK: &str = "format-";
 /// The log is synced in place while its recent syncs have averaged less than this. Handing a sync
 /// to another thread and back costs more processor time than the sync, but a thread that waits for
 /// a slow device can neither forward entries to other workers nor grant locks.
-const MAX_SYNC_IN_PLACE: Duration = Duration::from_millis(2);
+const MAX_SYNC_IN_PLACE: Duration = Duration::from_micros(400);
 /// The average gives the latest sync one part in this many.
 const SYNCS_AVERAGED: u32 = 32;
 const MAX_BYTES_IN_PLACE: usize = 256 << 10;
