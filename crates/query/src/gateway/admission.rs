@@ -42,6 +42,11 @@ const MAX_SHORT_TASKS: u64 = 1 << 15;
 /// A scan of that size uses no more than two cores of a worker.
 const SCANNING_ROWS_PER_CORE: f64 = 50_000.0;
 
+/// How many large scans may run at once, and as many large joins. Workers that share a core get
+/// fewer in proportion.
+const MAX_LARGE_QUERIES: f64 = 24.0;
+const MIN_LARGE_QUERIES: u64 = 4;
+
 /// How long a slot is counted at first. See [`FairQueue`].
 const SHORT_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -134,9 +139,10 @@ impl Admission {
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
         let short = ((SHORT_TASKS_PER_CORE * cores) as u64).min(one_for_each(2).max(8));
         let short = short.min(MAX_SHORT_TASKS / workers).max(MIN_SHORT_QUERIES);
+        let most = ((MAX_LARGE_QUERIES * cores.min(1.0)) as u64).max(MIN_LARGE_QUERIES);
         let large = [
-            (Demand::Scanning, one_for_each(16).clamp(2, 24)),
-            (Demand::Steady, one_for_each(32).clamp(2, 24)),
+            (Demand::Scanning, one_for_each(16).clamp(2, most)),
+            (Demand::Steady, one_for_each(32).clamp(2, most)),
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
         ];
         let queue = |(demand, slots)| (demand, FairQueue::new(slots as usize, SLOT_TIMEOUT));

@@ -167,9 +167,9 @@ impl Distributor<'_> {
                 .filter(|key| agreed && is_hashable(key, &placed.plan))
         };
         let keys = table.distribution.iter().map(column).collect::<Option<Vec<_>>>();
-        let tuning = &self.context.tuning;
-        let saves_streams =
-            self.estimator.workers.pow(2) > tuning.min_streams && rows > tuning.rows_per_task;
+        // Without a shuffle, every row may take a message of its own.
+        let streams = rows.min(self.estimator.workers.pow(2) as f64);
+        let saves_streams = streams > self.context.tuning.min_streams as f64;
         let pays = placed.is_on_workers() && (saves_streams || self.context.spools_exchanges);
         match keys.filter(|keys| pays && !keys.is_empty()) {
             Some(keys) => {
