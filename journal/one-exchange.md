@@ -30,6 +30,41 @@ free a finished task's memory. A map of installed plans replaced it, and with it
 encoding for deep plans. The library still cuts the plan, encodes its boundaries, and connects and
 buffers the streams.
 
+## Against the ring
+
+The table has a million rows at 3,200 workers, and four million otherwise. The *join* shuffles all
+its rows to the slices of another column, the *group* makes a group of every two rows, and the
+*insert* copies it under another key. Each cell is wall time and then the processor time of all
+nodes, in seconds, as the median of five runs (two for the insert, and at 3,200). The builds were
+release builds, except at 3,200. **Other work kept the machine's load between 150 and 400 on 32
+cores,** so trust only the processor times. Those include the idle workers' timers.
+
+| workers | | join | group | insert |
+| --- | --- | --- | --- | --- |
+| 16 | `09d2f33`, which used stages at this size | 0.20; 0.71 | 0.30; 0.87 | 2.5; 9.2 |
+| | now | 0.27; 0.66 | 0.36; 0.89 | 3.0; 9.6 |
+| 64 | the ring | 0.61; 1.8 | 0.59; 1.7 | 1.2; 3.9 |
+| | relays | 0.89; 2.2 | 1.4; 2.5 | 1.7; 4.1 |
+| 400 | the ring | 2.4; 10.1 | 2.2; 9.0 | 2.6; 21.5 |
+| | relays | 1.3; 5.5 | 1.3; 4.6 | 4.4; 20.8 |
+| 3,200 | the ring | did not finish loading in 200 s | | |
+| | relays | 6.6; 71 | 1.5; 13 | did not finish |
+
+Relays cost up to one and a half times the ring's processor time at 64 workers, and half of it at
+400. One wall time is over twice the ring's, and was 1.7 times it in an earlier pair of debug runs.
+
+**The figures at 3,200 decide nothing.** The workers got from six to eleven cores, of which their
+timers took half or more. In a second run with relays, and in one of two with 1,024 workers, workers
+were evicted for silence and the join did not finish either. The ring's 2.2 to 5.7 s for 400,000
+rows in [an earlier run](../docs/scale.md#3200-workers-on-one-machine) has yet to be matched on a
+quiet machine.
+
+The insert is cheaper on 64 workers than on 16, where it is not shuffled and every task writes to
+every slice. Shuffling it at that size too has not been tried.
+
+**What failed.** Twice an operator that wraps others, first the checkpoints and then the meters of
+`EXPLAIN ANALYZE`, assumed that every node has one partition. A relay's boundary has several.
+
 ## Outliving workers
 
 A statement of five minutes never finished if a worker died every minute, because any death
@@ -56,3 +91,8 @@ random ids. So its tasks draw ids until they find ones in their own slices, and 
 [The tests](../crates/query/src/tests/long_queries.rs) measure time in work. They count the rows
 that a healthy run passes between stages, and then let a fifth of that pass between one death and
 the next.
+
+We also ran 16 worker processes on four cores, and killed one at random every 5 s. A query with two
+shuffles took 22 s when healthy, and 42 s through eight kills. An `INSERT .. SELECT` took 26 s and
+42 s, also through eight. Both gave the healthy run's answer. That is a thirteenth of the time scale
+that we aim for, and the full five minutes were not run.

@@ -59,7 +59,9 @@ pub(crate) fn measured(plan: &Plan, steps: &Steps, counts: &Arc<RowCounts>) -> R
         steps: &Steps,
         counts: &Arc<RowCounts>,
     ) -> Result<Plan> {
-        let step = step_for(node, steps);
+        // A relay's boundary has several partitions, and is measured as part of its reader.
+        let has_one_partition = node.properties().partitioning.partition_count() == 1;
+        let step = step_for(node, steps).filter(|_| has_one_partition);
         let inputs = node.children().into_iter().map(|input| beneath(step, input, steps, counts));
         let rebuilt = match inputs.collect::<Result<Vec<_>>>()? {
             inputs if inputs.is_empty() => node.clone(),

@@ -160,3 +160,19 @@ async fn an_error_keeps_its_code_from_any_stage() {
         assert_eq!(system.ask(engine, sql).await.unwrap_err().state.code(), code, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn rows_that_pass_through_relays_are_counted_once() {
+    let mut system = System::patient(4, 4).await;
+    shop::stock(&mut system, 2_000).await;
+    let sql =
+        "SELECT count(*) FROM line JOIN (SELECT receipt + 1 AS next FROM line) ON receipt = next";
+    for tuning in [Tuning::relaying(), Tuning::spooling()] {
+        let engine = system.engine.tuned(tuning);
+        system.check(&engine, sql).await;
+        let plan = system.explain(&engine, sql, true).await;
+        let mut shuffles = plan.lines().filter(|line| line.contains("Shuffle")).peekable();
+        assert!(shuffles.peek().is_some(), "{plan}");
+        assert!(shuffles.all(|line| line.contains(": 2000 rows read")), "{plan}");
+    }
+}

@@ -25,6 +25,8 @@ use crate::failure::Failure;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Keeps a node that waits for thousands of calls from spending itself on probes.
 const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
+/// In an exchange every worker waits for another, and their probes together must stay few.
+const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(400);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
 const JUDGED_EVERY: Duration = Duration::from_millis(300);
 /// The council is usually quicker. This is for a last copy, and for a worker that only this node
@@ -76,11 +78,12 @@ impl Peers {
     }
 
     async fn until_lost(self: &Arc<Self>, worker: WorkerId) {
-        sleep(PROBE_INTERVAL).await;
+        let workers = self.council.map().layout.worker_count() as u32;
+        let interval = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_WORKER * workers);
+        sleep(interval).await;
         let waiting = self.waiting.clone();
         while self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err() {
-            sleep(PROBE_INTERVAL.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32))
-                .await;
+            sleep(interval.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
         }
     }
 
