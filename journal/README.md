@@ -72,6 +72,7 @@ the chosen option was built, so that no measurement decided it.
 | [Can one exchange serve every size?](one-exchange.md) | The library's stages, with relays, and spooled after two failures | At most 1,024 streams between the sides of a small shuffle, instead of 144,000 | Yes |
 | [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
 | [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
+| [What does a worker cost a short query?](pushback.md) | With few rows it sends them and runs no plan | 17 wake-ups on 16 workers, against 66 | Yes, but 0.15 ms for each misses 0.1 |
 | [What if a subplan is needed twice?](computing-once.md) | Materialize it, unless it is provably repeatable | No cost to TPC-H: 7.38 s before, 7.33 after | Yes |
 | [What do the tools ask of the catalogs?](tools.md) | Replay their logged queries; inline functions written in SQL | 47 of `pg_dump`'s queries failed before, and none after | Yes |
 | [How is a median computed?](percentiles.md) | From histograms, in two passes for large groups | 3 million rows: `53200` before, 31 ms after | Yes |
