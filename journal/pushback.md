@@ -85,7 +85,8 @@ worker 1.1 ms, and 2.7 ms as the tool that joins two tables first spells it.
 - The rest was mostly recent rows, of which a slice has 8,000 on average, and then the states of
   every segment. Large chunks of a run now have identities of their own, and the merged states of a
   task's segments are cached once more.
-- A quarter of what then remained was hand-offs, so such a task starts on the receiving thread.
+- A quarter of what then remained was hand-offs, so such a task starts on the receiving thread. The
+  workers then woke 7 to 41 times for a query, where they had woken 76 to 94 times.
 
 None of these was measured alone, nor beside a feed on a quiet machine. `bench cost` has no feed,
 so it shows mostly the last. There, debug builds at 16 workers went from 15.8 to 13.9 ms for the

@@ -15,8 +15,9 @@
 //! 3. `gateway/attempt.rs` waits for admission, and runs the top of the plan on the gateway. Each
 //!    `Gather` operator at its leaves stands for a fragment.
 //! 4. `gateway/direct.rs` routes that fragment's tasks, and `dispatch/scatter.rs` sends them.
-//! 5. `worker` decodes each task's plan and runs it. `operators/scan.rs` reads the slices, and the
-//!    reply is the first page of rows.
+//!    Where rows are few, `gateway/pushback.rs` only asks for them, and runs the fragment itself.
+//! 5. Otherwise `worker` decodes each task's plan and runs it. `operators/scan.rs` reads the
+//!    slices, and the reply is the first page of rows.
 //! 6. `gateway/delivery.rs` passes the result to the client.
 //!
 //! # Layers
