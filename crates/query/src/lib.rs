@@ -10,8 +10,10 @@
 //!
 //! # The path of one query
 //!
-//! 1. [`Engine::run`] starts the query in the priority pool for short work.
-//! 2. `gateway/query.rs` starts an attempt, and `planner` turns the logical plan into fragments.
+//! 1. [`Engine::run`] starts the query, in the priority pool for short work or on the caller's
+//!    own thread.
+//! 2. `gateway/query.rs` starts an attempt, and `planner` turns the logical plan into fragments,
+//!    or fills in those of an earlier run.
 //! 3. `gateway/attempt.rs` waits for admission, and runs the top of the plan on the gateway. Each
 //!    `Gather` operator at its leaves stands for a fragment.
 //! 4. `gateway/direct.rs` routes that fragment's tasks, and `dispatch/scatter.rs` sends them.

@@ -1,8 +1,9 @@
 //! Running statements. Each kind is a function that takes a `StatementContext`.
 //!
-//! A query or a change of rows gets its plan in `planning`, and is run by `execute`. `bulk` runs
-//! the changes that the workers write, and `integrity` then enforces `UNIQUE` and foreign keys.
-//! `ddl` changes the catalog, and `copy` streams rows from and to the client or files.
+//! A query or a change of rows gets its plan in `generic` or `planning`, and is run by `execute`.
+//! `bulk` runs the changes that the workers write, and `integrity` then enforces `UNIQUE` and
+//! foreign keys. `ddl` changes the catalog, and `copy` streams rows from and to the client or
+//! files.
 //!
 //! No function here commits or rolls back the client's transaction. A statement that fails may
 //! leave some of its changes behind, and the session must then roll back.
