@@ -40,6 +40,10 @@ pub(crate) fn buckets_of(columns: &[ArrayRef]) -> Result<Vec<Bucket>, ValueError
                     texts.map(|text| text.map_or(NULL_WORD, |text| xxh3_64(text.as_bytes()))),
                 );
             }
+            DataType::BinaryView => {
+                let values = column.as_binary_view().iter();
+                absorb_all(&mut states, values.map(|bytes| bytes.map_or(NULL_WORD, xxh3_64)));
+            }
             _ => {
                 for (index, state) in states.iter_mut().enumerate() {
                     *state = absorb(*state, word_of(&value_at(column, index)?));
@@ -122,6 +126,7 @@ mod tests {
             (ColumnType::Date, Value::Integer(20_000)),
             (ColumnType::Float32, Value::Float(Float(-0.0))),
             (ColumnType::Text, Value::Text("a text too long to be inline".into())),
+            (ColumnType::Bytes, Value::Bytes(vec![0, 7].into())),
             (ColumnType::Numeric { precision: 12, scale: 2 }, Value::Numeric(199)),
         ];
         for (column_type, value) in samples {

@@ -1,6 +1,6 @@
 //! Small helpers over the Arrow arrays that hold stored columns.
 
-use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, UInt32Array};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, Time64MicrosecondType,
     TimestampMicrosecondType,
@@ -16,6 +16,7 @@ pub(crate) enum Native<'a> {
     I64(&'a [i64]),
     I128(&'a [i128]),
     Text(&'a StringViewArray),
+    Bytes(&'a BinaryViewArray),
     Other,
 }
 
@@ -36,6 +37,7 @@ impl Native<'_> {
                 Native::I128(array.as_primitive::<Decimal128Type>().values())
             }
             DataType::Utf8View => Native::Text(array.as_string_view()),
+            DataType::BinaryView => Native::Bytes(array.as_binary_view()),
             _ => Native::Other,
         }
     }

@@ -164,6 +164,7 @@ impl Keys {
                     Native::I64(values) => encode_integer(values[row], into),
                     Native::I128(values) => encode_wide_integer(values[row], into),
                     Native::Text(texts) => encode_bytes(texts.value(row).as_bytes(), into),
+                    Native::Bytes(values) => encode_bytes(values.value(row), into),
                     Native::Other => encode(&stored_value(array, row), into),
                 }
             }
@@ -306,6 +307,7 @@ mod tests {
             (ColumnType::Int64, integers.map(Value::Integer).to_vec()),
             (ColumnType::Float64, floats.map(|float| Value::Float(Float(float))).to_vec()),
             (ColumnType::Text, texts.map(|text| Value::Text(text.into())).to_vec()),
+            (ColumnType::Bytes, texts.map(|text| Value::Bytes(text.into())).to_vec()),
             (
                 ColumnType::Numeric { precision: 38, scale: 0 },
                 numerics.map(Value::Numeric).to_vec(),

@@ -64,6 +64,9 @@ impl ZoneMap {
             Native::Text(texts) => measure(&texts.iter().flatten().collect::<Vec<_>>(), |text| {
                 Value::Text(text.to_owned())
             }),
+            Native::Bytes(values) => measure(&Vec::from_iter(values.iter().flatten()), |bytes| {
+                Value::Bytes(bytes.into())
+            }),
             _ => {
                 let present = (0..array.len()).filter(|&index| array.is_valid(index));
                 measure(

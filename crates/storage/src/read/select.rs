@@ -20,7 +20,7 @@ pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
         Native::I64(values) => passing_integers(values, test, i64::MIN, i64::MAX),
         Native::I128(values) => passing_integers(values, test, i128::MIN, i128::MAX),
         Native::Text(texts) => passing_texts(texts, test),
-        Native::Other => None,
+        Native::Bytes(_) | Native::Other => None,
     };
     match (specialised, array.nulls()) {
         (Some(passing), Some(nulls)) => &passing & nulls.inner(),

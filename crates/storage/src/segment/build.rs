@@ -172,6 +172,7 @@ impl SegmentBuilder<'_> {
         let zone_maps: Vec<ZoneMap> = (0..columns.len()).map(whole).collect();
         let mut writer = FileWriter::new(
             columns.iter().zip(zone_maps.iter().map(|zone_map| zone_map.has_nulls)),
+            &self.rows.shape.key,
         )?;
 
         let mut listed_blocks = Vec::new();

@@ -41,20 +41,24 @@ pub(super) struct FileWriter {
 }
 
 impl FileWriter {
-    /// Each column comes with whether it has nulls.
-    pub fn new<'c>(columns: impl Iterator<Item = (&'c Column, bool)>) -> Result<FileWriter> {
+    /// Each column comes with whether it has nulls. `key` has the positions of the key's columns.
+    pub fn new<'c>(
+        columns: impl Iterator<Item = (&'c Column, bool)>,
+        key: &[usize],
+    ) -> Result<FileWriter> {
         let mut properties = WriterProperties::builder()
             .set_compression(COMPRESSION)
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::None)
             .set_offset_index_disabled(true);
         let mut fields = Vec::new();
-        for (column, nullable) in columns {
+        for (position, (column, nullable)) in columns.enumerate() {
             let field = field_of(column, nullable);
             let path = ColumnPath::from(field.name().as_str());
             properties = match column.column_type {
+                // A dictionary of a whole key would have an entry for every row.
                 ColumnType::Text | ColumnType::Bytes => {
-                    properties.set_column_dictionary_enabled(path, true)
+                    properties.set_column_dictionary_enabled(path, key != [position])
                 }
                 ColumnType::Boolean
                 | ColumnType::Float32
