@@ -13,7 +13,7 @@
 //! | a [late addition](crate::escrow) | a list, which rewrites move into files |
 //!
 //! An archived part is an ordinary [`Part`] that hides all its versions, so the usual rule of
-//! visibility finds those that a snapshot sees. It is never rewritten, and is dropped whole.
+//! visibility finds those that a snapshot sees. Small ones are merged, and each is dropped whole.
 
 use std::sync::Arc;
 
@@ -72,6 +72,12 @@ impl Archive {
             (self.late_files.iter().cloned()).partition(|file| file.newest_stamp > horizon);
         (self.parts, self.late_files) = (kept, late_files);
         old.iter().filter_map(|(_, part)| part.segment().cloned()).chain(old_files).collect()
+    }
+
+    /// Takes out a part that has been merged into another.
+    pub fn remove(&mut self, id: PartId) -> (PartId, Arc<Part>) {
+        let index = self.parts.iter().rposition(|(other, _)| *other == id);
+        self.parts.remove(index.expect("a merge finishes only if its inputs are there"))
     }
 
     /// Takes late additions off the list, until so many have left it in all.

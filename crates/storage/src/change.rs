@@ -99,6 +99,8 @@ pub struct Rewritten {
     pub(crate) in_escrow: Vec<(IndexKey, Address)>,
     /// The versions of the inputs that only `AS OF` can see.
     pub(crate) archived: Vec<(PartId, Part)>,
+    /// The parts of the archive that those replace.
+    pub(crate) merged: Vec<PartId>,
     /// These files hold the archive's late additions up to the number `late_upto`.
     pub(crate) late_files: Vec<Arc<Segment>>,
     pub(crate) late_upto: u64,

@@ -303,7 +303,8 @@ impl Tablet {
         }
         self.archive.late_files.extend(rewritten.late_files.iter().cloned());
         self.archive.forget_late(rewritten.late_upto);
-        rewritten.inputs.iter().map(|id| self.remove(*id)).collect()
+        let merged = Vec::from_iter(rewritten.merged.iter().map(|id| self.archive.remove(*id)));
+        rewritten.inputs.iter().map(|id| self.remove(*id)).chain(merged).collect()
     }
 
     /// What each unresolved transaction has done to a part.
@@ -376,7 +377,7 @@ impl Tablet {
     }
 }
 
-/// An archived part is never rewritten, so it must hold little in memory.
+/// An archived part may never be rewritten, so it must hold little in memory.
 fn can_be_archived(part: &Part) -> bool {
     const MAX_RETIRED: usize = 64;
     let retired = part.history.retired.as_ref().map_or(0, |retired| retired.len());

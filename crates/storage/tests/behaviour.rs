@@ -470,3 +470,29 @@ fn an_addition_is_refused_if_a_fold_could_overflow_or_lose_a_column() {
     Arc::make_mut(&mut sales.shape).columns.push(wider);
     assert!(!sales.add(3, 1, -1));
 }
+
+#[test]
+fn a_long_history_takes_few_files_and_current_reads_open_none_of_them() {
+    let mut sales = Sales::with(Settings { segment_rows: 1024, ..Settings::tiny() });
+    let advance = |sales: &mut Sales, history_horizon| {
+        let (horizon, history_horizon) = (Timestamp(sales.now), Timestamp(history_horizon));
+        sales.rows.apply(&Change::AdvanceHorizons { horizon, history_horizon });
+        sales.maintain(sales.now);
+    };
+    for round in 1..=300 {
+        sales.bulk(BulkAction::Replace, (0..10).map(|n| [n, n, round])).unwrap();
+        sales.commit();
+        advance(&mut sales, 0);
+    }
+    assert!(sales.rows.archived_files().count() < 30);
+    assert_eq!(sales.view(300).unwrap().parts(&Filter::default()).len(), 1);
+    for round in 1..=300 {
+        let earlier = Arc::new(TableShape { as_of: Some(round), ..(*sales.shape).clone() });
+        let view = sales.rows.view(earlier, Timestamp(300), None, |_| false).unwrap();
+        let mut rows = view.rows(&Filter::default()).unwrap();
+        rows.sort();
+        assert_eq!(rows, Vec::from_iter((0..10).map(|n| row([n, n, round as i64]))));
+    }
+    advance(&mut sales, 300);
+    assert_eq!(sales.rows.files_in_use().len(), 1);
+}

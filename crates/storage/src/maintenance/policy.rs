@@ -17,6 +17,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_placement::Timestamp;
@@ -27,12 +28,15 @@ use super::indexing::{self, IndexJob, Need};
 use super::job::Kind;
 use super::rewrite::Rewrite;
 use crate::key::Keys;
+use crate::part::Part;
 use crate::part_id::PartId;
 use crate::slice::State;
 use crate::tablet::Tablet;
 use crate::{Settings, SliceRows, StateSnapshot};
 
 const FAN_IN: usize = 4;
+/// How many small parts of the archive are merged at once.
+const ARCHIVE_FAN_IN: usize = 12;
 const QUIET_AFTER: Duration = Duration::from_secs(2);
 /// The [`depth`] of overlap above which it pays to sort segments together, while the table is being
 /// written and once it is quiet.
@@ -99,10 +103,14 @@ impl Maintenance {
                 Need::Flush(run) => Kind::Rewrite(Rewrite::new(rows, tablet, &[run])),
             })
         };
+        let merge_archive = |policy: &TabletPolicy<'_>| {
+            Some(Kind::Rewrite(Rewrite::of_archive(rows, policy.tablet, policy.small_archived()?)))
+        };
         let chosen = by(|policy| policy.flush())
             .or_else(|| by(|policy| policy.merge()))
             .or_else(|| by(|policy| policy.clean()))
             .or_else(|| policies.iter().find_map(index))
+            .or_else(|| policies.iter().find_map(merge_archive))
             .or_else(|| by(|policy| policy.order()));
         if chosen.is_none() {
             for (table, tablet) in &rows.state.tablets {
@@ -234,6 +242,15 @@ impl<'a> TabletPolicy<'a> {
             }
         }
         best.1
+    }
+
+    /// Nearly every rewrite of a busy table adds a small file to the archive, and each file takes
+    /// memory for as long as history is kept. So the latest small ones are merged.
+    fn small_archived(&self) -> Option<Vec<(PartId, Arc<Part>)>> {
+        let latest = self.tablet.archive.parts.iter().rev().take(FAN_IN * ARCHIVE_FAN_IN);
+        let small = latest.filter(|(_, part)| part.weight() < self.settings.segment_rows / FAN_IN);
+        let small = Vec::from_iter(small.take(ARCHIVE_FAN_IN).cloned());
+        (small.len() == ARCHIVE_FAN_IN).then_some(small)
     }
 
     fn is_small(&self, candidate: &Candidate<'_>) -> bool {

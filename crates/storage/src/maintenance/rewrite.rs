@@ -57,6 +57,8 @@ pub(super) struct Rewrite {
     horizon: Timestamp,
     archive: Archive,
     inputs: Vec<Input>,
+    /// Whether the inputs are parts of the archive.
+    is_of_archive: bool,
 }
 
 struct Input {
@@ -73,6 +75,8 @@ pub(super) struct FinishedRewrite {
     moves: Vec<Relocation>,
     segments: Vec<Arc<Segment>>,
     archived: Vec<Arc<Segment>>,
+    /// The parts of the archive that those replace.
+    merged: Vec<PartId>,
     late_files: Vec<Arc<Segment>>,
     late_upto: u64,
 }
@@ -101,7 +105,20 @@ impl Rewrite {
             horizon: rows.state.horizon,
             archive: tablet.archive.clone(),
             inputs: ids.iter().map(input).collect(),
+            is_of_archive: false,
         }
+    }
+
+    /// A job that merges parts of the archive.
+    pub(super) fn of_archive(
+        rows: &StateSnapshot,
+        tablet: &Tablet,
+        parts: Vec<(PartId, Arc<Part>)>,
+    ) -> Rewrite {
+        let shape = tablet.shape_covering(parts.iter().map(|(_, part)| part));
+        let input = |(id, part)| Input { id, part, uncommitted: RoaringBitmap::new() };
+        let inputs = parts.into_iter().map(input).collect();
+        Rewrite { shape, inputs, is_of_archive: true, ..Rewrite::new(rows, tablet, &[]) }
     }
 
     /// Whether the inputs are runs, so that the job will free memory.
@@ -146,6 +163,12 @@ impl Rewrite {
         {
             *offset = built.offsets[*offset as usize];
         }
+        let mut merged = Vec::new();
+        if self.is_of_archive {
+            understudy_host::probe!("storage: small files of the archive are merged");
+            assert!(built.segments.is_empty(), "the horizon has passed every archived version");
+            merged.extend(moves.drain(..).map(|moves| moves.id));
+        }
         let Archive { late, late_removed, .. } = &self.archive;
         let (late_files, late_upto) = match late.len() > self.store.settings.flush_rows / 16 {
             true => (write_late(&self.store, self.slice, late)?, late_removed + late.len() as u64),
@@ -153,6 +176,7 @@ impl Rewrite {
         };
         Ok(FinishedRewrite {
             archived,
+            merged,
             late_files,
             late_upto,
             table: self.shape.id,
@@ -286,6 +310,9 @@ impl SliceRows {
     pub(super) fn finish_rewrite(&self, job: &FinishedRewrite) -> Option<Change> {
         let tablet =
             self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.instance, &job.instance))?;
+        if !job.merged.iter().all(|id| tablet.archive.parts.iter().rev().any(|it| it.0 == *id)) {
+            return None;
+        }
         let new_part = |(number, segment): (u64, &Arc<Segment>)| {
             (PartId(number), Part::new(Body::Segment(segment.clone())))
         };
@@ -337,6 +364,7 @@ impl SliceRows {
         });
         Some(Change::Rewrite(Box::new(Rewritten {
             archived: archived.collect(),
+            merged: job.merged.clone(),
             late_files: job.late_files.clone(),
             late_upto: job.late_upto,
             table: job.table,
