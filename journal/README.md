@@ -60,7 +60,7 @@ the chosen option was built, so that no measurement decided it.
 | [How is a key found when all those segments overlap?](tablet-index.md) | A replicated hash index from keys to segments, built in the background | An insert: 278 ms before, 0.24 after | Yes |
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
-| [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Reasoned: holding the horizon back takes 29 GB an hour | Yes |
+| [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Workers use 1.5% more processor time, and 20 bytes of disk for each change | Yes; measured for 11 minutes at most |
 
 ## Queries
 
@@ -120,6 +120,7 @@ the chosen option was built, so that no measurement decided it.
 | [Does the day hold beside a hostile user?](hostile-user.md) | A record, and not a decision | Nothing failed, but dashboard p99 was 2.1 to 3.0 times as long in four of five pairs | The aim of twice is missed |
 | [What bounds the catalog?](bounded-catalog.md) | A quota for each user, checked by the council at commit | One default of 200 MB had taken the council to 3.9 GB | Yes |
 | [How are past queries kept?](query-history.md) | In four bounded lists on each gateway, with plans that are written out once | 0.4% of the gateway's time for a read by key | Yes |
+| [How are files loaded and exported?](files.md) | A job of byte ranges for a load, and an operator for an export | 10 million rows with a key: 3 s, against DuckDB's 9 to 12; without one, 3.5 against 1 | Yes; the aim of twice is missed without a key |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
 

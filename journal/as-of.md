@@ -43,6 +43,39 @@ earlier, because the user who names the start of a bad batch must see none of it
 one's entry, and its workers keep its rows. The binder matches its columns to today's by id. So
 privileges are checked as for any other read, and no old catalog has to be kept.
 
+## What it costs
+
+Two systems of four workers ran `bench day` at the same time with one seed, one with the default
+retention and one with none. Each had a quarter of the `box` profile's stock and feed, so each
+worker had its usual 3,100 changes a second, beside 69 dashboards a second in all and no reports.
+Every answer was checked. It was a release build with `995c9a7`, on a machine with a load average
+of 150 to 1,600, so the waits can only be compared with each other.
+
+| | 8 minutes, with | without | 11 minutes, with | without |
+| --- | --- | --- | --- | --- |
+| `worker_memory` | 1 GiB | 1 GiB | 400 MiB | 400 MiB |
+| workers' processor seconds | 425 | 418 | 689 | 679 |
+| the council's | 127 | 127 | 150 | 150 |
+| dashboard p50 and p99, ms | 13.0, 136 | 13.2, 157 | 19.2, 182 | 18.9, 178 |
+| basket p50, ms | 45 | 44 | 90 | 86 |
+| basket p99, s | 6.9 | 6.4 | 71 | 62 |
+| the four workers' memory at the end, MiB | 3,091 | 2,956 | 1,039 | 972 |
+| stored afterwards, plus `history_bytes`, MiB | 493 + 71 | 443 | 327 + 126 | 302 |
+
+- **Processor.** Workers use 1.5% more. Dashboards show no difference, and baskets' median 2 to 4%.
+- **Disk.** About 20 bytes for each change of the feed, counting both copies. Extrapolated, that is
+  210 MiB an hour on each worker, and 5 GiB a day, against the default budget of 16 GiB. A batch
+  that replaces a table adds the table's size. No run lasted an hour.
+- **Memory.** In the longer run the difference was 44 to 57 MiB for seven minutes, and 58 to 67 in
+  the last three. Retired commits should level off once every segment of the stock has been
+  rewritten, but eleven minutes do not show that.
+- **Files.** Each worker added about 1,500 an hour, which would have reached the limit of 16,384 in
+  eleven hours. That had not been foreseen. Small ones are now merged twelve at a time, which a test
+  checks, but which these runs predate.
+
+A sum over five million rows of stock took 112 and 119 ms as of seven minutes before, and 82 and 29
+as of now.
+
 ## How it is tested
 
 The storage model reads as of random timestamps and compares with its versioned map. In the
@@ -52,4 +85,6 @@ privileges, a failover, an empty disk, a restart and a small budget.
 
 **What is given up.** Dropped tables and columns cannot be read. `AS OF` uses no cache of partial
 aggregates. One worker with much history shortens it for all, so a user who may write can push
-everybody's history out. A backup holds no history.
+everybody's history out. A backup holds no history. If a view reads a table `AS OF` and the table or
+a column of it is then renamed, the view still runs, but `pg_get_viewdef` may give text that does
+not parse.

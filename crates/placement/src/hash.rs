@@ -126,7 +126,7 @@ mod tests {
             (ColumnType::Date, Value::Integer(20_000)),
             (ColumnType::Float32, Value::Float(Float(-0.0))),
             (ColumnType::Text, Value::Text("a text too long to be inline".into())),
-            (ColumnType::Bytes, Value::Bytes(vec![0, 7].into())),
+            (ColumnType::Bytes, Value::Bytes(vec![0, 7])),
             (ColumnType::Numeric { precision: 12, scale: 2 }, Value::Numeric(199)),
         ];
         for (column_type, value) in samples {
