@@ -46,6 +46,8 @@ pub fn run<Scenario: Future>(
         .build()
         .expect("a runtime without I/O always builds");
     let (panics, mut panicked) = mpsc::channel(1);
+    // Outside the runtime, the world's epoch would come from the real clock.
+    let _context = runtime.enter();
     let world = World::new(seed, panics);
     let output = runtime.block_on(async {
         tokio::select! {
@@ -56,7 +58,6 @@ pub fn run<Scenario: Future>(
     });
     // Handlers hold their hosts and hosts hold the world, so a world whose nodes live is never
     // freed.
-    let _context = runtime.enter();
     world.running().into_iter().for_each(|node| world.kill(node));
     output.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
