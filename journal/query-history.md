@@ -52,3 +52,9 @@ The difficulty is that the plan which runs is not the plan which is shown. Whoev
 first rewrites it, for instance to run a scan on several threads, and those rewrites match on its
 shape. Wrapping the steps first would therefore measure a different plan. They are wrapped
 afterwards, and a rewritten node is traced to its original by the plan properties that it took over.
+
+At first all the tasks of a query on one worker shared their counts, and whichever sent a page took
+them along. On a busy machine a filter then showed 21,674 rows for 20,000, above a scan of 36,693
+for 40,000. That is what a hedge does which starts beside another task and then loses. A directly
+dispatched task now keeps its own counts. Processor time is still shared in that way, so a query
+that was hedged has only a rough figure.

@@ -165,7 +165,10 @@ impl Server {
         page_bytes: usize,
         is_brief: bool,
     ) -> BoxFuture<'static, Answer> {
-        let (held, fragment, pool) = (self.registry.hold(handle), task.fragment, task.pool);
+        // A hedge may run beside another task of its query, and its pages may be thrown away. So
+        // the task has counts of its own, which go only with its own pages.
+        let held = OpenHandle { row_counts: Arc::default(), ..self.registry.hold(handle) };
+        let (fragment, pool) = (task.fragment, task.pool);
         if pool == PriorityPool::Quick {
             self.node.host.note_short_request();
         }
