@@ -64,6 +64,19 @@ the busiest store's tills, those were 0.8, 2.2, 1.8 and 2.9 s. Each is one seed.
 partition between two machines no basket took more than 2.0 s, but that store fell 33 s behind,
 since each request to a last copy first waits 20 ms for a direct answer.
 
+## A gateway that heard nobody
+
+One seed of 16,800 (10001040143, at `6ce1ab9`) refused a request with no worker down. The gateway's
+own machine was losing packets, and in its one check of its network none of six other nodes answered
+within 3 s. It concluded that it was cut off altogether, and counted the workers' silence. It now
+refuses nothing until it has checked a second time, nor while it doubts its network. With that
+change alone the seed passes, since an answer comes 4.9 s into the fault. A gateway that really is
+cut off refuses after 7 s and not 4. The same bad luck twice running would still be refused.
+
+Two other repairs were tried. Stopping the count of silence for 2.5 s passed the seed, but broke the
+rule that a node which is cut off finds the others silent within 5 s. Counting the council's replies
+as answers did not help, because the gateway had heard nothing at all.
+
 ## What did not help
 
 **More than one batch of commits in flight.** A gateway sends its next batch of proposals when the

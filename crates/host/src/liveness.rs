@@ -84,10 +84,11 @@ impl Host {
         let roles = map.roles(slice);
         let absence = roles.copies().map(|copy| self.absence_of(copy)).min().unwrap_or_default();
         // Asked from the first, because silence counts only from then.
-        match self.watch_evicted(map, slice) {
+        let is_absent = match self.watch_evicted(map, slice) {
             Some(evicted) => absence >= TAKEOVER_TIMEOUT && !evicted.taking_over.contains(&slice),
             None => absence >= DOWN_AFTER,
-        }
+        };
+        is_absent && self.may_refuse()
     }
 
     /// Whether the slice's evicted copy is making progress in taking it over.

@@ -5,7 +5,9 @@
 //! silent for a while, it measures its links to a few other machines. If they answer, but none
 //! steadily, the fault is here and the silence is held against nobody.
 //!
-//! A node that is cut off altogether gets no answers, and so still refuses its requests in time.
+//! A node that gets no answer from any of them is either cut off altogether, or has had every
+//! connection stall at once. It counts the silence, but refuses no request before it has checked a
+//! second time, which still leaves one that really is cut off refusing in time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_placement::NodeId;
 
-use crate::{Host, probe};
+use crate::{Host, Unanswered, probe};
 
 /// How many other machines a node compares itself with.
 const MACHINES_COMPARED: usize = 4;
@@ -28,6 +30,8 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 const DOUBTED_FOR: Duration = Duration::from_secs(30);
 /// How long a link that is not steady has to show that it is not dead either.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// For how long a node that hears no other machine at all refuses nothing.
+const UNHEARD_GRACE: Duration = ANSWER_TIMEOUT.saturating_mul(2);
 
 #[derive(Clone, Default)]
 pub(crate) struct SelfCheck(Arc<Mutex<Findings>>);
@@ -38,6 +42,8 @@ struct Findings {
     steady_at: Option<Instant>,
     /// `None` if a link has been steady since.
     late_answer_at: Option<Instant>,
+    /// When the first of the checks began in which no other machine has answered yet.
+    unheard_since: Option<Instant>,
 }
 
 fn is_within(moment: Option<Instant>, period: Duration) -> bool {
@@ -51,6 +57,13 @@ impl Host {
         self.start_checking(&mut findings);
         is_within(findings.late_answer_at, DOUBTED_FOR)
             && !is_within(findings.steady_at, 2 * CHECK_PERIOD)
+    }
+
+    /// Whether this node is sure enough of its own network to refuse a request for another's
+    /// silence.
+    pub(crate) fn may_refuse(&self) -> bool {
+        let unheard_since = self.self_check.0.lock().unheard_since;
+        !is_within(unheard_since, UNHEARD_GRACE) && !self.doubts_own_network()
     }
 
     /// `node` has answered a ping, but only after a stall.
@@ -73,7 +86,8 @@ impl Host {
         loop {
             futures::join!(self.check(&others), sleep(CHECK_PERIOD));
             let mut findings = self.self_check.0.lock();
-            findings.is_running = is_within(findings.late_answer_at, DOUBTED_FOR);
+            findings.is_running =
+                is_within(findings.late_answer_at, DOUBTED_FOR) || findings.unheard_since.is_some();
             if !findings.is_running {
                 return;
             }
@@ -83,9 +97,19 @@ impl Host {
     async fn check(&self, others: &[NodeId]) {
         let ping = |&node: &NodeId| self.round_trip(node, ANSWER_TIMEOUT);
         let answers: FuturesUnordered<_> = others.iter().map(ping).collect();
-        let is_heard = answers.any(|answer| std::future::ready(answer.is_ok()));
+        if !others.is_empty() {
+            self.self_check.0.lock().unheard_since.get_or_insert_with(Instant::now);
+        }
+        let is_heard = answers.any(|answer| {
+            // A refusal comes from the other machine too.
+            if answer == Err(Unanswered::Dead) {
+                self.self_check.0.lock().unheard_since = None;
+            }
+            std::future::ready(answer.is_ok())
+        });
         let (is_steady, is_heard) = futures::join!(self.has_any_steady_link(others), is_heard);
         let mut findings = self.self_check.0.lock();
+        findings.unheard_since.take_if(|_| is_steady || is_heard);
         if is_steady {
             (findings.steady_at, findings.late_answer_at) = (Some(Instant::now()), None);
         } else if is_heard {

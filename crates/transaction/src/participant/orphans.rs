@@ -133,12 +133,11 @@ impl Participant {
             if candidates.is_empty() {
                 return;
             }
+            let resolving = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates)));
             known = tokio::select! {
                 biased;
                 known = self.ask_which_are_known(gateway, ids(&candidates)) => known,
-                never = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates))) => {
-                    match never {}
-                }
+                never = resolving => match never {},
             };
         }
         if let Ok(known) = known {

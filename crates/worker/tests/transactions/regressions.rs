@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use understudy_host::MachineId;
 use understudy_placement::{CouncilId, GatewayId, Roles, WorkerId};
 use understudy_transaction::CatalogEntry;
 
@@ -212,4 +213,24 @@ fn a_snapshot_that_outlives_a_dropped_table_gets_an_error_and_not_an_empty_table
         system.world.resume(GatewayId(0));
         assert_eq!(sqlstate(sleeper.balances(&[1]).await), "72000");
     });
+}
+
+/// With half of all packets lost, every connection of a machine can stall at once for seconds.
+#[test]
+fn a_gateway_that_hears_no_machine_refuses_nothing_for_a_while_and_then_in_time() {
+    for (heals_after, expected) in [(5, "00000"), (20, "58000")] {
+        transcript(async |system| {
+            system.open(0..2).await;
+            system.world.place(GatewayId(0), MachineId(1));
+            let mut reader = system.begin(0).await;
+            system.world.isolate(GatewayId(0));
+            let (world, began) = (system.world.clone(), Instant::now());
+            tokio::spawn(async move {
+                sleep(Duration::from_secs(heals_after)).await;
+                world.heal();
+            });
+            assert_eq!(sqlstate(reader.balances(&[1]).await), expected);
+            assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
+        });
+    }
 }
