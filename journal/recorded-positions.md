@@ -95,3 +95,7 @@ third worker was. Its four searches have 14,885,907, 4,351,276, 4,139,675 and 1,
 
 300 seeds of each regime passed. Of 300 ordinary seeds, 35 failed with `TrustAnyDisk` planted, 10
 with `CommitWithoutPositions` and 3 with `SettleWithoutPositions`.
+
+`AcknowledgeBeforeThirdCopy` used to give wrong answers. In 60 seeds it now gave none, because the
+council refuses the evicted copy: 7 had a request refused and 31 never recovered. Its test now looks
+for the refusal.

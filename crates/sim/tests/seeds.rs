@@ -52,19 +52,16 @@ fn a_seed_sends_and_writes_the_same_bytes_every_time() {
 /// A planted bug must be caught by what clients saw. An assertion or a stall that it sets off does
 /// not count.
 fn catches(bug: Bug) {
-    catches_from(0, bug);
+    catches_as(0, bug, |it| matches!(it, Violation::WrongAnswer(_) | Violation::Cycle(_)));
 }
 
-fn catches_from(first_seed: u64, bug: Bug) {
-    let is_wrong = |violation: &Violation| {
-        matches!(violation, Violation::WrongAnswer(_) | Violation::Cycle(_))
-    };
+fn catches_as(first_seed: u64, bug: Bug, is_wrong: fn(&Violation) -> bool) {
     let totals = sweep(first_seed..first_seed + 5 * SEEDS, cores() / 4 + 1, Some(bug), |report| {
         !report.verdict.as_ref().is_err_and(is_wrong)
     });
     assert!(
         totals.failures.values().any(is_wrong),
-        "{bug:?} gave no wrong answer: {:#?}",
+        "{bug:?} was not seen by a client: {:#?}",
         totals.failures
     );
 }
@@ -210,7 +207,10 @@ fn a_wrong_eviction_costs_no_row_and_no_request() {
     }
 }
 
+/// The council keeps an evicted copy that lacks a commit from answering, so what clients see of
+/// this bug is a refusal.
 #[test]
 fn catches_acknowledging_before_the_third_worker_syncs() {
-    catches_from(FIRST_WRONG_EVICTION_SEED, Bug::AcknowledgeBeforeThirdCopy);
+    let is_refusal = |violation: &Violation| matches!(violation, Violation::Refused(_));
+    catches_as(FIRST_WRONG_EVICTION_SEED, Bug::AcknowledgeBeforeThirdCopy, is_refusal);
 }
