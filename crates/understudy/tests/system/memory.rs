@@ -3,8 +3,9 @@
 
 use std::process::Command;
 
-use futures::TryStreamExt;
-use futures::future::{join_all, select_all};
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::Client;
@@ -332,32 +333,39 @@ async fn many_different_statements_do_not_fill_the_plan_cache() {
     system.assert_within_memory("600 statements");
 }
 
+/// Logs in, and sends all but the last mebibyte of a query.
+async fn stall_in_message(system: &System, mebibytes: u32) -> TcpStream {
+    let mut socket = TcpStream::connect(("127.0.0.1", system.port)).await.unwrap();
+    let login = b"\0\x03\0\0user\0understudy\0database\0understudy\0\0";
+    socket.write_all(&[&(login.len() as u32 + 4).to_be_bytes()[..], login].concat()).await.unwrap();
+    socket.write_all(&[&b"Q"[..], &(mebibytes << 20).to_be_bytes()].concat()).await.unwrap();
+    _ = socket.write_all(&vec![b' '; (mebibytes as usize - 1) << 20]).await;
+    socket
+}
+
+async fn last_words(mut socket: TcpStream) -> String {
+    let mut said = Vec::new();
+    _ = socket.read_to_end(&mut said).await;
+    String::from_utf8_lossy(&said).into_owned()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn clients_that_stall_with_large_messages_lose_their_memory() {
     let (system, client) = start().await;
-    let mut sockets = Vec::new();
+    let mut stalled = FuturesUnordered::new();
     // Each size fits in what the earlier ones have left, and together they would leave nearly
-    // nothing.
-    for mebibytes in [60u32, 50, 36, 26, 20, 15, 11, 8, 6, 5] {
-        let mut socket = TcpStream::connect(("127.0.0.1", system.port)).await.unwrap();
-        let login = b"\0\x03\0\0user\0understudy\0database\0understudy\0\0";
-        socket
-            .write_all(&[&(login.len() as u32 + 4).to_be_bytes()[..], login].concat())
-            .await
-            .unwrap();
-        socket.write_all(&[&b"Q"[..], &(mebibytes << 20).to_be_bytes()].concat()).await.unwrap();
-        // More than the kernel's buffers hold, so the gateway has begun on it.
-        _ = socket.write_all(&vec![b' '; (mebibytes as usize - 1) << 20]).await;
-        sockets.push(socket);
-    }
-    let last_words = |mut socket: TcpStream| {
-        Box::pin(async move {
-            let mut said = Vec::new();
-            _ = socket.read_to_end(&mut said).await;
-            String::from_utf8_lossy(&said).into_owned()
-        })
+    // nothing. But a message is skipped, and takes no memory, if it comes while the one before it
+    // still has room reserved for its copy. So they keep coming until a client is thrown out.
+    let mut sizes = [60, 50, 36, 26, 20, 15, 11, 8, 6, 5].into_iter().cycle();
+    let said = loop {
+        tokio::select! {
+            biased;
+            Some(said) = stalled.next() => break said,
+            socket = stall_in_message(&system, sizes.next().unwrap()) => {
+                stalled.push(last_words(socket));
+            }
+        }
     };
-    let (said, ..) = select_all(sockets.into_iter().map(last_words)).await;
     assert!(said.contains("53200") && said.contains("gateway_memory"), "{said}");
     assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["20000"]);
     system.assert_within_memory("stalled messages");
