@@ -94,6 +94,11 @@ nobody, it is caught in 9 of 100. The other planted bugs gave wrong answers or c
 serving before catch-up, 22 of 300 (most seeds trip an assertion first); skipping the read check,
 159 of 200; skipping an undo, 184 of 200; accepting an old epoch, 5 of 300.
 
+Serving before catch-up later fell to 1 seed in 600, because 468 of them ended in an assertion of
+storage first. That bug did two things: a stale copy answered, and a returning copy skipped its
+backlog. The second is what sets off assertions, so it is now a bug of its own, which the tests of
+`fallback` must catch. Clients see the first in 38 seeds of 100.
+
 Seventeen more rules were then switched off, one at a time, for up to 400 seeds each. Ten were
 caught. A scenario was added for a deposed leader that issues timestamps, which made eleven. These
 six were not, so 400 seeds say nothing about them:

@@ -4,7 +4,10 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     AcknowledgeBeforeFallbackSyncs,
+    /// A stale copy answers reads.
     ServeBeforeCatchUp,
+    /// A returning copy follows the log from where it joined, without what it had missed.
+    SkipBacklog,
     SkipReadCheck,
     SkipOneUndo,
     AcceptOldEpoch,
@@ -47,9 +50,10 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 22] = [
+    pub const ALL: [Bug; 23] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
+        Bug::SkipBacklog,
         Bug::SkipReadCheck,
         Bug::SkipOneUndo,
         Bug::AcceptOldEpoch,

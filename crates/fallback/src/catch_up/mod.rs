@@ -134,7 +134,7 @@ async fn catch_up<M: Machine>(
     assert!(claimed_in < Some(roles.epoch), "admitted while its takeover may yet be granted");
     copy.adopt_roles(roles);
     match backlog {
-        _ if node.host.planted(Bug::ServeBeforeCatchUp) => copy.state.lock().last = joined_at,
+        _ if node.host.planted(Bug::SkipBacklog) => copy.state.lock().last = joined_at,
         Backlog::MissedChanges { bytes } => replay_record(copy, last, joined_at, bytes).await?,
         Backlog::Snapshot(encoded) => restore(copy, encoded, joined_at).await?,
     }

@@ -201,6 +201,11 @@ fn serving_before_catching_up_is_caught() {
 }
 
 #[test]
+fn skipping_the_backlog_is_caught() {
+    assert_caught(Bug::SkipBacklog);
+}
+
+#[test]
 fn accepting_an_old_epoch_is_caught() {
     assert_caught(Bug::AcceptOldEpoch);
 }
