@@ -63,7 +63,7 @@ pub struct Options {
     /// A running Understudy [default: a temporary system]
     #[arg(long)]
     url: Option<String>,
-    /// Workers in the temporary system. Past 32, rows are exchanged in another way.
+    /// Workers in the temporary system. Past 32, small tables are read from the gateway's cache.
     #[arg(long, value_name = "N", default_value_t = Profile::SMALL.workers, conflicts_with = "url")]
     workers: u32,
     /// A running PostgreSQL whose collation is C [default: a temporary one]

@@ -6,10 +6,10 @@ use tokio_postgres::Client;
 
 use crate::support::{System, refusal, rows};
 
-/// More than a wide system answers from the gateway's cache of small tables.
+/// More than a system of many workers answers from the gateway's cache of small tables.
 const SALES: usize = 100_000;
 
-const WIDE: &[&str] = &["--workers", "40"];
+const MANY_WORKERS: &[&str] = &["--workers", "40"];
 
 async fn load(client: &Client) {
     let script = format!(
@@ -117,8 +117,8 @@ async fn rows_are_shared_on_two_clusters() {
 }
 
 #[tokio::test]
-async fn rows_are_shared_in_a_wide_system() {
-    shares_rows(WIDE).await;
+async fn rows_are_shared_among_many_workers() {
+    shares_rows(MANY_WORKERS).await;
 }
 
 #[tokio::test]
@@ -171,7 +171,7 @@ async fn shared_rows_stay_on_the_workers_and_spill() {
 /// An empty hashed side lets a worker's task end before the shuffles beneath it have begun.
 #[tokio::test]
 async fn a_shuffle_above_a_shuffle_outlives_a_join_that_ends_early() {
-    let system = System::start(WIDE);
+    let system = System::start(MANY_WORKERS);
     let client = system.connect().await;
     let script = "
         CREATE TABLE line (id text PRIMARY KEY, receipt text);
