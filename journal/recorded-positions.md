@@ -86,6 +86,12 @@ has restarted. And a cluster of two no longer waits for the council at every wri
 - **The simulator's old disks were too old** to reach the new rules, since any commit since the
   image refuses them. A new race puts a disk back by at most 100 ms, and in half its runs keeps the
   news from the council until the copy has claimed the slice.
+- **An evicted copy deposed a healthy survivor that had no third worker.** Its claim passed, since
+  the survivor's entries belonged to an open transaction and none was recorded yet, and it won the
+  dispute by repeating it. That transaction got `40001` with no worker down. A wrong-eviction seed
+  showed it, with the only possible third worker in quarantine. A worker's answer to a ping now
+  names the slices that it commits to one disk, and those are left alone. Recording a position
+  first would be simpler, but would refuse the rows if that survivor died before any commit.
 
 ## Evidence
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId};
 
@@ -45,9 +46,16 @@ const REMEMBERED: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>);
 
-/// A worker's answer to a ping: its incarnation, and the slices that it is making progress in
-/// taking over. The incarnation comes first, so that it can be decoded alone.
-pub type PingReply = (Incarnation, Vec<SliceId>);
+/// A worker's answer to a ping.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PingReply {
+    /// This comes first, so that it can be decoded alone.
+    pub incarnation: Incarnation,
+    /// The slices that it is making progress in taking over.
+    pub taking_over: Vec<SliceId>,
+    /// The slices whose entries it is committing to its own disk alone.
+    pub committing_alone: Vec<SliceId>,
+}
 
 #[derive(Clone)]
 struct Watch {
@@ -151,7 +159,7 @@ impl Host {
             let answer = self.ping(node).await;
             let rest = least_rest.max(REST_PER_WATCH * self.watches.0.lock().len() as u32);
             // News of a takeover must not be lost between one asking and the next.
-            let is_well = answer.as_ref().is_some_and(|(_, taking_over)| taking_over.is_empty());
+            let is_well = answer.as_ref().is_some_and(|reply| reply.taking_over.is_empty());
             if let Some(reply) = answer {
                 self.revise(node, |watch| watch.note_answer(reply, rest));
                 sleep(rest).await;
@@ -202,7 +210,8 @@ impl Host {
 
 impl Watch {
     /// An answer vouches for the rest that follows it.
-    fn note_answer(&mut self, (incarnation, taking_over): PingReply, rest: Duration) {
+    fn note_answer(&mut self, reply: PingReply, rest: Duration) {
+        let PingReply { incarnation, taking_over, .. } = reply;
         self.taking_over = taking_over;
         if incarnation > self.incarnation {
             (self.incarnation, self.predecessor_alive_until) = (incarnation, self.alive_until);

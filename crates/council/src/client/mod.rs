@@ -21,7 +21,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use understudy_host::{Host, codec};
+use understudy_host::{Host, PingReply, codec};
 use understudy_placement::{
     CouncilId, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
     TransactionId, WorkerId,
@@ -263,10 +263,20 @@ impl Client {
     /// No single bad link can make this true. While the members themselves cannot be heard, it does
     /// not return.
     pub async fn cannot_reach(&self, worker: WorkerId, max_wait: Duration) -> bool {
+        self.ping_through_members(worker, max_wait).await.is_none()
+    }
+
+    /// The worker's answer to a ping that the members pass on, or `None` if they [cannot
+    /// reach](Client::cannot_reach) it.
+    pub async fn ping_through_members(
+        &self,
+        worker: WorkerId,
+        max_wait: Duration,
+    ) -> Option<PingReply> {
         let Link { host, members, .. } = &*self.link;
-        crate::indirect::ask(host, (&[], *members), (worker.into(), Bytes::new()), max_wait)
-            .await
-            .is_none()
+        let ping = (worker.into(), Bytes::new());
+        let answer = crate::indirect::ask(host, (&[], *members), ping, max_wait).await?;
+        Some(codec::decode(&answer).unwrap_or_default())
     }
 
     /// Whether no snapshot can reach this table's rows any more. Known to workers only.

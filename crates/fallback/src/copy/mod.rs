@@ -111,6 +111,8 @@ pub struct PublishedState {
     /// The copy is the acting primary, and what it acknowledges is on no other disk.
     pub on_one_disk: bool,
     pub awaits_third_worker: bool,
+    /// Entries are being committed with neither a standby nor a third copy.
+    pub commits_alone: bool,
 }
 
 impl<M: Machine> State<M> {
@@ -337,6 +339,12 @@ impl<M: Machine> SliceCopy<M> {
                 _ => state.last_published.on_one_disk && primary.committed_in < state.roles.epoch,
             };
             published.awaits_third_worker = redundancy == Redundancy::Awaited;
+            published.commits_alone = redundancy == Redundancy::None;
+        }
+        match (state.last_published.commits_alone, published.commits_alone) {
+            (false, true) => _ = self.node.committing_alone.lock().insert(self.slice.id),
+            (true, false) => _ = self.node.committing_alone.lock().remove(&self.slice.id),
+            _ => {}
         }
         if published.on_one_disk && !state.last_published.on_one_disk && !self.candidates.is_empty()
         {

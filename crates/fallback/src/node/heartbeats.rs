@@ -169,6 +169,16 @@ impl Node {
             && !self.is_disk_full()
     }
 
+    fn ping_reply(&self) -> PingReply {
+        // A worker whose disk or tasks have stalled commits nothing, whatever it is allowed to.
+        let delay = self.log.sync_latency().max(self.stall_detector.stuck_for());
+        let is_working = delay < self.settings.stall_timeout();
+        let committing_alone =
+            self.committing_alone.lock().iter().copied().filter(|_| is_working).collect();
+        let (incarnation, taking_over) = (self.me.incarnation, self.takeovers.progressing());
+        PingReply { incarnation, taking_over, committing_alone }
+    }
+
     pub fn serve_heartbeats(self: &Arc<Node>) {
         let node = self.clone();
         let handler = move |_, request: Bytes| {
@@ -179,8 +189,7 @@ impl Node {
                     // evict such a worker sooner, so this matters only for a last copy, which has
                     // no peer to do so.
                     let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
-                    let reply: PingReply = (node.me.incarnation, node.takeovers.progressing());
-                    return (!hangs).then(|| codec::encode(&reply));
+                    return (!hangs).then(|| codec::encode(&node.ping_reply()));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);

@@ -47,6 +47,8 @@ pub struct Node {
     pub started: Instant,
     pub stall_detector: StallDetector,
     pub takeovers: Takeovers,
+    /// The slices whose entries are committed with neither a standby nor a third copy.
+    pub committing_alone: Mutex<BTreeSet<SliceId>>,
     pub timers: AlignedTimers,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,

@@ -394,6 +394,26 @@ fn with_no_third_worker_left_writes_go_on_and_are_shown_to_be_on_one_disk() {
     });
 }
 
+/// No position is recorded meanwhile, so the council would grant the claim, and the survivor's open
+/// transactions would lose their writes.
+#[test]
+fn a_survivor_that_writes_to_one_disk_is_left_alone_for_as_long_as_it_lives() {
+    run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+        system.evict_wrongly().await;
+        system.stop_writing();
+        sleep(seconds(2)).await;
+        system.world.pause(WorkerId(2));
+        for _ in 0..150 {
+            sleep(milliseconds(100)).await;
+            system.assert_alone(SURVIVOR).await;
+        }
+        assert!(system.slices_on_one_disk().is_superset(&system.shared()));
+        system.world.cut_power(SURVIVOR);
+        sleep(seconds(3)).await;
+        system.assert_alone(EVICTED).await;
+    });
+}
+
 #[test]
 fn past_the_budget_and_in_a_cluster_of_two_commits_are_shown_to_be_on_one_disk() {
     for (workers, cluster_size) in [(4, 4), (4, 2), (2, 2)] {
