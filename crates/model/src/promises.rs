@@ -2,8 +2,7 @@
 
 use stateright::Property;
 
-use crate::log::Record;
-use crate::log::Writer;
+use crate::log::{Log, Record, Writer};
 use crate::state::{Decision, Role, Side, State};
 use crate::{Bounds, Design, Step};
 
@@ -61,17 +60,24 @@ fn is_durable(state: &State) -> bool {
 
 /// A read that misses a transaction with a lower timestamp has seen it aborted.
 fn is_serializable(state: &State) -> bool {
-    let atomic = state.transactions.iter().all(|each| !(each.seen_committed && each.seen_aborted));
+    let atomic = Writer::BOTH.into_iter().all(|writer| {
+        let is_logged = lasting_log(state).holds(Record::Aborted(writer));
+        !(state[writer].seen_committed && (state[writer].seen_aborted || is_logged))
+    });
     let write_skew = state.transactions.iter().all(|each| each.seen_committed);
     atomic && !write_skew
 }
 
-/// A copy always has what the council has recorded. Unless a disk or a third worker has been lost,
-/// it has every committed entry, so that no open transaction fails.
-fn is_caught_up(state: &State) -> bool {
+/// What no copy may lose: all that the council has recorded. Unless a disk or a third worker has
+/// been lost it is every committed entry, so that no open transaction fails.
+fn lasting_log(state: &State) -> Log {
     let third = state.third_worker;
     let may_lose = state.bad_disk.is_some() || third.number > 0 || third.has_old_disk;
-    let needed = if may_lose { state.recorded } else { state.commit_index };
+    if may_lose { state.recorded } else { state.commit_index }
+}
+
+fn is_caught_up(state: &State) -> bool {
+    let needed = lasting_log(state);
     let serving =
         |side: &Side| state[*side].is_current() && state[*side].roles.epoch == state.roles.epoch;
     Side::BOTH.into_iter().filter(serving).all(|side| state[side].log.starts_with(&needed))

@@ -131,15 +131,18 @@ async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
 /// Of the three groups, the first loses its aggregator, and the others a member.
 #[tokio::test]
 async fn intermediate_aggregators_survive_workers_and_can_be_lost() {
-    let mut system = System::start(9, 3).await;
-    shop::stock(&mut system, 8_000).await;
-    let engine = system.engine.tuned(Tuning { pushback_rows: 0, ..through_aggregators() });
-    let sql = "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku";
-    system.check(&engine, sql).await;
-    let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(4))];
-    system.kill(WorkerId(8));
-    for _ in 0..10 {
+    for tuning in [through_aggregators(), Tuning { pushback_rows: 0, ..through_aggregators() }] {
+        let mut system = System::start(9, 3).await;
+        shop::stock(&mut system, 8_000).await;
+        let engine = system.engine.tuned(tuning);
+        let sql =
+            "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku";
         system.check(&engine, sql).await;
+        let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(4))];
+        system.kill(WorkerId(8));
+        for _ in 0..10 {
+            system.check(&engine, sql).await;
+        }
     }
 }
 

@@ -110,7 +110,10 @@ impl History {
             45..68 => self.maintain(),
             68..76 => self.look_up(transaction),
             76..92 => self.read(transaction),
-            92..97 => self.read_as_of(transaction),
+            92..97 => {
+                self.read(transaction);
+                self.read_as_of(transaction);
+            }
             97 => self.alter_table(),
             _ => self.restore_and_swap(),
         }
@@ -192,6 +195,7 @@ impl History {
                 self.clock += 1;
                 self.maintain();
             }
+            assert_eq!(self.copies[0].undo_bytes(), 0);
             self.clock += 20;
             (0..10).for_each(|_| self.read_as_of(support::transaction(0)));
         }

@@ -145,7 +145,11 @@ impl History {
                 }
                 of_pieces.extend(rows);
             }
-            assert_eq!(sorted(of_pieces), rows_in(&part)?);
+            let rows = rows_in(&part)?;
+            assert_eq!(sorted(of_pieces), rows);
+            if let Some(identity) = part.identity() {
+                assert_eq!(*self.identified.entry(identity).or_insert_with(|| rows.clone()), rows);
+            }
         }
         Ok(())
     }
