@@ -76,3 +76,65 @@ From reading, and not tried:
 - A user who may create permanent tables has no quota on them, and can still slow everybody's
   listing of the catalog with long definitions.
 - A client that leaves more unsent than the sockets' buffers hold is noticed only when TCP gives up.
+
+## The second review
+
+Another reviewer attacked what had been added since `09d2f33`, for about a quarter of an hour. The
+system had four workers and a gateway of 512 MiB each, in a release build.
+
+### What held
+
+- **Reading another's rows,** in some 100 attempts: functions, sequences read as tables, `AS OF`
+  over dropped columns and reused names, the history of queries, `EXPLAIN` in each format, `MERGE`,
+  additions, and `COPY` without the roles for files. `SHOW CREATE` and the suggestions show only
+  what the catalogs do.
+- **Reused plans** followed a revoked membership, a demoted superuser, `current_user`, and each
+  session's temporary tables and settings.
+- **Caches.** Some 4,000 statements of 40 shapes went to two sessions and to PostgreSQL 15, with
+  awkward values, changing zones and date styles, writes and rollbacks. No query's rows differed. An
+  `UPDATE` that finds no row does not complain of a constant that is too long, and a `MERGE` with
+  two faults reported the other one.
+- **Delaying a writer.** None of 14 open transactions of a reader did.
+- **Size.** Functions that multiply at each level, huge frames with `EXCLUDE`, and thousands of
+  percentiles were answered, refused or stopped in time.
+
+### What broke, and is fixed
+
+| attack | effect | fix |
+| --- | --- | --- |
+| A view that hides rows, read `AS OF` a time before its list of hidden rows existed | the hidden rows | It takes `SELECT` on everything under the view. |
+| A temporary table or a function named like one in the body of a view's function | the hidden rows | Within a view, a body does not use the reader's search path. It now also follows the view's `AS OF`. |
+| 60 `WITH` queries or 22 views, each applying 150 `IS TRUE` to the last | the gateway overflowed its stack and died | A plan is refused if merging its projections could give a depth over 1,000. |
+| The same by 45 nested calls of a function | the same | An argument may be at most 200 deep. |
+| A view that calls a function that reads the view | recursion until the statement's memory ran out | The limit on nested views counts through functions. |
+| 40 sessions calling `factorial(30000)` in a lifted constant or a keyed read | another user's update took 0.38 s | Checkpoints, there and in `exp` and `ln`: 0.003 s. |
+| 40 sessions sending 1 MB with an unknown name | another user's update took 0.28 s | A position is sought only in 32 KiB or less: 0.02 s, as without the error. |
+
+The tests of depth had made either one deep expression or a long chain of shallow ones, and never
+both. The last two rows were measured by hand, and have no test. For `AS OF`, we considered refusing
+only views that filter or join. But a view can also mask a column by a mark that was set later.
+
+Not tried: S3, and hostile files from a user who may load files. The checks of paths were only read.
+
+### The fault tests that were changed
+
+Every change to an existing fault test since `09d2f33` was read. No time limit was raised, and no
+seed was changed. Three tests had become weaker, and are strict again:
+
+- The model no longer counted an abort in a slice's log against atomicity. The old check fails now,
+  because an abort that the council has not recorded can be lost with a disk, together with all that
+  follows it. It is counted again wherever the log must last.
+- The storage model had given a quarter of its reads to `AS OF`, checked the identities of pieces
+  but not of whole parts, and had twice as long to empty its journal of before-images.
+- The loss of an intermediate aggregator was tested only without pushback.
+
+Four differences follow from changes of design, and remain:
+
+- In the model, a copy must hold only what the council has recorded once a disk has been lost or a
+  third worker replaced. An open transaction may then fail, but no commit is lost.
+- Acknowledging before the third worker syncs is now caught as a refusal, not as a wrong answer.
+- A small `COPY` that loses the council gets `40003`. A large one must still get `58000`.
+- Clients that stall in large messages keep coming until one is thrown out, where there were ten.
+
+The simulator also has one more workload and one more race, so each of the others is drawn about a
+tenth less often.

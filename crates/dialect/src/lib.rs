@@ -11,6 +11,7 @@ mod barrier;
 mod bind;
 mod error;
 mod functions;
+mod inlined_depth;
 mod lifting;
 mod materialization;
 mod optimizer;

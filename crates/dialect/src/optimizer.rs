@@ -20,6 +20,7 @@ use crate::Barrier;
 use crate::functions::{
     EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };
+use crate::inlined_depth::LimitInlinedDepth;
 use crate::parameters::test_both_sides;
 use crate::repeatability::has_effect;
 
@@ -60,6 +61,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
             rules.insert(position, Arc::new(ForgetInheritedKeys));
         }
     }
+    rules.insert(0, Arc::new(LimitInlinedDepth));
     *rules = rules.drain(..).map(|rule| Arc::new(Stoppable(rule)) as _).collect();
     builder
 }

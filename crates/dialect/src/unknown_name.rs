@@ -12,8 +12,9 @@ use crate::{SqlError, SqlState, ast, identifier};
 
 /// No match is suggested that takes more edits than this, or that changes over half of the name.
 const MAX_EDITS: usize = 3;
-/// A longer statement is not read again just to give a position.
-const MAX_SEARCHED_BYTES: usize = 1 << 20;
+/// A longer statement is not read again just to give a position. That is done without
+/// checkpoints, on a thread that also carries commits.
+const MAX_SEARCHED_BYTES: usize = 32 << 10;
 
 impl SqlError {
     /// `42P01`, with the nearest of the names that are `known` in the schemas that were searched.

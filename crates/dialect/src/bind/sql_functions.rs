@@ -17,6 +17,8 @@ use super::query::{Output, Rows, refuse};
 use super::scope::{Clause, Scope};
 use super::subquery::{has_subquery, is_one_aggregated_row};
 use super::{Binder, Typed, nodes};
+use crate::inlined_depth::depth_of;
+use crate::parse::MAX_TREE_DEPTH;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 /// This also stops a function that calls itself, which no substitution could finish.
@@ -184,6 +186,12 @@ impl<'a> Binder<'a> {
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         refuse(&[(self.calls.len() >= MAX_CALL_DEPTH, "a function that calls itself")])?;
+        // The parser saw only a call, and each call puts its arguments deeper by a whole body.
+        for argument in &arguments {
+            if depth_of(&argument.expr)? > MAX_TREE_DEPTH {
+                return Err(crate::error::too_deep());
+            }
+        }
         let names = function.parameters.iter().map(|(name, _)| name.clone());
         let arguments = names.zip(arguments).collect();
         self.calls.push(Call { function: function.name.clone(), arguments });

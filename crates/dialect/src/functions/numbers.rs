@@ -108,7 +108,10 @@ pub(super) fn declare(library: &mut Library) {
         "factorial"(count: i64) -> Numeric {
             let count = Some(count).filter(|count| (0..=32_000).contains(count))
                 .ok_or_else(|| SqlError::out_of_range("factorial"))?;
-            (1..=count).try_fold(Numeric::from(1), |product, factor| product.times(&factor.into()))?
+            (1..=count).try_fold(Numeric::from(1), |product, factor| {
+                crate::checkpoint()?;
+                product.times(&factor.into())
+            })?
         }
     }
     declare_floats(library);

@@ -18,6 +18,7 @@ mod tokens;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenizerError};
 
+pub(crate) use self::depth::MAX_TREE_DEPTH;
 use crate::error::too_deep;
 use crate::{Result, SqlError, ast};
 

@@ -73,6 +73,7 @@ impl Numeric {
         let one = power_of_ten(working);
         let (mut value, mut roots) = (self.fixed(working), 0u32);
         while (&value - &one).magnitude() * 10u8 > *one.magnitude() {
+            crate::checkpoint()?;
             value = (value * &one).sqrt();
             roots += 1;
         }
@@ -115,6 +116,7 @@ impl Numeric {
         let small = self.fixed(working) / (1u32 << halvings);
         let (mut sum, mut term, mut index) = (BigInt::ZERO, one.clone(), 1u32);
         while term.sign() != Sign::NoSign {
+            crate::checkpoint()?;
             sum += &term;
             term = term * &small / &one / index;
             index += 1;

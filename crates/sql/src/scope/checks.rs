@@ -92,6 +92,25 @@ impl Scope {
         Ok(true)
     }
 
+    /// Reading a view `AS OF` takes `SELECT` on all that is under it. The view may hide rows by
+    /// marks or lists that were not there yet, so its reader must not be able to choose the time.
+    pub fn may_read_history(&self, actor: &Actor, relation: &Relation) -> Result<()> {
+        let Body::View(view) = &relation.body else { return Ok(()) };
+        for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
+            understudy_dialect::checkpoint()?;
+            let Some(under) = self.find_oid(binding.oid)? else { continue };
+            if !under.is_temporary() {
+                let rights = Object::Relation(under.oid).rights(self)?;
+                if !actor.holds(&rights).include(Privileges::SELECT) {
+                    return Err(denied_for(&under)
+                        .with_hint("AS OF for a view needs SELECT on everything that it reads."));
+                }
+            }
+            self.may_read_history(actor, &under)?;
+        }
+        Ok(())
+    }
+
     /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
     fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
         let rights = (!relation.is_temporary())

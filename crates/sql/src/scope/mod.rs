@@ -394,18 +394,22 @@ impl Scope {
         }
     }
 
-    /// A table or a view that the statement names, now or as of `time`.
+    /// A table or a view that the statement names, now or as of a timestamp. `owners` are those
+    /// of the views whose functions name it.
     fn relation_to_read(
         &self,
         name: &[String],
-        time: Option<&Expr>,
+        owners: &[RoleId],
+        as_of: Option<Timestamp>,
     ) -> Result<Option<dialect::Relation>> {
         let Some(relation) = self.find(name)? else { return Ok(None) };
         let binding =
             Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
-        let as_of = time.map(|time| self.timestamp_at(time)).transpose()?;
-        let described = self.describe(relation.clone(), &binding.columns, &[], as_of)?;
+        let described = self.describe(relation.clone(), &binding.columns, owners, as_of)?;
         self.may_read(&relation)?;
+        if as_of.is_some() {
+            self.may_read_history(&self.actor()?, &relation)?;
+        }
         self.notes.lock().bindings.push(binding);
         Ok(Some(described))
     }
@@ -454,13 +458,13 @@ impl dialect::Catalog for Scope {
         if let Some(table) = self.system_table(name)? {
             return Ok(Some(table));
         }
-        self.relation_to_read(name, None)
+        self.relation_to_read(name, &[], None)
     }
 
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
         match self.system_table(name)? {
             Some(_) => Err(SqlError::unsupported("AS OF for a system table")),
-            None => self.relation_to_read(name, Some(time)),
+            None => self.relation_to_read(name, &[], Some(self.timestamp_at(time)?)),
         }
     }
 

@@ -1,12 +1,17 @@
 //! Finding the function written in SQL that a call means.
 //!
-//! As in PostgreSQL, the names in its body are looked up at each call, with the caller's search
-//! path and privileges, even when the call is in somebody else's view. So whoever replaces a
-//! function gains no sight of what the views that call it may read.
+//! As in PostgreSQL, the names in its body are looked up at each call, and with the caller's
+//! privileges even when the call is in somebody else's view. So whoever replaces a function gains
+//! no sight of what the views that call it may read. But within a view the caller's search path
+//! [is not used](BodyScope).
 
-use understudy_dialect::{Result, SqlFunction};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
+use understudy_dialect::{self as dialect, Result, SqlError, SqlFunction, SqlType};
+use understudy_placement::Timestamp;
 
 use super::Scope;
+use crate::access::RoleId;
 use crate::catalog::{self, Binding, Body, Entries, Relation};
 use crate::syntax::{FunctionDefinition, Name, Privileges};
 
@@ -76,5 +81,91 @@ impl Scope {
             return Err(understudy_dialect::SqlState::new("42725").error(message));
         }
         found.pop().map_or(Ok(None), |function| self.find_oid(function.oid))
+    }
+}
+
+/// What names mean in the bodies of the functions that one view calls.
+///
+/// The view may hide rows by such a function. If its reader's search path were used, a temporary
+/// table or a function of the reader's own could take the place of what decides which rows.
+pub(super) struct BodyScope<'s> {
+    pub scope: &'s Scope,
+    /// The view's. They include the names that the bodies had when it was made.
+    pub bindings: &'s [Binding],
+    /// Those of the views so far, whose number bounds a circle of views and functions.
+    pub owners: &'s [RoleId],
+    pub as_of: Option<Timestamp>,
+}
+
+impl BodyScope<'_> {
+    pub fn adopt<'a>(&'a self, function: SqlFunction<'a>) -> SqlFunction<'a> {
+        SqlFunction { catalog: self, ..function }
+    }
+
+    /// Tries a bare name in the schema where the view first found it. One that is new, since a
+    /// function was replaced, is tried in the schemas of the view's functions and then in `public`.
+    /// `written` is the name as a binding would have it.
+    fn search<T>(
+        &self,
+        name: &[String],
+        written: &[String],
+        find: impl Fn(&[String]) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let [bare] = name else { return find(name) };
+        let known = self.bindings.iter().filter(|binding| binding.written == written);
+        let calls = self.bindings.iter().filter(|binding| called_name(binding).is_some());
+        for binding in known.chain(calls) {
+            if let Some(Relation { schema, .. }) = self.scope.find_oid(binding.oid)?
+                && let Some(found) = find(&[schema, bare.clone()])?
+            {
+                return Ok(Some(found));
+            }
+        }
+        find(&["public".to_owned(), bare.clone()])
+    }
+
+    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<dialect::Relation>> {
+        match (self.scope.system_table(name)?, as_of) {
+            (Some(_), Some(_)) => Err(SqlError::unsupported("AS OF for a system table")),
+            (Some(table), None) => Ok(Some(table)),
+            (None, _) => self
+                .search(name, name, |name| self.scope.relation_to_read(name, self.owners, as_of)),
+        }
+    }
+}
+
+impl dialect::Catalog for BodyScope<'_> {
+    fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+        self.read(name, self.as_of)
+    }
+
+    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
+        self.read(name, Some(self.scope.timestamp_at(time)?))
+    }
+
+    fn table_function(
+        &self,
+        name: &[String],
+        arguments: &[(ScalarValue, SqlType)],
+    ) -> Result<Option<dialect::Relation>> {
+        self.scope.table_function(name, arguments)
+    }
+
+    fn session_function(
+        &self,
+        name: &str,
+        arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
+        self.scope.session_function(name, arguments)
+    }
+
+    fn sql_function(&self, name: &[String], arguments: usize) -> Result<Option<SqlFunction<'_>>> {
+        let find = |name: &[String]| self.scope.find_function(name, arguments);
+        let function = self.search(name, &written_call(name, arguments), find)?;
+        Ok(function.map(|function| self.adopt(function)))
+    }
+
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+        self.scope.function(name, arguments)
     }
 }

@@ -15,9 +15,9 @@ use understudy_dialect::{
 use understudy_placement::Timestamp;
 use understudy_rows::ColumnId;
 
-use super::sql_functions::written_call;
+use super::sql_functions::{BodyScope, written_call};
 use super::{Concealment, Scope, computed};
-use crate::access::RoleId;
+use crate::access::{Actor, RoleId};
 use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
 
 /// This limit also stops a view that was replaced by one that selects from itself.
@@ -92,7 +92,9 @@ impl Scope {
             return Err(SqlState::new("42P17")
                 .error(format!("view \"{name}\" is recursive, or nested too deeply")));
         }
-        let names = ViewScope { scope: self, bindings: &view.bindings, owners, as_of };
+        let bindings = &view.bindings;
+        let bodies = BodyScope { scope: self, bindings, owners, as_of };
+        let names = ViewScope { scope: self, bindings, owners, as_of, bodies };
         let mut binder = Binder::new(&names, self.context, &[]);
         if self.notes.lock().leaves_now_open {
             binder = binder.leaving_now_open();
@@ -132,6 +134,7 @@ struct ViewScope<'s> {
     bindings: &'s [Binding],
     owners: &'s [RoleId],
     as_of: Option<Timestamp>,
+    bodies: BodyScope<'s>,
 }
 
 impl ViewScope<'_> {
@@ -157,7 +160,14 @@ impl dialect::Catalog for ViewScope<'_> {
     }
 
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
-        self.read(name, Some(self.scope.timestamp_at(time)?))
+        let found = self.read(name, Some(self.scope.timestamp_at(time)?))?;
+        if let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) {
+            // It is the view's owner who chose the time.
+            let owner = self.owners.last().unwrap_or(&self.scope.identity.role);
+            let (owner, read) = (Actor::of(self.scope, owner)?, self.scope.find_oid(binding.oid)?);
+            read.map_or(Ok(()), |read| self.scope.may_read_history(&owner, &read))?;
+        }
+        Ok(found)
     }
 
     fn table_function(
@@ -184,7 +194,8 @@ impl dialect::Catalog for ViewScope<'_> {
         let written = written_call(name, arguments);
         let binding = self.bindings.iter().find(|binding| binding.written == written);
         let function = binding.map(|binding| self.scope.relation_of(binding.oid)).transpose()?;
-        function.map_or(Ok(None), |function| self.scope.callable(&function))
+        let function = function.map_or(Ok(None), |function| self.scope.callable(&function))?;
+        Ok(function.map(|function| self.bodies.adopt(function)))
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {

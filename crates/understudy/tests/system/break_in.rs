@@ -265,3 +265,75 @@ async fn sequences_references_and_owners_need_their_own_privileges() {
     }
     denied(&bob, "TABLE secret").await;
 }
+
+#[tokio::test]
+async fn a_views_reader_cannot_choose_a_time_before_it_hid_anything() {
+    let (_system, root, ann) = start().await;
+    let then = rows(&root, "SELECT clock_timestamp()").await.concat();
+    let then = format!("FOR SYSTEM_TIME AS OF '{then}'");
+    let setup = format!(
+        "CREATE TABLE embargo AS SELECT 1 AS id;
+        CREATE VIEW released AS SELECT * FROM secret WHERE id NOT IN (SELECT id FROM embargo);
+        CREATE VIEW counted AS SELECT count(*) FROM released {then};
+        GRANT SELECT ON released, counted, embargo TO ann"
+    );
+    rows(&root, &setup).await;
+    let own = "CREATE VIEW lab.own AS SELECT * FROM released;
+        CREATE FUNCTION lab.words() RETURNS SETOF text LANGUAGE sql AS 'SELECT word FROM released';
+        CREATE VIEW lab.called AS SELECT * FROM lab.words()";
+    rows(&ann, own).await;
+    assert!(rows(&ann, "SELECT * FROM released").await.is_empty());
+    for view in ["released", "lab.own", "lab.called"] {
+        error_text(&ann, &format!("SELECT * FROM {view} {then}"), "42501").await;
+    }
+    // The owner may choose a time for the readers.
+    assert_eq!(rows(&ann, "SELECT * FROM counted").await, ["1"]);
+
+    rows(&root, "GRANT SELECT ON secret TO ann").await;
+    assert_eq!(rows(&ann, &format!("SELECT * FROM lab.called {then}")).await, [SECRET]);
+    rows(&ann, &format!("CREATE VIEW lab.old AS SELECT word FROM released {then}")).await;
+    assert_eq!(rows(&ann, "SELECT * FROM lab.old").await, [SECRET]);
+    rows(&root, "REVOKE SELECT ON secret FROM ann").await;
+    error_text(&ann, "SELECT * FROM lab.old", "42501").await;
+}
+
+#[tokio::test]
+async fn a_views_reader_cannot_redirect_the_names_in_its_functions() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE SCHEMA rules; SET search_path = rules, public;
+        CREATE TABLE cleared (id int); CREATE TABLE cleared_later (id int);
+        CREATE FUNCTION is_cleared(n int) RETURNS bool
+            RETURN EXISTS (SELECT FROM cleared WHERE id = n);
+        CREATE FUNCTION open_id() RETURNS int RETURN 0;
+        CREATE FUNCTION is_open(n int) RETURNS bool RETURN n = open_id();
+        CREATE VIEW public.by_table AS SELECT word FROM secret WHERE is_cleared(id);
+        CREATE VIEW public.by_function AS SELECT word FROM secret WHERE is_open(id);
+        GRANT USAGE ON SCHEMA rules TO ann;
+        GRANT SELECT ON cleared, cleared_later, by_table, by_function TO ann";
+    rows(&root, setup).await;
+    let impostors = "SET search_path = lab, rules, public;
+        CREATE TEMP TABLE cleared AS SELECT 1 AS id; CREATE TABLE cleared_later AS SELECT 1 AS id;
+        CREATE FUNCTION open_id() RETURNS int RETURN 1";
+    rows(&ann, impostors).await;
+    let through_views = "SELECT * FROM by_table UNION ALL SELECT * FROM by_function";
+    assert!(rows(&ann, through_views).await.is_empty());
+    // Outside a view they are the caller's names, as in PostgreSQL.
+    assert_eq!(rows(&ann, "SELECT is_cleared(1), is_open(1)").await, ["t t"]);
+
+    let replace = "CREATE OR REPLACE FUNCTION is_cleared(n int) RETURNS bool
+        RETURN EXISTS (SELECT FROM cleared_later WHERE id = n)";
+    rows(&root, replace).await;
+    assert!(rows(&ann, through_views).await.is_empty());
+    rows(&root, "INSERT INTO cleared_later VALUES (1)").await;
+    assert_eq!(rows(&ann, through_views).await, [SECRET]);
+}
+
+#[tokio::test]
+async fn a_circle_of_a_view_and_a_function_is_noticed() {
+    let (_system, _root, ann) = start().await;
+    let circle = "SET search_path = lab; CREATE FUNCTION f() RETURNS int RETURN 1;
+        CREATE VIEW v AS SELECT f() AS x;
+        CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT x FROM v'";
+    rows(&ann, circle).await;
+    error_text(&ann, "SELECT * FROM v", "42P17").await;
+}

@@ -406,6 +406,32 @@ async fn no_statement_overflows_a_stack() {
     }
 }
 
+/// No part of these is deep as it is written, so the parser's limit does not stop them.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expression_that_substitution_would_deepen_overflows_no_stack() {
+    let (system, client) = start().await;
+    let tests = " IS TRUE".repeat(150);
+    rows(&client, &format!("CREATE FUNCTION f(x bool) RETURNS bool RETURN x{tests}")).await;
+    let calls = format!("SELECT {}id = 1{} FROM t", "f(".repeat(45), ")".repeat(45));
+    assert_eq!(refusal(&client, &calls).await.0, "54001");
+
+    let chained = |length, rest: &str| {
+        let chain = list(length, |n| format!("c{} AS (SELECT x{tests} AS x FROM c{n})", n + 1));
+        format!("WITH c0 AS (SELECT id = 1 AS x FROM t), {chain} SELECT x FROM c{length} {rest}")
+    };
+    for rest in ["", "WHERE x", "GROUP BY x", "JOIN t ON x"] {
+        assert_eq!(refusal(&client, &chained(60, rest)).await.0, "54001", "{rest}");
+    }
+    assert_eq!(rows(&client, &chained(3, "WHERE x")).await, ["t"]);
+
+    rows(&client, "CREATE VIEW v0 AS SELECT id = 1 AS x FROM t").await;
+    for n in 0..22 {
+        rows(&client, &format!("CREATE VIEW v{} AS SELECT x{tests} AS x FROM v{n}", n + 1)).await;
+    }
+    assert_eq!(refusal(&client, "SELECT x FROM v22 WHERE x").await.0, "54001");
+    system.assert_within_memory("deep expressions");
+}
+
 /// Each would keep DataFusion in one call for minutes.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plan_that_is_too_wide_is_refused() {
