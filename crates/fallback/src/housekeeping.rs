@@ -20,6 +20,8 @@ use crate::third_worker;
 
 /// Every start adds a file, however little is written.
 const MAX_REPLAYED_FILES: usize = 24;
+/// Entries that a current peer has yet to sync may hold back this many times `log_bytes`.
+const UNREPLICATED_LOGS: u64 = 8;
 
 fn bytes(files: &[LogFile]) -> u64 {
     files.iter().map(|file| file.bytes).sum()
@@ -144,10 +146,16 @@ fn first_needed(files: &[LogFile], slice: SliceId, after: Position, budget: u64)
 
 fn before_record_of<M: Machine>(copy: &SliceCopy<M>, files: &[LogFile]) -> usize {
     let (state, budget) = (&mut *copy.state.lock(), &copy.node.missed_change_budget);
-    // A last copy that has restarted will need its record again as soon as it is confirmed.
-    let is_alone =
-        state.roles.acting.worker == copy.node.me.worker && state.roles.standby.is_none();
-    let Some(base) = state.missed.base().filter(|_| is_alone) else { return files.len() };
+    // A copy that has restarted will need its record again as soon as it is confirmed.
+    let is_named = state.roles.copies().any(|member| member.worker == copy.node.me.worker);
+    let Some(base) = state.missed.base().filter(|_| is_named) else { return files.len() };
+    if state.roles.standby.is_some() {
+        // The peer takes these entries from here if both copies lose power. Without them, the slice
+        // would come back with one copy. A peer that lags for long is evicted, and the limit is
+        // only for when it cannot be.
+        let limit = budget.limit.max(UNREPLICATED_LOGS * copy.node.settings.log_bytes);
+        return first_needed(files, copy.slice.id, base, limit).unwrap_or(files.len());
+    }
     first_needed(files, copy.slice.id, base, budget.limit).unwrap_or_else(|| {
         state.missed.abandon(budget);
         copy.propagate(state);

@@ -135,6 +135,30 @@ fn everything_loses_power_and_one_worker_never_returns() {
     });
 }
 
+/// The entries that the slow copy lacks must outlive their checkpoint on the other, or the slice
+/// would come back with one copy. The small budget forces that checkpoint.
+#[test]
+fn a_copy_that_lagged_through_a_checkpoint_comes_back_with_its_peer() {
+    let settings =
+        Settings { log_bytes: 4 << 10, missed_change_budget: 1 << 10, ..small_settings() };
+    for seed in 0..8 {
+        run_with(seed, Layout::even(4, 4).unwrap(), settings.clone(), async |system| {
+            let stalled = DiskFaults { sync_ms: 30_000..=30_000, ..DiskFaults::default() };
+            system.world.disk(A).set_faults(stalled);
+            sleep(milliseconds(1_500)).await;
+            system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
+            system.world.disk(A).set_faults(DiskFaults::default());
+            system.nodes().into_iter().for_each(|node| system.boot(node));
+            for _ in 0..1_000 {
+                let map = system.council().refresh_map().await.unwrap();
+                assert!(system.slices().all(|slice| map.roles(slice).standby.is_some()));
+                sleep(milliseconds(1)).await;
+            }
+            system.verify().await;
+        });
+    }
+}
+
 #[test]
 fn everything_loses_power_twice_and_one_worker_of_every_cluster_never_returns() {
     for (seed, shape) in (0..).zip(SHAPES.repeat(10)) {
