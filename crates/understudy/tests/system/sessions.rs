@@ -81,6 +81,8 @@ async fn definitions_are_transactional_and_temporary_tables_are_private() {
     run(&second, "BEGIN; SELECT * FROM t WHERE k = 0").await;
     run(&first, "ALTER TABLE t ADD CHECK (n > 0)").await;
     assert_eq!(refusal(&second, "INSERT INTO t VALUES (1, -1); COMMIT").await.0, "40001");
+    // The `INSERT` may be what finds the conflict, and then the block is still open.
+    run(&second, "ROLLBACK").await;
 
     // A reader keeps the table that it started with.
     run(&first, "INSERT INTO t VALUES (1, 1)").await;
