@@ -24,8 +24,10 @@ pub enum Priority {
     Quick,
     /// Flushes and bulk writes, which must not starve behind long queries.
     Compute,
-    Steady,
-    /// Only cores that nothing else wants.
+    /// The queries of bulk writes.
+    Bulk,
+    /// Long queries, which get only the cores that nothing else wants. Linux places a waking thread
+    /// on a core that runs one of these as readily as on an idle core, and preempts it at once.
     Spare,
 }
 
@@ -41,7 +43,7 @@ impl Priority {
             Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
             Priority::Quick => (libc::SCHED_OTHER, 7, Duration::from_micros(700)),
             Priority::Compute => (libc::SCHED_BATCH, 15, default_slice),
-            Priority::Steady => (libc::SCHED_BATCH, 17, default_slice),
+            Priority::Bulk => (libc::SCHED_BATCH, 17, default_slice),
             Priority::Spare => (libc::SCHED_IDLE, 19, default_slice),
         };
         let attributes = libc::sched_attr {

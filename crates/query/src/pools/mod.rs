@@ -1,12 +1,12 @@
 //! Priority pools: a multi-level feedback queue, so that short queries do not wait behind long
 //! ones.
 //!
-//! There are three levels, each a pool of threads with a lower operating-system priority than the
-//! last: *quick*, *steady* and *heavy*. Nobody labels a query. Work starts in the quick pool unless
-//! it is clearly large, and is demoted when it has used that pool's allowance of processor time.
-//! The operating system does the rest, also between the workers of one machine, since a lower pool
-//! gets only the cores that higher ones leave. A fourth pool is for bulk writes, whose threads
-//! [make way](understudy_host::Host::make_way) for short requests.
+//! There are three levels, each a pool of threads: *quick*, and then *steady* and *heavy*, which
+//! are both in the operating system's idle class and so share what is left. Nobody labels a query.
+//! Work starts in the quick pool unless it is clearly large, and is demoted when it has used that
+//! pool's allowance of processor time. The operating system does the rest, also between the workers
+//! of one machine, since a lower pool gets only the cores that higher ones leave. A fourth pool is
+//! for bulk writes, whose threads [make way](understudy_host::Host::make_way) for short requests.
 //!
 //! The invariants:
 //!
@@ -79,8 +79,8 @@ impl PriorityPool {
         }
         match self {
             PriorityPool::Quick => Priority::Quick.adopt(),
-            PriorityPool::Steady | PriorityPool::Bulk => Priority::Steady.adopt(),
-            PriorityPool::Heavy => Priority::Spare.adopt(),
+            PriorityPool::Bulk => Priority::Bulk.adopt(),
+            PriorityPool::Steady | PriorityPool::Heavy => Priority::Spare.adopt(),
         }
     }
 }
