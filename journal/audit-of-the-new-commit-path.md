@@ -53,7 +53,7 @@ a sum that was off by one, and a stale small table. These clients are not in the
 | --- | --- | --- | --- | --- |
 | 1 | `37b9e0f` | all in the next table but the last two, a power cut of all, and 7 lossy machines | 194,769 | 297,379 |
 | 2 | `fe1aba2` | 10 lossy machines | 153,192 | 242,851 |
-| 3 | `2788aa7`, with reports in the kernel's idle class | the last two in the next table, the leader's death, a power cut of all with one machine back empty, and 4 lossy machines | 78,954 | 166,343 |
+| 3 | `2788aa7`, with the change of `87d52a6` | the last two in the next table, the leader's death, a power cut of all with one machine back empty, and 4 lossy machines | 78,954 | 166,343 |
 
 The counts include failed attempts. Among the other clients' were 227,790 acknowledged transfers,
 207,636 acknowledged inserts, 64 transfers and inserts in doubt, 837 changes to the catalog, 397

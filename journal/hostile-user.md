@@ -59,6 +59,24 @@ waits are lower bounds.
 The second pair confirms the miss: 3.0 times the dashboards' p99, and 2.6% fewer changes. It also
 shows that much of the baskets' wait is there without any attack.
 
+### After the requests became cheaper
+
+One run of `bea075d` had a dashboard p99 of 52 ms beside the hostile user, and we took the miss to
+be nearly mended. Two pairs of `fe1aba2` show that it is not. The host was short of cores during the
+first pair. No request failed, and no answer was wrong.
+
+| run, 45 s | seed | dashboard p50 / p99 / worst | report | basket | upload | changes/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| alone | 51 | 5 / 34 / 92 | 283 | 242 | 64 | 50,258 |
+| hostile | 51 | 6 / 198 / 699 | 2,040 | 531 | 117 | 50,238 |
+| alone | 52 | 4 / 34 / 76 | 164 | 39 | 55 | 49,511 |
+| hostile | 52 | 5 / 191 / 509 | 1,440 | 737 | 241 | 49,510 |
+
+The feed's rate is now the same with that user, but the dashboards' p99 is 5.6 to 5.9 times as long,
+which is worse than before. We have not found the cause. These runs were made before reports moved
+to [the idle class](threads.md#the-idle-class-at-the-third-attempt), and the next section describes
+the earlier ones.
+
 ## Which attacks hurt
 
 The slowest dashboards fell at the same points of all five hostile runs. This is evidence from

@@ -151,3 +151,38 @@ a busy virtual machine. Only fewer messages will change that. Two ways have not 
 A user can do more with one clause. Stock that is `DISTRIBUTED BY (store_id)` puts a basket on two
 slices instead of ten. In adjacent runs on the shared machine (`--stock-by-store`, before the
 council decided commits), basket p50 and p99 fell from 35 ms and 9.4 s to 13 and 126 ms.
+
+## The idle class, at the third attempt
+
+Both of those ways have since been overtaken by a shorter commit path, and queries have become
+cheaper. Yet the dashboards' p99 stayed at about 35 ms while their p50 halved. We had guessed that
+it would fall with their processor time, and it did not. With reports and ad hoc queries left out of
+the day it was 11 ms, so the tail was a wait for cores that reports held, however nice their threads
+were. Linux treats a core as free for a waking thread only if it runs nothing but the idle class.
+
+We first changed the threads of a running system from outside, in three alternated runs of 15 s at
+`37b9e0f` (p99 in ms):
+
+| | dashboard | basket | report |
+| --- | --- | --- | --- |
+| as it was | 105, 35, 79 | 498, 39, 40 | 1,110, 298, 330 |
+| short queries at niceness 0 | 32, 31, 24 | 234, 87, 60 | 473, 307, 283 |
+| no huge pages | 76, 106, 57 | not kept | not kept |
+| the steady pool and flushes in the idle class | 28, 20, 24 | 30, 31, 30 | 548, 470, 461 |
+
+Flushes must not starve, so `87d52a6` moves only the steady pool. It then ran alternately with
+`fe1aba2` and `c883f58`, for 20 s with seeds 51 to 53:
+
+| | dashboard | basket | report | ad hoc |
+| --- | --- | --- | --- | --- |
+| `c883f58` | 40, 35, 36 | 5,640, 2,620, 1,450 | 369, 161, 238 | 2,820, 1,460, 1,520 |
+| `fe1aba2` | 32, 32, 41 | 287, 40, 65 | 245, 160, 259 | 2,310, 1,270, 1,320 |
+| **the steady pool in the idle class** | 16, 14, 13 | 30, 25, 27 | 390, 243, 494 | 2,350, 1,110, 1,320 |
+
+We kept it, because the dashboards' wait matters most. It costs reports 1.5 to 1.9 times their p99,
+where the earlier attempts cost ten times. We think that the difference is the cores that cheaper
+commits now leave free, and that is also the risk. Reports now share what is left equally with ad
+hoc queries, and get almost nothing on a machine that is full. In one round the host took about
+eight cores away: the variants in the idle class then had a report p99 of 2 to 10 s and a dashboard
+p99 of 71 to 474 ms, and did not hold the feed. This arrangement has not been measured in a
+stampede, beside a hostile user, or beside other programs.
