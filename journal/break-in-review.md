@@ -138,3 +138,12 @@ Four differences follow from changes of design, and remain:
 
 The simulator also has one more workload and one more race, so each of the others is drawn about a
 tenth less often.
+
+A second reader then checked those three restorations and two later changes, and found three places
+that are still weaker than they were:
+
+- Once a disk or a third worker is lost, the model ignores an abort beyond the council's recorded
+  position, even if the abort survives. A read that misses the transaction is still counted.
+- The storage model sorts rows before it compares them, so equal identities need not give one order.
+- `ServeBeforeCatchUp` was split in two. Its other half, `SkipBacklog`, is caught only in the tests
+  of `fallback`, where any panic counts. It should have to give a client a wrong answer.
