@@ -2,7 +2,7 @@
 //! backup keeps its meaning. `tests/sql/stored_meaning.slt` covers the meaning itself.
 
 use tempfile::TempDir;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, NoTls};
 
 use crate::roles::url_for;
 use crate::support::{System, connect, refusal, repository, rows, succeed};
@@ -110,4 +110,74 @@ async fn a_backup_of_the_first_format_still_restores() {
     );
     let ann = connect(&url_for(&system, "ann")).await;
     assert_eq!(rows(&ann, "SELECT body FROM recent ORDER BY n").await, ["b", "it's"]);
+}
+
+/// `tests/backups/second-format.sql` says what the backup holds. A backup carries the catalog's
+/// entries as they were encoded, so this fails if one of those encodings changes incompatibly.
+#[tokio::test]
+async fn a_backup_of_the_second_format_still_restores() {
+    let system = System::start(&["--workers", "4"]);
+    let backup = repository().join("tests/backups/second-format");
+    succeed(system.command("restore").arg("--from").arg(backup));
+    let client = system.connect().await;
+    rows(&client, "SET TimeZone = 'UTC'").await;
+    let answers: [(&str, &[&str]); _] = [
+        (
+            "SELECT * FROM sale ORDER BY id",
+            &[
+                "1 1 ann INV-100 1.50 2024-01-01 12:00:00+00 {1,2} 7 none",
+                "2 2 bob INV-110 20.00 2024-01-01 12:00:00+00 {1,2} 7 none",
+            ],
+        ),
+        (
+            "TABLE every_type",
+            &["t 1.5 NaN 1.230 \\x00ff 00000000-0000-0000-0000-000000000001 {\"a\" : 1} \
+               {\"b\": [2]} 2024-02-29 12:34:56.789 infinity 1 mon 2 days 00:00:03 {x,NULL} 2"],
+        ),
+        ("SELECT * FROM all_sales ORDER BY name", &["north 1.50", "south 20.00"]),
+        ("SELECT id, with_tax(price), with_tax(NULL) FROM sales_of('bob')", &["2 40.00 NULL"]),
+        ("SELECT obj_description('sale'::regclass, 'pg_class')", &["One line each"]),
+        ("SELECT tableowner FROM pg_tables WHERE tablename = 'every_type'", &["bob"]),
+        ("SELECT rolconnlimit FROM pg_roles WHERE rolname = 'bob'", &["10"]),
+        ("INSERT INTO shop.store (name, code) VALUES ('east', 'E') RETURNING id > 2", &["t"]),
+        (
+            "INSERT INTO sale (store, price, sold) VALUES (1, 3, '2024-01-02 00:00:00.7')
+             RETURNING id > 2, seller, substr(invoice, 5)::int > 110, sold, tags, till, note",
+            &["t understudy t 2024-01-02 00:00:01+00 {1,2} 7 later"],
+        ),
+        ("TABLE takings", &["21.50"]),
+        ("DELETE FROM shop.store WHERE id = 2; SELECT store FROM every_type", &["NULL"]),
+        ("REFRESH MATERIALIZED VIEW takings; TABLE takings", &["4.50"]),
+    ];
+    for (sql, expected) in answers {
+        assert_eq!(rows(&client, sql).await, expected, "{sql}");
+    }
+    let layout = rows(&client, "SHOW CREATE TABLE sale").await.concat();
+    assert!(layout.contains("OVER 2 WORKERS PER (store)"), "{layout}");
+    for (sql, expected) in [
+        ("INSERT INTO sale (store, id) VALUES (1, 1)", "23505"),
+        ("INSERT INTO sale (store, invoice, price) VALUES (1, 'inv-100', 2)", "23505"),
+        ("INSERT INTO sale (store, price) VALUES (1, 0)", "23514"),
+        ("INSERT INTO sale (store) VALUES (99999)", "23503"),
+        ("INSERT INTO sale (store, till) VALUES (1, NULL)", "23502"),
+        ("INSERT INTO shop.store (name) VALUES ('west'), ('centre')", "23505"),
+        ("INSERT INTO shop.store (name) VALUES ('far too long')", "22001"),
+        ("INSERT INTO shop.store VALUES (9, 'west')", "428C9"),
+        ("TABLE unfilled", "55000"),
+        ("DROP VIEW all_sales", "2BP01"),
+        ("DROP FUNCTION with_tax", "2BP01"),
+        ("DROP SEQUENCE invoice_no", "2BP01"),
+    ] {
+        assert_eq!(refusal(&client, sql).await.0, expected, "{sql}");
+    }
+
+    let bob = connect(&url_for(&system, "bob")).await;
+    assert_eq!(rows(&bob, "SHOW statement_timeout; SHOW lock_timeout").await, ["5min", "7min"]);
+    rows(&bob, "SELECT nextval('invoice_no'); CREATE TABLE shop.scratch (n int)").await;
+    assert_eq!(refusal(&bob, "TABLE own_sales").await.0, "42501");
+    assert!(tokio_postgres::connect(&url_for(&system, "ann"), NoTls).await.is_err());
+    let ann = connect(&url_for(&system, "ann:correct%20horse")).await;
+    assert_eq!(rows(&ann, "TABLE own_sales").await, ["1 3.00"]);
+    assert_eq!(rows(&ann, "SELECT count(*) FROM shop.store").await, ["2"]);
+    assert_eq!(refusal(&ann, "TABLE all_sales").await.0, "42501");
 }
