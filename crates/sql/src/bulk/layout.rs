@@ -16,7 +16,7 @@ use understudy_query::{Output, new_row_id, require};
 use understudy_rows::ColumnId;
 use understudy_transaction::BulkAction;
 
-use super::conflicts::Conflicts;
+use super::conflicts::{Conflicts, numbered};
 use super::returning::{Returning, by_position};
 use crate::catalog::Table;
 use crate::error::UPSERT;
@@ -39,6 +39,8 @@ pub struct Lowered {
     /// Whether `ON CONFLICT` leaves it to the slices to notice two rows with one primary key.
     pub is_arbitrated_by_key: bool,
     pub returning: Option<Returning>,
+    /// The column by which the rows of `RETURNING` are sorted, if they were proposed in an order.
+    pub ordinal: Option<usize>,
     /// Present if a foreign key has an action to take on the rows that refer to the changed ones.
     pub transition: Option<TransitionLayout>,
 }
@@ -77,6 +79,8 @@ pub struct Selected {
     pub arms: Vec<SelectedArm>,
     pub arm_number: Option<usize>,
     pub first_carried: usize,
+    /// Which of the carried columns is [`Lowered::ordinal`].
+    pub carried_ordinal: Option<usize>,
     /// Present if the rows of an `ON CONFLICT` must be compared with each other.
     pub conflicts: Option<Conflicts>,
 }
@@ -90,14 +94,19 @@ pub enum SelectedArm {
 }
 
 impl Lowered {
-    /// `rows` is from [`whole_rows`].
+    /// `rows` is from [`whole_rows`]. If they `are_ordered`, they are returned in that order.
     pub fn inserting(
         compiler: &mut Compiler,
         table: Arc<Table>,
-        rows: LogicalPlan,
+        mut rows: LogicalPlan,
+        are_ordered: bool,
         returning: Option<Returning>,
     ) -> Result<Lowered> {
         let row: Vec<usize> = (0..table.columns.len()).collect();
+        let ordinal = (are_ordered && returning.is_some()).then_some(row.len());
+        if ordinal.is_some() {
+            rows = numbered(compiler.scope.services.engine().state(), rows, true)?;
+        }
         Ok(Lowered {
             plan: checked(compiler, &table, rows, &row)?,
             table,
@@ -107,6 +116,7 @@ impl Lowered {
             is_arbitrated_by_key: false,
             transition: None,
             returning,
+            ordinal,
         })
     }
 
@@ -194,6 +204,7 @@ impl Lowered {
             outputs,
             repeated_key,
             returning,
+            ordinal: selected.carried_ordinal.map(|nth| width + nth),
         })
     }
 }

@@ -45,6 +45,11 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
         Action::Insert { columns, overrides, source, conflict } => {
             let rows =
                 proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
+            // Clients pair the returned rows with those that they sent by position, whether they
+            // sent a list, arrays or a JSON document.
+            let returns_rows = !change.returning.is_empty();
+            let is_source_ordered = source.as_deref().is_none_or(has_order)
+                || (returns_rows && understudy_query::reads(&rows).is_empty());
             let Some(targets::Arbitration { arm, arbiters }) = targets::arbitration(
                 &mut compiler.binder,
                 (&table, &change.alias),
@@ -56,20 +61,19 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                     &change.returning,
                     &[(&change.alias, &table.columns)],
                 )?;
-                return Lowered::inserting(compiler, table, rows, returning);
+                return Lowered::inserting(compiler, table, rows, is_source_ordered, returning);
             };
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
             let mut rows =
                 checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
             let (mut columns, does_nothing) =
                 (table.columns.clone(), matches!(arm.effect, Effect::Nothing));
-            let is_source_ordered = source.as_deref().is_none_or(has_order);
             // A slice itself notices two changes of one primary key, but not a row that `WHERE`
             // passes over.
             let compares_rows = does_nothing
                 || !matches!(arbiters[..], [Arbiter::PrimaryKey])
                 || (arm.condition.is_some() && is_source_ordered);
-            if compares_rows {
+            if compares_rows || (returns_rows && is_source_ordered) {
                 rows = numbered(compiler.scope.services.engine().state(), rows, is_source_ordered)?;
                 let sql_type = if is_source_ordered { SqlType::Int8 } else { SqlType::Bytea };
                 columns.push(RelationColumn { name: ORDINAL.to_owned(), sql_type, hidden: true });
@@ -273,6 +277,8 @@ impl Lowering<'_> {
         let returning =
             self.change.returning.iter().map(|item| self.carry(item, first_carried, &mut list));
         let returning: Vec<_> = returning.collect::<Result<_>>()?;
+        let carried_ordinal = (self.is_source_ordered && !returning.is_empty())
+            .then(|| list.push(build::hidden_column(EXCLUDED, ORDINAL), None) - first_carried);
 
         let query = build::within(
             self.change.with.as_ref(),
@@ -293,7 +299,8 @@ impl Lowering<'_> {
             Some(conflicts) => conflicts.with_comparable_keys(planned)?,
             None => planned.plan,
         };
-        let selected = Selected { plan, arms, arm_number, first_carried, conflicts };
+        let selected =
+            Selected { plan, arms, arm_number, first_carried, carried_ordinal, conflicts };
         Lowered::changing(compiler, self.table, selected, self.repeated_key, returning)
     }
 

@@ -17,4 +17,5 @@ mod write;
 pub use layout::{Lowered, RepeatedKey, checked, name_at, project, whole_rows};
 pub use lower::lower;
 pub use modifying_with::{ModifyingWith, described};
+pub use returning::Returning;
 pub use write::BulkWrite;

@@ -92,3 +92,17 @@ async fn a_waiting_statement_can_be_cancelled_and_a_vanished_client_is_rolled_ba
     drop(holder);
     assert_eq!(rows(&waiter, update).await, ["1"]);
 }
+
+#[tokio::test]
+async fn any_number_of_inserted_rows_are_returned_in_the_order_of_their_array() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (id serial PRIMARY KEY, sku int UNIQUE)").await;
+    for (count, clause) in [(50_000, ""), (70_000, "ON CONFLICT (sku) DO UPDATE SET id = t.id")] {
+        let sent = Vec::from_iter((0..count).map(|n: i32| n * 7919 % count));
+        let sql =
+            format!("INSERT INTO t (sku) SELECT * FROM unnest($1::int[]) {clause} RETURNING sku");
+        let returned = client.query(&sql, &[&sent]).await.unwrap();
+        assert!(returned.iter().map(|row| row.get::<_, i32>(0)).eq(sent), "{sql}");
+    }
+}

@@ -26,14 +26,15 @@ use understudy_transaction::{BulkAction, LockMode, TransactionError};
 pub use modifying_with::run_modifying_with;
 use scan_conditions::add_scan_conditions;
 
-use crate::bulk::{BulkWrite, RepeatedKey, name_at};
+use crate::bulk::{BulkWrite, RepeatedKey, Returning, name_at};
 use crate::context::StatementContext;
 use crate::error::{UPSERT, affected_twice, failed};
 use crate::query::Query;
 use crate::results::Batches;
 use crate::transition::Transition;
 
-/// Up to this many rows of `RETURNING` are sorted into the order in which they were staged.
+/// Up to this many rows of `RETURNING` that have no order of their own are sorted into the one in
+/// which they were staged.
 const MAX_ROWS_IN_ORDER: u64 = 8192;
 
 /// A change's rows, in a staging table.
@@ -93,22 +94,28 @@ pub async fn apply_staged(
     Ok(())
 }
 
+/// The rows of `RETURNING`, in the order in which they were proposed if they had one.
+fn returned_plan(write: &BulkWrite, returning: &Returning, staged: &Staged) -> Result<LogicalPlan> {
+    let mut columns = staged.scan.schema().columns();
+    let order = match write.lowered.ordinal {
+        Some(ordinal) => Some(columns.swap_remove(ordinal)),
+        // The ids of one batch are consecutive, so a few rows keep the order of their query.
+        None => columns.pop().filter(|_| staged.count <= MAX_ROWS_IN_ORDER),
+    };
+    let mut rows = LogicalPlanBuilder::new(staged.scan.clone());
+    if let Some(order) = order {
+        rows = rows.sort_by([Expr::Column(order)])?;
+    }
+    returning.of(write.table().unpack(rows.build()?)?)
+}
+
 pub async fn returned_rows(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
     staged: &Staged,
 ) -> Result<Option<Batches>> {
     let Some(returning) = write.returning() else { return Ok(None) };
-    // The ids of one batch are consecutive, and clients match a few returned rows to what they sent
-    // by their order.
-    let id = staged.scan.schema().columns().pop().filter(|_| staged.count <= MAX_ROWS_IN_ORDER);
-    let rows = match id {
-        Some(id) => {
-            LogicalPlanBuilder::new(staged.scan.clone()).sort_by([Expr::Column(id)])?.build()?
-        }
-        None => staged.scan.clone(),
-    };
-    let query = context.optimize(returning.of(write.table().unpack(rows)?)?).await?;
+    let query = context.optimize(returned_plan(write, returning, staged)?).await?;
     context.next_statement().await?;
     context.stream(&query).await.map(Some)
 }

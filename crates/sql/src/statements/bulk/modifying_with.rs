@@ -17,7 +17,7 @@ use understudy_dialect::{BoundQuery, Result, SqlError, SqlType, is_repeatable, p
 use understudy_query::WriteError;
 use understudy_transaction::LockMode;
 
-use super::{Staging, apply_staged, returned_rows, stage_rows};
+use super::{Staging, apply_staged, returned_plan, returned_rows, stage_rows};
 use crate::bulk::{ModifyingWith, described, project};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -63,7 +63,7 @@ pub async fn run_modifying_with(
                     Some(returning) => {
                         scope.provide(
                             &index.to_string(),
-                            returning.of(write.table().unpack(staged.scan.clone())?)?,
+                            returned_plan(&write, returning, &staged)?,
                             returning.described(),
                         );
                     }

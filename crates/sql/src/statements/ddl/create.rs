@@ -120,7 +120,7 @@ pub async fn fill(
         let rows = whole_rows(compiler, &table, rows, &pattern)?;
         BulkWrite::new(
             scope.services.engine().state(),
-            Lowered::inserting(compiler, table, rows, None)?,
+            Lowered::inserting(compiler, table, rows, false, None)?,
         )
     });
     Ok(run_bulk_write(context, &write.await?).await?.count)
