@@ -62,6 +62,19 @@ pub fn correlated(expr: Expr, outer: &DFSchema) -> Result<Expr> {
     })
 }
 
+/// The plan with each node that calls a volatile function made to depend on an outer `reference`.
+/// It would otherwise be computed once for all the outer rows.
+pub fn varying_with(plan: LogicalPlan, reference: &Expr) -> Result<LogicalPlan> {
+    let always_true = crate::functions::call("unchanged", [lit(true), reference.clone()]);
+    let depend = |input| Ok(Transformed::yes(nodes::filter(input, vec![always_true.clone()])?));
+    let varied = plan.transform_up(|node| match nodes::node_contains(&node, is_volatile_call) {
+        true if node.inputs().is_empty() => depend(node),
+        true => node.map_children(depend),
+        false => Ok(Transformed::no(node)),
+    });
+    Ok(varied?.data)
+}
+
 /// What an aggregation's counts must be replaced by where a join found no group: over no rows a
 /// count is zero, and every other aggregate is null.
 pub fn counts_as_zero(aggregate: &Aggregate) -> Vec<(Expr, Expr)> {

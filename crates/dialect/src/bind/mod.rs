@@ -144,6 +144,8 @@ pub struct Binder<'a> {
     calls: Vec<sql_functions::Call>,
     /// Bound, and waiting for the plan that they will be joined to.
     subqueries: Vec<Rows>,
+    /// The positions of those that are the volatile bodies of functions.
+    volatile_calls: Vec<usize>,
     /// What became of each shared subplan that referred to an outer query, by its id.
     decorrelated: HashMap<u64, decorrelate::Freed>,
     /// The volatile operands so far of the form that is being bound, if one is.
@@ -184,6 +186,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             calls: Vec::new(),
             subqueries: Vec::new(),
+            volatile_calls: Vec::new(),
             decorrelated: HashMap::new(),
             operands: None,
             qualifiers: BTreeSet::new(),

@@ -3,14 +3,17 @@
 //!
 //! The body sees its parameters and nothing else of the calling query. A body that is only an
 //! expression takes the call's place. Any other is a subquery, correlated through its arguments.
+//! Unlike a subquery that the user wrote, it is computed for each row in all its volatile parts.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::Field;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, lit};
 
 use super::casts::{Coercion, can_cast};
-use super::catalog::{Returns, SqlFunction};
+use super::catalog::{Catalog, Returns, SqlFunction};
+use super::decorrelate::varying_with;
 use super::from::Source;
 use super::overloads::no_function;
 use super::query::{Output, Rows, refuse};
@@ -45,17 +48,12 @@ impl Call {
 }
 
 impl<'a> Binder<'a> {
-    /// The user's function that a call means. PostgreSQL's own names come first in the search path.
     pub(super) fn sql_function(
         &self,
         name: &[String],
         arguments: usize,
     ) -> Result<Option<SqlFunction<'a>>> {
-        match name {
-            [schema, _] if schema == "pg_catalog" => Ok(None),
-            [bare] if is_built_in(bare) => Ok(None),
-            _ => self.catalog.sql_function(name, arguments),
-        }
+        find_function(self.catalog, name, arguments)
     }
 
     /// Fails if the function's body is wrong, or does not give what the function declares.
@@ -79,7 +77,7 @@ impl<'a> Binder<'a> {
         )])?;
         let arguments = self.arguments_for(function, arguments)?;
         let any_is_null = any_is_null(&arguments);
-        let value = match only_expression(&function.body) {
+        let value = match only_expression(function, self.calls.len())? {
             Some(expr) => {
                 let bind = |binder: &mut Self| binder.bind(expr);
                 let value = self.in_body(function, arguments, |binder| {
@@ -93,7 +91,7 @@ impl<'a> Binder<'a> {
                     arguments.into_iter().map(|argument| self.seen_from_within(argument));
                 let arguments = arguments.collect::<Result<_>>()?;
                 let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
-                self.values_of_only_row(Rows { plan: first_row(plan), columns })?.remove(0)
+                self.value_of_call(Rows { plan: first_row(plan), columns })?
             }
         };
         let null = lit(value.sql_type.null());
@@ -111,8 +109,19 @@ impl<'a> Binder<'a> {
         let arguments = self.arguments_for(function, arguments)?;
         let if_strict = function.is_strict.then(|| !any_is_null(&arguments));
         let arguments = arguments.into_iter().map(|argument| self.seen_from_within(argument));
-        let arguments = arguments.collect::<Result<_>>()?;
-        let Rows { plan, mut columns } = self.rows_of_call(function, arguments)?;
+        let arguments: Vec<Typed> = arguments.collect::<Result<_>>()?;
+        let lateral = nodes::find_all(arguments.iter().map(|argument| &argument.expr), |part| {
+            matches!(part, Expr::OuterReferenceColumn(..))
+        });
+        let mut rows = self.rows_of_call(function, arguments)?;
+        if rows.columns.iter().any(|column| column.value.expr.is_volatile()) {
+            rows = self.projected(rows)?;
+        }
+        let Rows { mut plan, mut columns } = rows;
+        // As in PostgreSQL, a call in `FROM` is made anew only for the rows that it refers to.
+        for reference in &lateral {
+            plan = varying_with(plan, reference)?;
+        }
         for unnamed in columns.iter_mut().filter(|column| column.name.is_empty()) {
             unnamed.name = alias.map_or(function.name.clone(), |it| crate::identifier(&it.name));
         }
@@ -211,6 +220,19 @@ impl<'a> Binder<'a> {
     }
 }
 
+/// The user's function that a call means. PostgreSQL's own names come first in the search path.
+fn find_function<'c>(
+    catalog: &'c dyn Catalog,
+    name: &[String],
+    arguments: usize,
+) -> Result<Option<SqlFunction<'c>>> {
+    match name {
+        [schema, _] if schema == "pg_catalog" => Ok(None),
+        [bare] if is_built_in(bare) => Ok(None),
+        _ => catalog.sql_function(name, arguments),
+    }
+}
+
 fn is_built_in(name: &str) -> bool {
     matches!(name, "coalesce" | "nullif" | "greatest" | "least" | "grouping")
         || crate::postgres_names::has_function_named(name)
@@ -231,30 +253,49 @@ fn first_row(plan: LogicalPlan) -> LogicalPlan {
     LogicalPlan::Limit(Limit { skip: None, fetch: Some(Box::new(lit(1i64))), input: plan.into() })
 }
 
-/// The expression, if the query is `SELECT expression` and computes it from nothing but parameters.
-fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
-    let ast::SetExpr::Select(select) = &*query.body else { return None };
-    let [item] = &select.projection[..] else { return None };
+/// The expression, if the body is `SELECT expression` and computes it from nothing but parameters
+/// and functions of which the same is true. `depth` is the number of calls that enclose this one.
+fn only_expression<'f>(function: &'f SqlFunction, depth: usize) -> Result<Option<&'f ast::Expr>> {
+    crate::checkpoint()?;
+    let ast::SetExpr::Select(select) = &*function.body.body else { return Ok(None) };
+    let [item] = &select.projection[..] else { return Ok(None) };
     let (ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. }) = item
     else {
-        return None;
-    };
-    let needs_plan = |part: &ast::Expr| match part {
-        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => true,
-        ast::Expr::Function(call) => {
-            let name = super::calls::function_name(&call.name);
-            super::aggregates::is_aggregate(&name)
-                || call.over.is_some()
-                || matches!(call.args, ast::FunctionArguments::Subquery(_))
-                || !is_built_in(&name)
-        }
-        _ => false,
-    };
-    let search = |part: &ast::Expr| match needs_plan(part) {
-        true => std::ops::ControlFlow::Break(()),
-        false => std::ops::ControlFlow::Continue(()),
+        return Ok(None);
     };
     // A query has many clauses, and printing it shows whether it has any of them.
-    let is_bare = query.to_string().len() == "SELECT ".len() + item.to_string().len();
-    (is_bare && ast::visit_expressions(expr, search).is_continue()).then_some(expr)
+    let is_bare = function.body.to_string().len() == "SELECT ".len() + item.to_string().len();
+    if !is_bare || depth >= MAX_CALL_DEPTH {
+        return Ok(None);
+    }
+    let needs_plan = |part: &ast::Expr| -> Result<bool> {
+        let call = match part {
+            ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
+                return Ok(true);
+            }
+            ast::Expr::Function(call) => call,
+            _ => return Ok(false),
+        };
+        let name = super::calls::function_name(&call.name);
+        if super::aggregates::is_aggregate(&name) || call.over.is_some() {
+            return Ok(true);
+        }
+        match &call.args {
+            ast::FunctionArguments::Subquery(_) => Ok(true),
+            ast::FunctionArguments::List(list) if !is_built_in(&name) => {
+                let name = crate::name_parts(&call.name);
+                let called = find_function(function.catalog, &name, list.args.len())?;
+                called.map_or(Ok(true), |it| Ok(only_expression(&it, depth + 1)?.is_none()))
+            }
+            _ => Ok(!is_built_in(&name)),
+        }
+    };
+    let search = |part: &ast::Expr| match needs_plan(part) {
+        Ok(false) => ControlFlow::Continue(()),
+        found => ControlFlow::Break(found),
+    };
+    match ast::visit_expressions(expr, search) {
+        ControlFlow::Continue(()) => Ok(Some(expr)),
+        ControlFlow::Break(found) => found.map(|_| None),
+    }
 }

@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
 };
 
 use super::constants::{lone_expression, looks_constant};
-use super::decorrelate::{correlated, is_correlated, localized};
+use super::decorrelate::{correlated, is_correlated, localized, varying_with};
 use super::grouping::{not_grouped, representative};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
@@ -31,7 +31,7 @@ use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row_value};
 use super::{Binder, Typed};
 use crate::functions::{self, call};
-use crate::materialization::{Shared, share};
+use crate::materialization::{Shared, reads_last_round, share};
 use crate::repeatability::is_volatile_call;
 use crate::{Result, SqlError, SqlType, ast, is_repeatable_expression};
 
@@ -142,6 +142,32 @@ impl Binder<'_> {
             }
         };
         Ok(values.into_iter().map(|value| self.value_of(plan.clone(), value)).collect())
+    }
+
+    /// A marker for the value of a function's body, which has one column and at most one row.
+    pub(super) fn value_of_call(&mut self, body: Rows) -> Result<Typed> {
+        let value = self.values_of_only_row(body)?.remove(0);
+        let number = self.subqueries.len() - 1;
+        if nodes::plan_contains(&self.subqueries[number].plan, is_volatile_call) {
+            self.volatile_calls.push(number);
+        }
+        Ok(value)
+    }
+
+    /// The plan of a subquery's value. That of a volatile call is correlated with a new column of
+    /// `outer`, since each row makes the call whatever its arguments are.
+    fn plan_of_value(&mut self, number: usize, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
+        let plan = self.subqueries[number].plan.clone();
+        if !self.volatile_calls.contains(&number) {
+            return Ok(plan);
+        }
+        super::query::refuse(&[(
+            reads_last_round(outer),
+            "a volatile function that queries, in the recursive term of a WITH query",
+        )])?;
+        let unique = self.call("gen_random_uuid", &[])?.expr;
+        let tag = self.add_column(outer, unique)?;
+        varying_with(plan, &correlated(tag, outer.schema())?)
     }
 
     /// A subquery's rows, of which several questions will be asked.
@@ -381,7 +407,7 @@ impl Binder<'_> {
         self.check_references(number, outer)?;
         let (plan, value) = if name == VALUE {
             (
-                self.subqueries[number].plan.clone(),
+                self.plan_of_value(number, outer)?,
                 self.subqueries[number].columns[0].value.expr.clone(),
             )
         } else {
