@@ -164,7 +164,7 @@ pub enum Constraint {
     ForeignKey(ForeignKeySpec),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum Alteration {
     AddColumn {
         column: ColumnSpec,

@@ -6,6 +6,7 @@
 //! that is volatile or very long copies the table. Every change locks the table first, so that
 //! writers in progress finish instead of being overtaken.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::Column;
@@ -13,7 +14,7 @@ use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
 use understudy_dialect::{
-    Result, ResultColumn, SqlError, SqlState, SqlType, ast, round_microseconds,
+    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, round_microseconds,
 };
 use understudy_rows::{ColumnId, Value};
 use understudy_transaction::LockMode;
@@ -25,7 +26,9 @@ use super::indexes::{
     add_foreign_key, add_index, bind_index, drop_broken_references, index_spec, rename_index,
     validate_cross_row_constraints,
 };
-use super::sequences::{default_for, restart_sequence, sequence_owner, sequences_of};
+use super::sequences::{
+    default_for, restart_sequence, retype_sequence, sequence_owner, sequences_of,
+};
 use super::{ensure_free, new_table_id, store_relation};
 use crate::bulk::checked;
 use crate::catalog::{self, Body, Relation, Table, TableDefinition, ViewOptions};
@@ -66,33 +69,87 @@ pub(super) async fn alter(
     if relation.table().is_some() {
         context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
     }
-    for alteration in alterations {
-        match alteration {
-            Alteration::Rename(name) => rename_relation(context, &mut relation, None, Some(name))?,
-            Alteration::SetSchema(schema) => {
-                rename_relation(context, &mut relation, Some(schema), None)?
-            }
-            Alteration::Restart { column: None, first } => {
-                restart_sequence(context, &mut relation, *first).await?
-            }
-            Alteration::SetOptions(changes) => {
-                let options = ViewOptions::of(&context.scope(), relation.oid)?.with(changes)?;
-                options.store(context.transaction, relation.oid);
-            }
-            Alteration::OwnedBy(column) => {
-                if let Body::Sequence(sequence) = &mut relation.body {
-                    sequence.owner = sequence_owner(context, column.as_ref())?;
-                }
-            }
-            Alteration::SetLayout { distribution, order_by } => {
-                set_layout(context, &mut relation, distribution.as_ref(), order_by.as_deref())
-                    .await?
-            }
-            _ => alter_table(context, &mut relation, alteration).await?,
+    let (before, mut pending) = (relation.clone(), Vec::from_iter(alterations.iter().cloned()));
+    for pass in Pass::ALL {
+        let parts: Vec<_> = pending.extract_if(.., |part| Pass::of(part) == pass).collect();
+        if pass == Pass::Types && !parts.is_empty() {
+            set_types(context, &before, &mut relation, &parts).await?;
+            continue;
         }
-        store_relation(context, &relation);
+        for part in &parts {
+            pending.extend(apply(context, &mut relation, part).await?);
+        }
     }
     Ok(())
+}
+
+/// PostgreSQL carries out the parts of one statement in this order, however they are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    Drops,
+    Types,
+    Columns,
+    NotNull,
+    Keys,
+    Constraints,
+    Others,
+}
+
+impl Pass {
+    const ALL: [Pass; 7] = {
+        use Pass::*;
+        [Drops, Types, Columns, NotNull, Keys, Constraints, Others]
+    };
+
+    fn of(part: &Alteration) -> Pass {
+        match part {
+            Alteration::DropColumn { .. }
+            | Alteration::DropConstraint { .. }
+            | Alteration::SetDefault { default: None, .. }
+            | Alteration::SetNotNull { not_null: false, .. } => Pass::Drops,
+            Alteration::SetType { .. } => Pass::Types,
+            Alteration::AddColumn { .. } => Pass::Columns,
+            Alteration::SetNotNull { .. } => Pass::NotNull,
+            // A layout names key columns, and a unique constraint may rely on the layout.
+            Alteration::AddConstraint(Constraint::PrimaryKey { .. } | Constraint::Unique(_))
+            | Alteration::SetLayout { .. } => Pass::Keys,
+            Alteration::AddConstraint(_)
+            | Alteration::SetDefault { .. }
+            | Alteration::AddIdentity { .. } => Pass::Constraints,
+            _ => Pass::Others,
+        }
+    }
+}
+
+/// Carries out one part of the statement. Returns the parts that it adds to later passes.
+async fn apply(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    alteration: &Alteration,
+) -> Result<Vec<Alteration>> {
+    let mut later = Vec::new();
+    match alteration {
+        Alteration::Rename(name) => rename_relation(context, relation, None, Some(name))?,
+        Alteration::SetSchema(schema) => rename_relation(context, relation, Some(schema), None)?,
+        Alteration::Restart { column: None, first } => {
+            restart_sequence(context, relation, *first).await?
+        }
+        Alteration::SetOptions(changes) => {
+            let options = ViewOptions::of(&context.scope(), relation.oid)?.with(changes)?;
+            options.store(context.transaction, relation.oid);
+        }
+        Alteration::OwnedBy(column) => {
+            if let Body::Sequence(sequence) = &mut relation.body {
+                sequence.owner = sequence_owner(context, column.as_ref())?;
+            }
+        }
+        Alteration::SetLayout { distribution, order_by } => {
+            set_layout(context, relation, distribution.as_ref(), order_by.as_deref()).await?
+        }
+        _ => alter_table(context, relation, alteration, &mut later).await?,
+    }
+    store_relation(context, relation);
+    Ok(later)
 }
 
 fn rename_relation(
@@ -125,14 +182,11 @@ async fn alter_table(
     context: &mut StatementContext<'_>,
     relation: &mut Relation,
     alteration: &Alteration,
+    later: &mut Vec<Alteration>,
 ) -> Result<()> {
-    let (oid, Body::Table(table @ TableDefinition { query: None, .. })) =
-        (relation.oid, &mut relation.body)
-    else {
-        return Err(SqlError::unsupported(format!(
-            "altering the columns of a {}",
-            relation.kind()
-        )));
+    expect_plain_table(relation)?;
+    let (oid, Body::Table(table)) = (relation.oid, &mut relation.body) else {
+        unreachable!("the kind was checked")
     };
     match alteration {
         Alteration::AddColumn { column, constraints, if_not_exists } => {
@@ -140,9 +194,7 @@ async fn alter_table(
                 return context.client.fail_or_skip(taken, *if_not_exists);
             }
             add_column(context, relation, column).await?;
-            for constraint in constraints {
-                add_constraint(context, relation, constraint).await?;
-            }
+            later.extend(constraints.iter().cloned().map(Alteration::AddConstraint));
         }
         Alteration::DropColumn { name, if_exists, cascade } => match table.column_mut(name) {
             Err(missing) => context.client.fail_or_skip(missing, *if_exists)?,
@@ -166,12 +218,7 @@ async fn alter_table(
         }
         Alteration::SetDefault { column, default } => {
             let column = table.column_mut(column)?;
-            if column.identity.is_some() {
-                return Err(SqlError::syntax(format!(
-                    "column \"{}\" is an identity column",
-                    column.name
-                )));
-            }
+            refuse_identity(column)?;
             let fixed =
                 |default| compile_default(&context.scope(), &column.name, column.sql_type, default);
             column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
@@ -182,14 +229,14 @@ async fn alter_table(
                 return Err(SqlState::INVALID_TABLE_DEFINITION
                     .error(format!("column \"{column}\" is in a primary key")));
             }
+            if !not_null {
+                refuse_identity(table.column_mut(column)?)?;
+            }
             if !std::mem::replace(&mut table.column_mut(column)?.not_null, *not_null) && *not_null {
                 validate_row_constraints(context, relation).await?;
             }
         }
-        Alteration::SetType { column, sql_type, precision, using } => {
-            set_type(context, relation, column, (*sql_type, *precision), using.as_deref()).await?;
-            validate_cross_row_constraints(context, relation).await?;
-        }
+        Alteration::SetType { .. } => unreachable!("types are changed together"),
         Alteration::AddIdentity { column: name, generated, options } => {
             let column = table.column_mut(name)?.clone();
             if !column.not_null || column.default.is_some() {
@@ -251,6 +298,18 @@ async fn alter_table(
         | Alteration::OwnedBy(_) => unreachable!("these apply to any relation"),
     }
     Ok(())
+}
+
+fn expect_plain_table(relation: &Relation) -> Result<()> {
+    match &relation.body {
+        Body::Table(TableDefinition { query: None, .. }) => Ok(()),
+        _ => Err(SqlError::unsupported(format!("altering the columns of a {}", relation.kind()))),
+    }
+}
+
+fn refuse_identity(column: &catalog::ColumnDefinition) -> Result<()> {
+    let refusal = || SqlError::syntax(format!("column \"{}\" is an identity column", column.name));
+    column.identity.map_or(Ok(()), |_| Err(refusal()))
 }
 
 async fn add_column(
@@ -349,71 +408,107 @@ async fn rewrite(
     fill(context, Table::new(relation.clone())?, scan(old, old.positions(&[])?)?).await.map(drop)
 }
 
-async fn set_type(
+/// Carries out all the statement's changes of type in one copy of the table. Each `USING` sees the
+/// row as it was `before` the statement, even its columns that have just been dropped.
+async fn set_types(
     context: &mut StatementContext<'_>,
+    before: &Relation,
     relation: &mut Relation,
-    name: &str,
-    (sql_type, precision): (SqlType, Option<u8>),
-    using: Option<&ast::Expr>,
+    parts: &[Alteration],
 ) -> Result<()> {
-    let (old, scope) = (Table::new(relation.clone())?, context.scope());
-    let (position, mut table) = (old.position(name)?, old.definition.clone());
-    sql_type.packed().column_type()?;
-    if !sql_type.can_be_key()
-        && (old.shape.key.contains(&position) || old.shape.order.contains(&position))
-    {
-        return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
+    expect_plain_table(relation)?;
+    let (before, old) = (Table::new(before.clone())?, Table::new(relation.clone())?);
+    let (scope, mut table) = (context.scope(), old.definition.clone());
+    let mut converted = BTreeMap::new();
+    for part in parts {
+        let Alteration::SetType { column: name, sql_type, precision, using } = part else {
+            unreachable!("the parts are of one pass")
+        };
+        let (position, sql_type) = (old.position(name)?, *sql_type);
+        sql_type.packed().column_type()?;
+        if !sql_type.can_be_key()
+            && (old.shape.key.contains(&position) || old.shape.order.contains(&position))
+        {
+            return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
+        }
+        let column = &mut table.columns[position];
+        if converted.contains_key(&position) && column.sql_type != old.columns[position].sql_type {
+            return Err(SqlError::unsupported(format!("altering the type of \"{name}\" twice")));
+        }
+        if column.identity.is_some() {
+            for mut sequence in sequences_of(context, old.oid, Some(column.id))? {
+                retype_sequence(context, &mut sequence, sql_type)?;
+            }
+        }
+        if let Some(default) = column.default.take() {
+            let default = with_type_of_literal(default, column.sql_type, sql_type)?;
+            column.default = Some(compile_default(&scope, name, sql_type, &default)?.0);
+        }
+        (column.sql_type, column.precision, column.missing) = (sql_type, *precision, Value::Null);
+        refuse_if_a_view_uses(context, relation, position).await?;
+
+        let mut written = using.as_deref().cloned().unwrap_or(build::column("altered", name));
+        build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
+        let (target, tables) =
+            (ResultColumn { name: name.clone(), sql_type }, [("altered", &*before.columns)]);
+        let value =
+            Compiler::new(&scope, &[]).binder.expression(&written, &tables, Some(&target))?;
+        converted.insert(position, value.expr);
     }
-    let column = &mut table.columns[position];
-    (column.sql_type, column.precision, column.missing) = (sql_type, precision, Value::Null);
-    if let Some(default) = &mut column.default {
-        *default = compile_default(&scope, name, sql_type, default)?.0;
-    }
-    // The literals that are compared with the column may now have another type.
-    let id = column.id;
+
+    // The literals that are compared with the columns may now have other types.
+    let changed: Vec<_> = converted.keys().map(|&at| table.columns[at].id).collect();
     for check in std::mem::take(&mut table.checks) {
-        if check.columns.iter().any(|(used, _)| *used == id) {
-            table.add_check(
-                &scope,
-                &old.name,
-                Some(&check.name),
-                &table.current_condition(&check)?,
-            )?;
+        if check.columns.iter().any(|(used, _)| changed.contains(used)) {
+            let condition = table.current_condition(&check)?;
+            table.add_check(&scope, &old.name, Some(&check.name), &condition)?;
         } else {
             table.checks.push(check);
         }
     }
     let altered = Table::new(Relation { body: Body::Table(table.clone()), ..relation.clone() })?;
-    for index in table.indexes.iter_mut().filter(|index| index.columns.contains(&id)) {
-        *index = bind_index(&scope, &altered, &index_spec(&old.definition, index))?;
+    for index in &mut table.indexes {
+        if index.columns.iter().any(|used| changed.contains(used)) {
+            *index = bind_index(&scope, &altered, &index_spec(&old.definition, index))?;
+        }
     }
 
-    // A view uses the column if it would not bind without it.
-    let mut without = old.definition.clone();
-    without.columns[position].id = without.next_column;
-    store_relation(context, &Relation { body: Body::Table(without), ..relation.clone() });
-    let used = || SqlError::unsupported("altering the type of a column that a view uses");
-    drop_broken_views(context, relation, name, false).await.map_err(|_| used())?;
-
-    let visible = old.positions(&[])?;
-    let mut values: Vec<_> = visible
-        .iter()
-        .map(|&at| Expr::Column(Column::new(Some("altered"), &old.columns[at].name)))
-        .collect();
-    let (target, tables) =
-        (ResultColumn { name: name.to_owned(), sql_type }, [("altered", &*old.columns)]);
-    let mut written = using.cloned().unwrap_or_else(|| build::column("altered", name));
-    build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
-    let converted =
-        Compiler::new(&scope, &[]).binder.expression(&written, &tables, Some(&target))?.expr;
-    values[visible.iter().position(|&at| at == position).expect("it was found by its name")] =
-        converted;
-    let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));
-    let rows = LogicalPlanBuilder::new(old.scan("altered")?).project(values)?.build()?;
-
+    let value = |(nth, at): (usize, usize)| {
+        let kept = || Expr::Column(Column::new(Some("altered"), &old.columns[at].name));
+        converted.remove(&at).unwrap_or_else(kept).alias(nth.to_string())
+    };
+    let values = old.positions(&[])?.into_iter().enumerate().map(value);
+    let rows = LogicalPlanBuilder::new(before.scan("altered")?).project(values)?.build()?;
     table.id = new_table_id(context, &old.schema).await?;
     relation.body = Body::Table(table);
-    fill(context, Table::new(relation.clone())?, rows).await.map(drop)
+    fill(context, Table::new(relation.clone())?, rows).await?;
+    validate_cross_row_constraints(context, relation).await?;
+    store_relation(context, relation);
+    Ok(())
+}
+
+/// A default such as `'007'` got its value from the column's old type, and must keep that value.
+fn with_type_of_literal(default: SqlText, old: SqlType, new: SqlType) -> Result<SqlText> {
+    let is_quoted = matches!(build::unnested(&default.expression()?),
+        ast::Expr::Value(literal) if literal.value.clone().into_string().is_some());
+    let could_differ = old.unconstrained() != new.unconstrained() && !old.is_text();
+    Ok(if is_quoted && could_differ { default.cast(old.unconstrained()) } else { default })
+}
+
+async fn refuse_if_a_view_uses(
+    context: &mut StatementContext<'_>,
+    relation: &Relation,
+    position: usize,
+) -> Result<()> {
+    // A view uses the column if it would not bind without it.
+    let mut without = relation.clone();
+    let table = without.table_mut()?;
+    table.columns[position].id = table.next_column;
+    let name = table.columns[position].name.clone();
+    store_relation(context, &without);
+    let outcome = drop_broken_views(context, relation, &name, false).await;
+    store_relation(context, relation);
+    outcome.map_err(|_| SqlError::unsupported("altering the type of a column that a view uses"))
 }
 
 /// Fails unless every row meets the table's constraints. The rows are tested where they are.

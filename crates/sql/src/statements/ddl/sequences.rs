@@ -24,12 +24,7 @@ pub(super) async fn create_sequence(
     }
     let (oid, increment) = (new_oid(context).await?, options.increment.unwrap_or(1));
     let sql_type = options.sql_type.unwrap_or(SqlType::Int8);
-    if !sql_type.is_integer() {
-        return Err(SqlError::invalid_parameter(
-            "sequence type must be smallint, integer, or bigint",
-        ));
-    }
-    let limit = i64::MAX >> (64 - 8 * sql_type.size());
+    let limit = greatest_of(sql_type)?;
     let least = options.least.unwrap_or(if increment > 0 { 1 } else { !limit });
     let greatest = options.greatest.unwrap_or(if increment > 0 { limit } else { -1 });
     let start = options.start.unwrap_or(if increment > 0 { least } else { greatest });
@@ -52,6 +47,40 @@ pub(super) async fn create_sequence(
     restart_sequence(context, &mut relation, None).await?;
     give_to_user(context, &relation);
     Ok(oid)
+}
+
+fn greatest_of(sql_type: SqlType) -> Result<i64> {
+    let wrong = "sequence type must be smallint, integer, or bigint";
+    match sql_type.is_integer() {
+        true => Ok(i64::MAX >> (64 - 8 * sql_type.size())),
+        false => Err(SqlError::invalid_parameter(wrong)),
+    }
+}
+
+/// Gives an identity's sequence its column's new type. A bound that was the old type's follows.
+pub(super) fn retype_sequence(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    sql_type: SqlType,
+) -> Result<()> {
+    let Body::Sequence(sequence) = &mut relation.body else { unreachable!("it is a sequence") };
+    let (old, new) = (greatest_of(sequence.sql_type)?, greatest_of(sql_type)?);
+    if sequence.greatest == old {
+        sequence.greatest = new;
+    }
+    if sequence.least == !old {
+        sequence.least = !new;
+    }
+    let (least, greatest) = (sequence.least, sequence.greatest);
+    if least < !new || greatest > new || !(least..=greatest).contains(&sequence.start) {
+        return Err(SqlError::invalid_parameter(format!(
+            "the range of sequence {} is outside that of type {sql_type}",
+            relation.name
+        )));
+    }
+    sequence.sql_type = sql_type;
+    store_relation(context, relation);
+    Ok(())
 }
 
 /// Gives a sequence a new counter, and stores it.
