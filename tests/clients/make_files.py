@@ -64,3 +64,10 @@ ids = [2**40 if n == 12345 else n for n in range(20000)]
 names = [None if n == 15000 else "a\0" if n == 17000 else "a" for n in range(20000)]
 bad = pa.table({"id": ids, "name": names, "price": [1.0] * 20000})
 pq.write_table(bad, "bad.parquet", row_group_size=3000)
+
+annotated = """SELECT INTERVAL '1 year 2 months 3 days 700 hours' AS span, [span, NULL] AS spans,
+    '550e8400-e29b-41d4-a716-446655440000'::uuid AS token, [token] AS tokens,
+    [1.50::decimal(5,2)] AS prices"""
+duckdb.execute(f"COPY ({annotated}) TO 'annotated.parquet'")
+unmarked = {"word": pa.array([b"a"]).dictionary_encode(), "words": pa.array([[b"a"]])}
+pq.write_table(pa.table(unmarked), "unmarked.parquet")

@@ -24,5 +24,5 @@ mod thread;
 
 pub use export::{Compression, Export, FileFormat, WrittenFile};
 pub use location::{Location, Locations};
-pub use store::{Readers, Source, StoredFile, Target};
+pub use store::{Parts, Readers, Source, StoredFile, Target};
 pub use thread::aside;

@@ -1,5 +1,6 @@
 //! Parquet files, as other programs write and read them.
 
+mod annotations;
 mod reader;
 mod types;
 mod writer;

@@ -13,6 +13,7 @@ use parquet::arrow::arrow_reader::{
 use parquet::basic::Type;
 use understudy_dialect::Result;
 
+use super::annotations::{Annotation, with_intervals_as_bytes};
 use crate::Source;
 
 const BATCH_ROWS: usize = 8192;
@@ -23,6 +24,7 @@ const BATCH_BYTES: usize = 1 << 20;
 pub struct ParquetReader {
     source: Source,
     footer: ArrowReaderMetadata,
+    fields: Fields,
 }
 
 /// Consecutive rows of a file.
@@ -37,6 +39,13 @@ impl ParquetReader {
     pub fn new(source: Source) -> Result<ParquetReader> {
         let plain = ArrowReaderMetadata::load(&source, ArrowReaderOptions::new())
             .map_err(|error| source.explain(error))?;
+        let annotations = Annotation::of_columns(plain.metadata());
+        let plain = match annotations.contains(&Some(Annotation::Interval)) {
+            true => with_intervals_as_bytes(plain.metadata())
+                .and_then(|it| ArrowReaderMetadata::try_new(it.into(), ArrowReaderOptions::new()))
+                .map_err(|error| source.explain(error))?,
+            false => plain,
+        };
         let leaves = plain.parquet_schema().columns();
         let preferred = |field: &FieldRef| {
             let mut own =
@@ -57,12 +66,14 @@ impl ParquetReader {
         let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
         let footer = ArrowReaderMetadata::try_new(plain.metadata().clone(), options)
             .map_err(|error| source.explain(error))?;
-        Ok(ParquetReader { source, footer })
+        let annotated = annotations.into_iter().zip(footer.schema().fields());
+        let fields = annotated.map(|(annotation, it)| Annotation::note(annotation, it)).collect();
+        Ok(ParquetReader { source, footer, fields })
     }
 
     /// The file's columns.
     pub fn fields(&self) -> &Fields {
-        self.footer.schema().fields()
+        &self.fields
     }
 
     /// Passes to `consume` these columns of the row groups that belong to a range of the file's

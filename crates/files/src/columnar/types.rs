@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StructArray};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StructArray, new_empty_array,
+};
+use arrow::compute::{CastOptions, can_cast_types, cast_with_options};
 use arrow::datatypes::{
     DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
 };
@@ -15,10 +17,13 @@ use understudy_dialect::{
     ColumnDecoder, Context, Format, Result, SqlError, SqlState, SqlType, admit_column, pack_column,
 };
 
+use super::annotations::Annotation;
+
 /// How a column of a file becomes a value of SQL, which can then be assigned to a table's column.
 pub struct FileColumn {
     /// The type of what [`convert`](Self::convert) gives.
     pub sql_type: SqlType,
+    annotation: Option<Annotation>,
     /// The nearest type to the file's.
     nearest: SqlType,
     context: Context,
@@ -27,23 +32,37 @@ pub struct FileColumn {
 impl FileColumn {
     /// For a column that is meant for one of type `target`. Texts are read as that type, as in CSV.
     pub fn new(field: &Field, target: SqlType, context: Context) -> Result<FileColumn> {
-        let nearest = nearest_type(field.data_type(), target).ok_or_else(|| {
+        let unsupported = || {
             let (name, data_type) = (field.name(), field.data_type());
             SqlError::unsupported(format!("the type {data_type} of the file's column \"{name}\""))
-        })?;
+        };
+        let keeps_bytes = matches!(target, SqlType::Uuid | SqlType::Bytea);
+        let annotation = Annotation::of(field).filter(|it| *it != Annotation::Uuid || !keeps_bytes);
+        // The type is tried on no rows. A failure on real ones would be blamed on their values.
+        let mut sample = new_empty_array(field.data_type());
+        if let Some(annotation) = annotation {
+            sample = annotation.decode(&sample).map_err(|_| unsupported())?;
+        }
+        let held = sample.data_type();
+        let nearest = nearest_type(held, target)
+            .filter(|it| matches!(held, DataType::Struct(_)) || can_cast_types(held, &it.arrow()))
+            .ok_or_else(unsupported)?;
         let is_parsed = match nearest {
             SqlType::Text => !target.is_text(),
             SqlType::Bytea => target == SqlType::Uuid,
             _ => nearest == SqlType::Text.array() && target.element().is_some(),
         };
-        Ok(FileColumn { sql_type: if is_parsed { target } else { nearest }, nearest, context })
+        let sql_type = if is_parsed { target } else { nearest };
+        Ok(FileColumn { sql_type, annotation, nearest, context })
     }
 
     pub fn convert(&self, values: &ArrayRef) -> Result<ArrayRef> {
         let options = CastOptions { safe: false, ..CastOptions::default() };
-        let values = match values.as_struct_opt() {
-            Some(parts) => Ok(join_intervals(parts)),
-            None => cast_with_options(values, &self.nearest.arrow(), &options),
+        let cast = |values: &ArrayRef| cast_with_options(values, &self.nearest.arrow(), &options);
+        let values = match (values.as_struct_opt(), self.annotation) {
+            (Some(parts), _) => Ok(join_intervals(parts)),
+            (None, Some(annotation)) => annotation.decode(values).and_then(|it| cast(&it)),
+            (None, None) => cast(values),
         };
         let values = values.map_err(|error| SqlState::DATA_EXCEPTION.error(error.to_string()))?;
         let values = admit_column(values, self.nearest)?;
@@ -76,7 +95,9 @@ fn nearest_type(data_type: &DataType, target: SqlType) -> Option<SqlType> {
         }
         DataType::FixedSizeBinary(_) => SqlType::Bytea,
         // Older writers do not mark their texts as such.
-        DataType::BinaryView if target.is_text() => SqlType::Text,
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView if target.is_text() => {
+            SqlType::Text
+        }
         DataType::Struct(ref parts) => {
             let describe = |part: &Arc<Field>| (part.name().clone(), part.data_type().clone());
             let is_interval = parts.iter().map(describe).eq(interval_parts().iter().map(describe));
@@ -87,7 +108,11 @@ fn nearest_type(data_type: &DataType, target: SqlType) -> Option<SqlType> {
         | DataType::LargeList(ref element)
         | DataType::FixedSizeList(ref element, _) => {
             let element = Some(element.data_type()).filter(|it| !it.is_nested())?;
-            nearest_type(element, target.element().unwrap_or(target))?.array()
+            match nearest_type(element, target.element().unwrap_or(target))? {
+                // An array's elements have no fixed scale.
+                SqlType::Decimal { .. } => SqlType::Text.array(),
+                element => element.array(),
+            }
         }
         _ => SqlType::from_arrow(data_type).ok()?,
     })

@@ -8,7 +8,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use understudy_dialect::{Result, SqlError, SqlState};
@@ -58,23 +58,33 @@ fn at_entry<T>(location: &Location, change: impl FnOnce(PathBuf) -> io::Result<T
     change(folder.path().join(location.name())).at(location)
 }
 
-/// The size of a file, or `None` for a folder.
-pub fn size(location: &Location) -> Result<Option<u64>> {
-    size_of(&Pinned::of(location)?, location)
+/// The file that is there, or `None` for a folder.
+pub fn file(location: &Location) -> Result<Option<StoredFile>> {
+    describe(&Pinned::of(location)?.0, location)
 }
 
-fn size_of(pinned: &Pinned, location: &Location) -> Result<Option<u64>> {
-    match pinned.0.metadata().at(location)? {
-        found if found.is_file() => Ok(Some(found.len())),
+fn describe(file: &File, location: &Location) -> Result<Option<StoredFile>> {
+    match file.metadata().at(location)? {
+        found if found.is_file() => Ok(Some(StoredFile {
+            location: location.clone(),
+            bytes: found.len(),
+            // The number of an inode may differ between the machines that mount a file system.
+            version: format!("{}.{:09}", found.mtime(), found.mtime_nsec()),
+        })),
         found if found.is_dir() => Ok(None),
         _ => Err(not_a_file(location)),
     }
 }
 
-pub fn open(location: &Location) -> Result<(File, u64)> {
+/// An open file as it is now.
+pub fn describe_open(file: &File, location: &Location) -> Result<StoredFile> {
+    describe(file, location)?.ok_or_else(|| not_a_file(location))
+}
+
+pub fn open(location: &Location) -> Result<(File, StoredFile)> {
     let pinned = Pinned::of(location)?;
-    let size = size_of(&pinned, location)?.ok_or_else(|| not_a_file(location))?;
-    Ok((File::open(pinned.path()).at(location)?, size))
+    let described = describe_open(&pinned.0, location)?;
+    Ok((File::open(pinned.path()).at(location)?, described))
 }
 
 pub fn create(location: &Location, readers: Readers) -> Result<File> {
@@ -128,7 +138,7 @@ pub fn list(folder: &Location, wanted: &Wanted, found: &mut Vec<StoredFile>) -> 
                 list(&location, wanted, found)?;
             }
         } else if wanted.includes(&location) {
-            found.extend(size(&location)?.map(|bytes| StoredFile { location, bytes }));
+            found.extend(file(&location)?);
         }
     }
     Ok(())

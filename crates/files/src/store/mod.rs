@@ -1,6 +1,7 @@
 //! What can be done at a location, whichever kind of store it is in. All of it blocks.
 
 mod local;
+mod parts;
 mod s3;
 mod source;
 #[cfg(test)]
@@ -14,16 +15,19 @@ use serde::{Deserialize, Serialize};
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use local::At;
+pub use parts::Parts;
 use s3::{Object, Upload};
 pub use source::Source;
 
 use crate::Location;
 
-/// A file that was found, and its size at that time.
+/// A file that was found, as it was at that time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredFile {
     pub location: Location,
     pub bytes: u64,
+    /// Its time of modification, or a store's tag for its contents.
+    pub version: String,
 }
 
 /// Who may read a new file on a file system. In a store, the bucket's policy decides.
@@ -36,23 +40,27 @@ pub enum Readers {
 impl Location {
     /// The size of the file that is there, or `None` if there is no file.
     pub fn size(&self) -> Result<Option<u64>> {
+        Ok(self.file()?.map(|file| file.bytes))
+    }
+
+    fn file(&self) -> Result<Option<StoredFile>> {
         unless_missing(match self.is_local() {
-            true => local::size(self),
-            false => Object::at(self)?.describe().map(|object| Some(object.size)),
+            true => local::file(self),
+            false => Object::at(self)?.describe().map(|it| Some(s3::stored(self.clone(), &it))),
         })
     }
 
     /// Whether it is a folder that exists. A store has none.
     pub fn is_folder(&self) -> Result<bool> {
-        Ok(self.is_local() && unless_missing(local::size(self).map(|size| size.is_none()))?)
+        Ok(self.is_local() && unless_missing(local::file(self).map(|file| file.is_none()))?)
     }
 
     /// The files that it names, in order: itself, those at any depth in a folder, or those that
     /// match a pattern. The last two leave out names that begin with `.` or `_`, which by custom
-    /// are markers and unfinished work.
+    /// are markers and unfinished work, and fail rather than give part of an export.
     pub fn files(&self) -> Result<Vec<StoredFile>> {
-        if let Some(bytes) = self.size()? {
-            return Ok(vec![StoredFile { location: self.clone(), bytes }]);
+        if let Some(file) = self.file()? {
+            return Ok(vec![file]);
         }
         let is_plain = |part: &&String| !part.contains(['*', '?', '[']);
         let free = &self.components[self.confined_to..];
@@ -61,7 +69,8 @@ impl Location {
             .then(|| Pattern::new(&self.components[depth..].join("/")))
             .transpose()
             .map_err(|error| SqlError::invalid_parameter(format!("\"{self}\": {error}")))?;
-        self.prefix(depth).list(&Wanted { depth, pattern, includes_hidden: false })
+        let wanted = Wanted { depth, pattern, includes_hidden: false };
+        parts::of_whole_exports(|| self.prefix(depth).list(&wanted))
     }
 
     /// The files at any depth in this folder that are not hidden.

@@ -83,7 +83,7 @@ impl Object {
             let location = bucket.join(object.location.as_ref());
             // An empty object may only stand for a folder.
             if location.is_within(&self.location) && object.size > 0 && wanted.includes(&location) {
-                found.push(StoredFile { location, bytes: object.size });
+                found.push(stored(location, &object));
             }
             std::future::ready(Ok(()))
         }))
@@ -108,6 +108,12 @@ impl Object {
         let writer = BufWriter::with_capacity(self.store.clone(), self.key.clone(), PART_BYTES);
         Upload { writer: Some(writer.with_max_concurrency(1)), object: self }
     }
+}
+
+pub fn stored(location: Location, object: &ObjectMeta) -> StoredFile {
+    // Some stores quote a tag in their headers but not in their listings.
+    let version = object.e_tag.as_deref().unwrap_or_default().trim_matches('"').to_owned();
+    StoredFile { location, bytes: object.size, version }
 }
 
 /// An object that is being written. It appears, whole, only when it is finished.

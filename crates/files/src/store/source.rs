@@ -12,8 +12,9 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use understudy_dialect::{Result, SqlError, SqlState};
 
+use super::StoredFile;
 use super::local::{self, At};
-use super::s3::Object;
+use super::s3::{self, Object};
 use crate::Location;
 
 const MIN_BLOCK_BYTES: usize = 64 << 10;
@@ -29,6 +30,7 @@ pub struct Source {
 struct OpenFile {
     location: Location,
     bytes: u64,
+    version: String,
     medium: Medium,
     /// Decoders turn errors into text, so the last failure to read is kept here.
     failure: Mutex<Option<SqlError>>,
@@ -49,22 +51,38 @@ struct BlockCache {
 
 impl Source {
     pub(super) fn open(location: &Location) -> Result<Source> {
-        let (medium, bytes) = if location.is_local() {
-            local::open(location).map(|(file, bytes)| (Medium::Local(file), bytes))?
+        let (medium, StoredFile { location, bytes, version }) = if location.is_local() {
+            local::open(location).map(|(file, described)| (Medium::Local(file), described))?
         } else {
             let object = Object::at(location)?;
             let described = object.describe()?;
             let (block_bytes, blocks) = (MIN_BLOCK_BYTES as u64, VecDeque::new());
             let cache = Mutex::new(BlockCache { block_bytes, capacity: 1, blocks });
-            (Medium::Store { object, tag: described.e_tag, cache }, described.size)
+            let stored = s3::stored(location.clone(), &described);
+            (Medium::Store { object, tag: described.e_tag, cache }, stored)
         };
-        let file = OpenFile { location: location.clone(), bytes, medium, failure: None.into() };
+        let file = OpenFile { location, bytes, version, medium, failure: None.into() };
         Ok(Source { file: Arc::new(file), position: 0 })
     }
 
     /// The size of the file.
     pub fn size(&self) -> u64 {
         self.file.bytes
+    }
+
+    /// Fails unless this is the file that was found, and nothing has been written to it since.
+    pub fn ensure_is(&self, found: &StoredFile) -> Result<()> {
+        let OpenFile { location, bytes, version, medium, .. } = &*self.file;
+        let is_same = match medium {
+            Medium::Local(file) => {
+                let now = local::describe_open(file, location)?;
+                (now.bytes, &now.version) == (found.bytes, &found.version)
+            }
+            // Each read names the tag, so the store itself notices a later change.
+            Medium::Store { .. } => (*bytes, version) == (found.bytes, &found.version),
+        };
+        let changed = || format!("\"{location}\" changed while it was being read");
+        if is_same { Ok(()) } else { Err(SqlState::IO_ERROR.error(changed())) }
     }
 
     /// Says that so many parts of the file are about to be read side by side, each in order, and

@@ -76,3 +76,36 @@ fn no_link_leads_out() {
     folders.at("folder").remove().unwrap();
     assert_eq!(fs::read_dir(folders.0.path().join("out")).unwrap().count(), 1);
 }
+
+#[test]
+fn part_of_an_export_is_not_listed() {
+    let folders = Folders::with(&["in/x/part-00000-0000002a.csv", "in/x/_incomplete-0000002a"]);
+    for path in ["", "x", "x/part-*", "*/*.csv"] {
+        let error = folders.at(path).files().unwrap_err();
+        assert_eq!(error.state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "{path}");
+    }
+    // The mark says nothing of a later export to the same folder.
+    let folders = Folders::with(&["in/part-00000-0000002b.csv", "in/_incomplete-0000002a"]);
+    assert_eq!(folders.names(""), ["part-00000-0000002b.csv"]);
+}
+
+#[test]
+fn an_export_that_ends_during_a_listing_is_listed_whole() {
+    let folders = Folders::with(&["in/part-00000-0000002a.csv", "in/part-00001-0000002a.csv"]);
+    let whole = folders.at("").files().unwrap();
+    let mut listings = [whole[..1].to_vec(), whole].into_iter();
+    let listed = super::parts::of_whole_exports(|| Ok(listings.next().unwrap()));
+    assert_eq!(listed.unwrap().len(), 2);
+}
+
+#[test]
+fn a_file_that_has_changed_but_kept_its_size_is_not_taken_for_the_one_that_was_found() {
+    let folders = Folders::with(&["in/a.csv"]);
+    let found = folders.at("a.csv").files().unwrap().remove(0);
+    let opened = found.location.open().unwrap();
+    opened.ensure_is(&found).unwrap();
+    let file = fs::File::options().write(true).open(found.location.to_string()).unwrap();
+    file.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
+    assert!(opened.ensure_is(&found).is_err());
+    assert!(found.location.open().unwrap().ensure_is(&found).is_err());
+}

@@ -92,6 +92,32 @@ async fn other_programs_files_are_loaded() {
 }
 
 #[tokio::test]
+async fn intervals_uuids_and_lists_keep_their_values() {
+    let (_system, client, _folder, path) = with_files("2").await;
+    let (span, token) = ("1 year 2 mons 3 days 700:00:00", "550e8400-e29b-41d4-a716-446655440000");
+    for types in [["interval", "uuid"], ["text", "text"]] {
+        let [of_span, of_token] = types;
+        let load = format!(
+            "BEGIN; CREATE TABLE t (span {of_span}, spans {of_span}[], token {of_token},
+                tokens {of_token}[], prices numeric[]);
+            COPY t FROM '{path}/annotated.parquet'; SELECT * FROM t; ROLLBACK"
+        );
+        let expected = format!("{span} {{\"{span}\",NULL}} {token} {{{token}}} {{1.50}}");
+        assert_eq!(rows(&client, &load).await, [expected]);
+    }
+    let load = format!(
+        "CREATE TABLE t (word text, words text[]); COPY t FROM '{path}/unmarked.parquet';
+        SELECT * FROM t"
+    );
+    assert_eq!(rows(&client, &load).await, ["a {a}"]);
+
+    // No row is to blame when a sequence runs out.
+    rows(&client, "CREATE TABLE u (n smallserial, name text)").await;
+    let load = format!("COPY u (name) FROM '{path}/dense.parquet' (ON_ERROR ignore)");
+    assert_eq!(refusal(&client, &load).await.0, "2200H");
+}
+
+#[tokio::test]
 async fn a_bad_row_fails_the_load_with_its_place_unless_it_may_be_rejected() {
     let (_system, client, folder, path) = with_files("3").await;
     let few = "1,\"a\nb\",1\n2,b\n3,c,-1\n4,,1\n5,e,1,1\n6,f,x\n7,g,1\n";
@@ -218,6 +244,44 @@ async fn what_is_exported_comes_back_the_same() {
     let failing = export("SELECT 1 / (id - 499999) FROM sale", "failed/");
     assert_eq!(refusal(&client, &failing).await.0, "22012");
     eventually("a failed export has left nothing", || names("failed").is_empty());
+}
+
+#[tokio::test]
+async fn half_of_an_export_is_not_loaded() {
+    const DIE_AT_THE_SECOND_FILE: &str = r#"
+        #include <fcntl.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        static volatile int moved;
+        int rename(const char *from, const char *to) {
+            if (strstr(to, "part-00001")) {
+                while (!moved) usleep(1000);
+                kill(getpid(), SIGKILL);
+            }
+            int outcome = renameat(AT_FDCWD, from, AT_FDCWD, to);
+            if (strstr(to, "part-00000")) moved = 1;
+            return outcome;
+        }"#;
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().to_str().unwrap();
+    let (source, library) = (format!("{path}/die.c"), format!("{path}/die.so"));
+    fs::write(&source, DIE_AT_THE_SECOND_FILE).unwrap();
+    succeed(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, &source]));
+    let locations = format!("file_locations={path}");
+    let options = ["--workers", "3", "--set", &locations, "--no-restart"];
+    let system = System::start_in(&[("LD_PRELOAD", library)], &options);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t AS SELECT generate_series(1, 400000) AS n").await;
+    let export = format!("COPY t TO '{path}/out/' (FORMAT parquet)");
+    assert!(client.simple_query(&export).await.unwrap_err().is_closed());
+
+    eventually("the gateway has died", || system.node("gateway-0")["pid"].is_null());
+    system.launch("gateway-0");
+    system.wait_until_serving();
+    let load = format!("COPY t FROM '{path}/out/' (FORMAT parquet)");
+    assert_eq!(refusal(&system.connect().await, &load).await.0, "55000");
 }
 
 #[tokio::test]

@@ -2,13 +2,17 @@
 //!
 //! Files are written under hidden names, and are moved into place only once the query has ended
 //! well. So a task that was given up on can finish late and disturb nothing, and an export that
-//! fails leaves no file that looks like data.
+//! fails leaves no file that looks like data. If the gateway dies between two moves, it leaves the
+//! mark of [`Parts`], by which a load knows that files are missing.
+
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::RwLock;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_files::progress::Counts;
 use understudy_files::text::named_by;
-use understudy_files::{self as files, FileFormat, Location, WrittenFile, aside};
+use understudy_files::{self as files, FileFormat, Location, Parts, WrittenFile, aside};
 use understudy_query::{exported_files, exporting, reads};
 
 use super::permitted;
@@ -90,7 +94,10 @@ struct Output {
     number: u64,
     /// The folder or the file that is written first.
     unfinished: Location,
+    /// Removed last first.
     leftovers: Vec<Location>,
+    /// Read-locked by each step of publishing, so that none happens after the cleaning up.
+    is_abandoned: Arc<RwLock<bool>>,
 }
 
 impl Output {
@@ -112,40 +119,78 @@ impl Output {
             unfinished.create_folder()?;
         }
         let leftovers = Vec::from_iter((unfinished != destination).then(|| unfinished.clone()));
-        Ok(Output { destination, is_folder, number, unfinished, leftovers })
+        Ok(Output {
+            destination,
+            is_folder,
+            number,
+            unfinished,
+            leftovers,
+            is_abandoned: Arc::default(),
+        })
     }
 
     async fn publish(&mut self, written: &[WrittenFile], extension: &str) -> Result<()> {
-        let in_folder = |(index, file): (usize, &WrittenFile)| {
-            let name = format!("part-{index:05}-{:08x}{extension}", self.number as u32);
-            (self.unfinished.join(&file.name), self.destination.join(&name))
+        let (unfinished, destination) = (self.unfinished.clone(), self.destination.clone());
+        if self.is_folder {
+            self.publish_parts(written, extension).await?;
+        } else if unfinished != destination {
+            let moving = move || {
+                unfinished.rename(&destination).and_then(|()| destination.parent().sync_folder())
+            };
+            self.step(moving).await?;
+        }
+        self.leftovers.clear();
+        Ok(())
+    }
+
+    async fn publish_parts(&mut self, written: &[WrittenFile], extension: &str) -> Result<()> {
+        let parts = Parts { folder: self.destination.clone(), number: self.number as u32 };
+        let move_of = |(index, file): (usize, &WrittenFile)| {
+            (self.unfinished.join(&file.name), parts.file(index, extension))
         };
-        let (moves, folder): (Vec<_>, _) = match self.is_folder {
-            true => (written.iter().enumerate().map(in_folder).collect(), self.destination.clone()),
-            false if self.unfinished == self.destination => return Ok(()),
-            false => (
-                vec![(self.unfinished.clone(), self.destination.clone())],
-                self.destination.parent(),
-            ),
-        };
-        self.leftovers.extend(moves.iter().filter(|_| self.is_folder).map(|(_, to)| to.clone()));
-        let moving = stream::iter(moves).map(|(from, to)| aside(move || from.rename(&to)));
+        let moves: Vec<_> = written.iter().enumerate().map(move_of).collect();
+        self.leftovers.push(parts.mark());
+        self.leftovers.extend(moves.iter().map(|(_, to)| to.clone()));
+
+        let (mark, folder) = (parts.mark(), parts.folder.clone());
+        let note =
+            b"An export to this folder has not finished, and some of its files are missing.\n";
+        self.step(move || mark.claim(note).and_then(|()| folder.sync_folder())).await?;
+        let moving = stream::iter(moves).map(|(from, to)| self.step(move || from.rename(&to)));
         moving.buffer_unordered(MOVES_AT_ONCE).try_collect::<()>().await?;
         let unfinished = self.unfinished.clone();
-        let finishing = aside(move || {
+        let finishing = move || {
             // A task that was given up on may still be writing there, which does no harm.
             _ = unfinished.remove();
-            folder.sync_folder()
-        });
-        finishing.await.map(|()| self.leftovers.clear())
+            // The moves must be durable before the mark's removal is.
+            parts.folder.sync_folder()?;
+            parts.mark().remove()?;
+            parts.folder.sync_folder()
+        };
+        self.step(finishing).await
+    }
+
+    fn step<F>(&self, work: F) -> impl Future<Output = Result<()>> + use<F>
+    where
+        F: FnOnce() -> Result<()> + Send + 'static,
+    {
+        let is_abandoned = self.is_abandoned.clone();
+        aside(move || {
+            let is_abandoned = is_abandoned.read();
+            if *is_abandoned { Ok(()) } else { work() }
+        })
     }
 }
 
 impl Drop for Output {
     fn drop(&mut self) {
-        let leftovers = std::mem::take(&mut self.leftovers);
+        let (leftovers, is_abandoned) =
+            (std::mem::take(&mut self.leftovers), self.is_abandoned.clone());
         if !leftovers.is_empty() {
-            drop(aside(move || leftovers.iter().rev().try_for_each(Location::remove)));
+            drop(aside(move || {
+                *is_abandoned.write() = true;
+                leftovers.iter().rev().try_for_each(Location::remove)
+            }));
         }
     }
 }

@@ -71,6 +71,7 @@ mod tests {
         let file = |(number, bytes)| StoredFile {
             location: Location::parse(&format!("/{number}")).unwrap(),
             bytes,
+            version: String::new(),
         };
         let files: Vec<_> = sizes.into_iter().enumerate().map(file).collect();
         for wanted in [1, 7, 64, 6400] {

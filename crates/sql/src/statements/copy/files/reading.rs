@@ -59,11 +59,18 @@ struct Rows<'r> {
 impl PieceReader<'_> {
     pub fn read(&self, piece: &Piece, consumer: &mut dyn RowConsumer) -> Result<()> {
         let source = piece.file.location.open()?;
-        // Otherwise the pieces of a file might overlap, or leave some of it out.
-        if source.size() != piece.file.bytes {
-            let message = format!("\"{}\" changed while it was being read", piece.file.location);
-            return Err(SqlState::IO_ERROR.error(message));
-        }
+        // Each piece opens the file anew, and all must come from one version of it.
+        source.ensure_is(&piece.file)?;
+        let outcome = self.read_source(piece, source.clone(), consumer);
+        source.ensure_is(&piece.file).and(outcome)
+    }
+
+    fn read_source(
+        &self,
+        piece: &Piece,
+        source: Source,
+        consumer: &mut dyn RowConsumer,
+    ) -> Result<()> {
         match self.format {
             FileFormat::Parquet => self.read_parquet(piece, source, consumer),
             FileFormat::Text(options) => {

@@ -41,7 +41,10 @@ pub struct Reject {
 impl Reject {
     /// Whether the error is a fault of one row's values, and not of the file or the system.
     pub fn is_for(error: &SqlError) -> bool {
-        ["22", "23"].iter().any(|class| error.state.code().starts_with(class))
+        // A sequence that has run out would fail any row.
+        const SEQUENCE_EXHAUSTED: &str = "2200H";
+        let code = error.state.code();
+        code != SEQUENCE_EXHAUSTED && ["22", "23"].iter().any(|class| code.starts_with(class))
     }
 
     /// Cuts its texts short, and makes them fit to be stored.

@@ -1,0 +1,130 @@
+//! The two of Parquet's types that the library does not pass on faithfully. It reads an interval
+//! without its months, and a UUID as mere bytes. Both are therefore read as bytes, in a field that
+//! says what they mean.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray,
+};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, IntervalMonthDayNano};
+use arrow::error::ArrowError;
+use parquet::arrow::ARROW_SCHEMA_META_KEY;
+use parquet::basic::{ConvertedType, LogicalType};
+use parquet::errors::Result;
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+
+const METADATA_KEY: &str = "understudy:annotation";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Annotation {
+    Interval,
+    Uuid,
+}
+
+impl Annotation {
+    fn name(self) -> &'static str {
+        match self {
+            Annotation::Interval => "interval",
+            Annotation::Uuid => "uuid",
+        }
+    }
+
+    /// For each of a file's columns, that of its values or its elements.
+    pub fn of_columns(footer: &ParquetMetaData) -> Vec<Option<Annotation>> {
+        let file = footer.file_metadata();
+        // Arrow's own intervals have either months or the other parts, and its schema says which.
+        let mut notes = file.key_value_metadata().into_iter().flatten();
+        let is_arrows = notes.any(|note| note.key == ARROW_SCHEMA_META_KEY);
+        let schema = file.schema_descr();
+        let mut annotations = vec![None; schema.root_schema().get_fields().len()];
+        for (index, leaf) in schema.columns().iter().enumerate() {
+            annotations[schema.get_column_root_idx(index)] = match leaf.type_length() {
+                12 if leaf.converted_type() == ConvertedType::INTERVAL && !is_arrows => {
+                    Some(Annotation::Interval)
+                }
+                16 if leaf.logical_type_ref() == Some(&LogicalType::Uuid) => Some(Annotation::Uuid),
+                _ => None,
+            };
+        }
+        annotations
+    }
+
+    /// The field with a note of its annotation, in place of any notes that the file made.
+    pub fn note(annotation: Option<Annotation>, field: &Field) -> Field {
+        let note = annotation.map(|it| (METADATA_KEY.to_owned(), it.name().to_owned()));
+        field.clone().with_metadata(note.into_iter().collect::<std::collections::HashMap<_, _>>())
+    }
+
+    /// What [`note`](Self::note) was given.
+    pub fn of(field: &Field) -> Option<Annotation> {
+        let name = field.metadata().get(METADATA_KEY)?;
+        [Annotation::Interval, Annotation::Uuid].into_iter().find(|it| it.name() == name)
+    }
+
+    /// Turns the bytes, or lists of them, into intervals or into the texts of UUIDs.
+    pub fn decode(self, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+        match values.data_type() {
+            DataType::Dictionary(_, plain) => self.decode(&cast(values, plain)?),
+            DataType::LargeList(element) | DataType::FixedSizeList(element, _) => {
+                self.decode(&cast(values, &DataType::List(element.clone()))?)
+            }
+            DataType::List(_) => {
+                let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
+                let elements = self.decode(&elements)?;
+                let field = Field::new_list_field(elements.data_type().clone(), true);
+                Ok(Arc::new(ListArray::try_new(field.into(), offsets, elements, nulls)?))
+            }
+            DataType::FixedSizeBinary(12) if self == Annotation::Interval => {
+                let intervals = values.as_fixed_size_binary().iter().map(|it| it.map(interval));
+                Ok(Arc::new(IntervalMonthDayNanoArray::from_iter(intervals)))
+            }
+            DataType::FixedSizeBinary(16) if self == Annotation::Uuid => {
+                let texts = values.as_fixed_size_binary().iter().map(|it| it.map(uuid_text));
+                Ok(Arc::new(StringViewArray::from_iter(texts)))
+            }
+            other => Err(ArrowError::CastError(format!("{other} is no {}", self.name()))),
+        }
+    }
+}
+
+fn interval(bytes: &[u8]) -> IntervalMonthDayNano {
+    let (parts, _) = bytes.as_chunks();
+    let [months, days] = [parts[0], parts[1]].map(i32::from_le_bytes);
+    IntervalMonthDayNano::new(months, days, i64::from(u32::from_le_bytes(parts[2])) * 1_000_000)
+}
+
+fn uuid_text(bytes: &[u8]) -> String {
+    let hex = |part: &[u8]| part.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex(&bytes[part])).join("-")
+}
+
+/// The footer of the same file, in which the library takes the intervals for bytes.
+pub(super) fn with_intervals_as_bytes(footer: &ParquetMetaData) -> Result<ParquetMetaData> {
+    let file = footer.file_metadata();
+    let schema = SchemaDescriptor::new(without_intervals(&file.schema_descr().root_schema_ptr())?);
+    let writer = file.created_by().map(str::to_owned);
+    let file =
+        FileMetaData::new(file.version(), file.num_rows(), writer, None, schema.into(), None);
+    Ok(ParquetMetaData::new(file, footer.row_groups().to_vec()))
+}
+
+fn without_intervals(node: &TypePtr) -> Result<TypePtr> {
+    Ok(Arc::new(match &**node {
+        Type::GroupType { basic_info, fields } => Type::GroupType {
+            basic_info: basic_info.clone(),
+            fields: fields.iter().map(without_intervals).collect::<Result<_>>()?,
+        },
+        Type::PrimitiveType { basic_info, physical_type, type_length, .. }
+            if basic_info.converted_type() == ConvertedType::INTERVAL =>
+        {
+            Type::primitive_type_builder(basic_info.name(), *physical_type)
+                .with_repetition(basic_info.repetition())
+                .with_length(*type_length)
+                .build()?
+        }
+        Type::PrimitiveType { .. } => return Ok(node.clone()),
+    }))
+}
