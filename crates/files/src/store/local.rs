@@ -28,8 +28,9 @@ impl Pinned {
             Err(error) => {
                 // Whether something exists behind a link that leads out is not to be told either.
                 if location.components.len() > location.confined_to
-                    && let Err(refusal) = Pinned::of(&location.parent())
-                    && refusal.state == SqlState::INSUFFICIENT_PRIVILEGE
+                    && (fs::read_link(location.to_string()).is_ok()
+                        || Pinned::of(&location.parent())
+                            .is_err_and(|it| it.state == SqlState::INSUFFICIENT_PRIVILEGE))
                 {
                     return Err(location.outside());
                 }

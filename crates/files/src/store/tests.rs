@@ -59,7 +59,7 @@ fn no_link_leads_out() {
     folders.link("in/dangling", "out/new");
     folders.link("in/harmless", "in/own");
     assert!(folders.at("harmless").open().is_ok());
-    for path in ["file", "folder/secret", "folder/missing", "folder/missing/too"] {
+    for path in ["file", "dangling", "folder/secret", "folder/missing", "folder/missing/too"] {
         assert!(is_refused(folders.at(path).open()), "{path}");
     }
     for path in ["", "f*", "folder", "folder/*", "*/secret"] {
