@@ -54,6 +54,9 @@ impl Machine for Sink {
     fn digest((): &(), (): ()) -> Result<u64, MachineError> {
         Ok(0)
     }
+    fn is_intact((): &(), _: &str, _: &str) -> bool {
+        true
+    }
 }
 
 type Primaries = Vec<(tokio::runtime::Handle, Arc<SliceCopy<Sink>>)>;

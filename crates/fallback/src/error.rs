@@ -71,6 +71,14 @@ pub enum DrainError {
         /// The worker that must catch up first.
         peer: WorkerId,
     },
+    /// The worker's copy is stale, but the slice can come back only from it.
+    #[error("{slice} needs its copy, since {peer}, which has the only current one, is not serving")]
+    PeerIsLost {
+        /// The first such slice.
+        slice: SliceId,
+        /// The worker that had the only current copy.
+        peer: WorkerId,
+    },
     /// The worker still had current copies when the time ran out.
     #[error("its peers have not taken over, as happens when the council has no majority")]
     NotRelieved,

@@ -75,8 +75,9 @@ pub use error::{
 };
 pub use failover::full_disk::{fail_over_from, note_full_disk};
 pub use files::compare::{Comparison, compare};
+pub use files::repair::repair;
 pub use files::sweep::unswept_files;
-pub use files::transfer::{repair, room_for, ship};
+pub use files::transfer::{room_for, ship};
 pub use last_copy::salvage::{Assessment, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
 pub use service::Fallback;

@@ -76,11 +76,9 @@ pub trait Machine: Sized + Send + 'static {
     /// A hash of everything in the snapshot, the contents of its files included. Runs off the lock.
     fn digest(context: &Self::Context, snapshot: Self::Snapshot) -> Result<u64, MachineError>;
 
-    /// Whether the file is there and passes its own checksums. Runs off the lock, and reads all of
-    /// it.
-    fn is_intact(_context: &Self::Context, _file: &str) -> bool {
-        true
-    }
+    /// Whether what is stored at `path` is `file`, whole and undamaged. Runs off the lock, and
+    /// reads all of it.
+    fn is_intact(context: &Self::Context, file: &str, path: &str) -> bool;
 
     /// Tells the machine of its new role. It runs under the slice's lock, before anything is served
     /// in that role. A machine starts as stale.

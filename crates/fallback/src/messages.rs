@@ -111,7 +111,7 @@ pub enum Request {
     /// To a third worker. The answer is the `Span` of the missed-change record that it stores, if
     /// any, once that is durable.
     ThirdCopy,
-    /// To a third worker. Asks which of the files it stores.
+    /// Asks which of the files a third worker stores, or the other copy has on its disk.
     Stored(Vec<FilePath>),
     /// Asks the third worker to fetch these files. The answer says only that it has tried.
     Store { survivor: Member, epoch: Epoch, files: Vec<FilePath> },
@@ -140,6 +140,21 @@ pub enum Request {
     DiskSpace,
     /// Asks for the digest of the snapshot that was saved at this position.
     Digest(Position),
+    /// Asks for the files that the state names, with their sizes, if the copy is the acting
+    /// primary.
+    NamedFiles,
+    /// Asks the acting primary what is wrong with a file. The answer is an optional [`Defect`].
+    Defect(FilePath),
+    /// Asks whether the copy is the acting primary.
+    IsActing,
+}
+
+/// Why the acting primary cannot give a file that its state names.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Defect {
+    Missing,
+    Damaged,
+    Unreadable,
 }
 
 /// A peer's answer to a copy that is attempting last-copy recovery.
@@ -179,6 +194,8 @@ pub enum Backlog {
 pub struct Retained {
     /// With their sizes.
     pub files: BTreeMap<FilePath, u64>,
+    /// Its state names these, but it cannot open them.
+    pub unreadable: Vec<FilePath>,
     /// The others were dropped by entries up to here.
     pub as_of: Position,
 }

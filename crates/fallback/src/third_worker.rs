@@ -340,8 +340,9 @@ async fn review_record(node: &Node, slice: SliceId) -> Option<()> {
         timeout(node.settings.heartbeat_timeout, ask_retained(node, source, stored.clone()))
             .await
             .ok()??;
-    let dropped: Vec<_> =
-        stored.into_iter().filter(|file| !retained.files.contains_key(file)).collect();
+    let is_needed =
+        |file: &_| retained.files.contains_key(file) || retained.unreadable.contains(file);
+    let dropped: Vec<_> = stored.into_iter().filter(|file| !is_needed(file)).collect();
     if !dropped.is_empty() {
         sleep(node.settings.tick()).await;
         let is_dropped = |copies: &ThirdCopies, _: &str| reaches(copies, slice, retained.as_of);

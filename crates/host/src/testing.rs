@@ -43,6 +43,10 @@ pub enum Bug {
     IgnoreUndecidedStamps,
     /// A stale copy is made current wherever its log ends.
     TrustAnyDisk,
+    /// A restarted copy claims its slice although it lacks files that its state names.
+    ClaimWithoutFiles,
+    /// No third worker is asked for a file that is damaged on the only current copy.
+    RepairFromPeerOnly,
     /// A commit does not name the positions of its writes.
     CommitWithoutPositions,
     /// A report of settled commits does not name the positions of the settlements.
@@ -50,7 +54,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 23] = [
+    pub const ALL: [Bug; 25] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -72,6 +76,8 @@ impl Bug {
         Bug::UnlistBeforeSettling,
         Bug::IgnoreUndecidedStamps,
         Bug::TrustAnyDisk,
+        Bug::ClaimWithoutFiles,
+        Bug::RepairFromPeerOnly,
         Bug::CommitWithoutPositions,
         Bug::SettleWithoutPositions,
     ];

@@ -168,7 +168,15 @@ fn words(error: impl ToString) -> String {
 /// A council member goes on answering this way, and is asked for its status through the council's
 /// own service.
 pub fn serve_starting(host: &Host, lifecycle: Arc<Lifecycle>) {
-    serve(host, lifecycle, |_| async { Reply::Starting });
+    let is_worker = matches!(host.node, NodeId::Worker(_));
+    serve(host, lifecycle, move |request| async move {
+        match request {
+            Request::Depart(Departure::Stop) if is_worker => Reply::Done(Err(words(
+                "it is still starting, and may have the only current copy of a slice",
+            ))),
+            _ => Reply::Starting,
+        }
+    });
 }
 
 pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database) {

@@ -111,6 +111,9 @@ enum Command {
         /// Do not ask for confirmation
         #[arg(long)]
         yes: bool,
+        /// Serve this worker's copies, even where the other copy is newer; repeat it for each
+        #[arg(long, value_name = "WORKER")]
+        prefer: Vec<NodeId>,
     },
     /// Compare cluster sizes for a system, and write a topology for the best
     Plan(plan::Options),
@@ -174,7 +177,9 @@ impl Cli {
                 block_on(backup::run(&directory.open()?, Job::Restore(from, choice)))
             }
             Command::Vouch { directory } => block_on(vouch::run(&directory.open()?)),
-            Command::Salvage { directory, yes } => block_on(salvage::run(&directory.open()?, yes)),
+            Command::Salvage { directory, yes, prefer } => {
+                block_on(salvage::run(&directory.open()?, yes, &prefer))
+            }
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),

@@ -1,6 +1,8 @@
 //! The acting primary's side of catch-up: it admits a returning copy, and hands out what that copy
 //! missed.
 
+use std::collections::HashSet;
+
 use understudy_host::{Disk, probe};
 use understudy_placement::{Epoch, Member, Position, SliceId};
 
@@ -93,10 +95,19 @@ pub(crate) async fn retained_files<M: Machine>(
     epoch: Epoch,
     files: Vec<FilePath>,
 ) -> Option<Retained> {
+    let mut unreadable = files.clone();
     let files = transfer::sizes_by_name(copy, files).await;
+    unreadable.retain(|file| !files.contains_key(file));
+    if !unreadable.is_empty() {
+        let named: HashSet<_> = transfer::named_files(copy).into_iter().collect();
+        unreadable.retain(|file| named.contains(file));
+    }
     let state = copy.state.lock();
-    (state.role == Role::Acting && state.roles.epoch == epoch)
-        .then_some(Retained { files, as_of: state.last })
+    (state.role == Role::Acting && state.roles.epoch == epoch).then_some(Retained {
+        files,
+        unreadable,
+        as_of: state.last,
+    })
 }
 
 /// Reads the entries that follow `after` from one file of the log. They belong to this worker's

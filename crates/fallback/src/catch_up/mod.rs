@@ -1,8 +1,9 @@
 //! Catch-up: resynchronizes a stale copy from the acting primary, while the slice is being written.
 //!
-//! 1. The copy joins. From then on the primary keeps the *live log*, which is every later entry,
-//!    and ships the copy every new file. So the *backlog* before that point has a fixed size,
-//!    however fast the slice is written.
+//! 1. The copy fetches the files that the primary has now, while its own state is still whole. Then
+//!    it joins. From then on the primary keeps the *live log*, which is every later entry, and
+//!    ships the copy every new file. So the *backlog* before that point has a fixed size, however
+//!    fast the slice is written.
 //! 2. The copy brings its machine to the point at which it joined. It replays the missed-change
 //!    record if its own log leads into that, and otherwise it takes a snapshot.
 //! 3. It follows the live log, and meanwhile fetches the files that its state names and its disk
@@ -22,6 +23,7 @@
 
 pub mod backlog;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +36,7 @@ use understudy_placement::{Position, Roles};
 use crate::copy::{Following, SliceCopy};
 use crate::entry::Entry;
 use crate::error::FileError;
-use crate::files::transfer;
+use crate::files::{repair, transfer};
 use crate::last_copy::{restart, takeover};
 use crate::machine::{FilePath, Machine, MachineError, Role};
 use crate::messages::{Admission, Backlog, Request, Session};
@@ -124,9 +126,13 @@ async fn catch_up<M: Machine>(
     let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged), claimed_in };
     let mut health = node.health.subscribe();
     let has_stalled = |health: &Health| health.fault(roles.acting) == Some(Fault::SlowDisk);
+    let joining = async {
+        fetch_files_ahead(copy).await?;
+        Ok::<_, CatchUpError>(node.ask(copy.peer, copy.slice.id, join).await?)
+    };
     let admission: Option<Admission> = tokio::select! {
         biased;
-        admission = node.ask(copy.peer, copy.slice.id, join) => admission?,
+        admission = joining => admission?,
         () = async { _ = health.wait_for(has_stalled).await } => None,
     };
     let Admission { session, roles, joined_at, backlog } =
@@ -138,7 +144,7 @@ async fn catch_up<M: Machine>(
         Backlog::MissedChanges { bytes } => replay_record(copy, last, joined_at, bytes).await?,
         Backlog::Snapshot(encoded) => restore(copy, encoded, joined_at).await?,
     }
-    copy.state.lock().following = Some(Following { session, ready: false });
+    copy.state.lock().following = Some(Following { session, ready: false, needs_room: false });
     let mut role = copy.role();
     tokio::select! {
         biased;
@@ -150,6 +156,28 @@ async fn catch_up<M: Machine>(
         Err(error) = keep_reporting(copy, session) => Err(error),
         Err(error) = become_ready(copy, session) => Err(error),
     }
+}
+
+/// The backlog replaces a state that can be read with one that cannot until its files are here. If
+/// the primary were lost in between, tables that it had only compacted would be lost with it.
+async fn fetch_files_ahead<M: Machine>(copy: &SliceCopy<M>) -> Result<(), CatchUpError> {
+    let mut sizes: BTreeMap<FilePath, u64> =
+        copy.node.ask(copy.peer, copy.slice.id, Request::NamedFiles).await?;
+    sizes.retain(|file, _| !copy.is_complete(file));
+    let bytes = sizes.values().sum();
+    if sizes.is_empty() || !copy.node.has_room_for(bytes) {
+        return Ok(());
+    }
+    copy.progress.lock().expect(bytes);
+    let fetch = |file: FilePath| async move {
+        match transfer::obtain(copy, &file, true).await {
+            // It is tried again later, if the state then names it.
+            Err(FileError::Peer { .. }) => Ok(()),
+            outcome => outcome,
+        }
+    };
+    let fetching = stream::iter(sizes.into_keys()).map(fetch);
+    Ok(fetching.buffer_unordered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?)
 }
 
 async fn replay_record<M: Machine>(
@@ -215,9 +243,14 @@ async fn become_ready<M: Machine>(
     while let Some(lacking) = lacking_or_ready(copy) {
         let sizes = Request::Sizes(lacking.clone());
         let sizes: Vec<u64> = copy.node.ask(copy.peer, copy.slice.id, sizes).await?;
-        copy.progress.lock().expect(sizes.iter().sum());
+        let bytes = sizes.iter().sum();
+        copy.progress.lock().expect(bytes);
+        let needs_room = sizes.len() == lacking.len() && !copy.node.has_room_for(bytes);
+        if let Some(following) = &mut copy.state.lock().following {
+            following.needs_room = needs_room;
+        }
         let fetch = |file: FilePath| async move {
-            match transfer::obtain(copy, &file, true).await {
+            match repair::obtain_for_catch_up(copy, &file).await {
                 // Most likely an entry that drops the file is on its way here.
                 Err(FileError::Peer { .. }) => sleep(FIRST_RETRY * 10).await,
                 outcome => outcome?,

@@ -99,6 +99,9 @@ pub struct Following {
     pub session: Session,
     /// It has every file, and like a standby takes no entry before that entry's files.
     pub ready: bool,
+    /// The files that it lacks may not fit beside those that they replace, and the primary has them
+    /// all.
+    pub needs_room: bool,
 }
 
 /// The part of a copy's state that requests wait on. It can be read without the lock.

@@ -7,11 +7,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::time::{Instant, sleep};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::local::LocalCopies;
 use crate::error::DrainError;
-use crate::machine::{Machine, Role};
+use crate::machine::Machine;
+use crate::messages::Request;
+use crate::node::health::Fault;
 
 /// How many heartbeat timeouts the peers are given to take over.
 const DRAIN_TIMEOUTS: u32 = 20;
@@ -28,7 +31,7 @@ pub(crate) async fn drain<M: Machine>(local: &LocalCopies<M>) -> Result<(), Drai
 
 async fn wait_until_relieved<M: Machine>(local: &LocalCopies<M>) -> Result<(), DrainError> {
     let deadline = Instant::now() + local.node.settings.heartbeat_timeout * DRAIN_TIMEOUTS;
-    while holds_current_copies(local)? {
+    while holds_current_copies(local)? || !peers_are_acting(local).await {
         if Instant::now() > deadline {
             return Err(DrainError::NotRelieved);
         }
@@ -37,15 +40,36 @@ async fn wait_until_relieved<M: Machine>(local: &LocalCopies<M>) -> Result<(), D
     Ok(())
 }
 
-/// True if any copy here is current. Fails if one is the last current copy of its slice.
+/// True if the roles name any copy here. Fails if one is the last of its slice.
+///
+/// It goes by the worker and not by its process. After a restart the copies are stale, and yet
+/// their disk may be the only one with the latest commits.
 fn holds_current_copies<M: Machine>(local: &LocalCopies<M>) -> Result<bool, DrainError> {
     let mut holds_any = false;
     for copy in local.copies() {
-        let state = copy.state.lock();
-        if state.role == Role::Acting && state.roles.standby.is_none() {
-            return Err(DrainError::LastCopy { slice: copy.slice(), peer: copy.peer });
+        let (roles, claimed_in) = {
+            let state = copy.state.lock();
+            (state.roles, state.claimed_in)
+        };
+        let is_named = roles.copies().any(|member| member.worker != copy.peer);
+        let peer = roles.copies().find(|member| member.worker == copy.peer);
+        let fault = peer.and_then(|peer| local.node.health.borrow().fault(peer));
+        let (slice, is_peer_named, peer) = (copy.slice(), peer.is_some(), copy.peer);
+        if !is_peer_named {
+            return Err(DrainError::LastCopy { slice, peer });
         }
-        holds_any |= state.role != Role::Stale;
+        if !is_named && fault.is_some_and(Fault::stops_commits) {
+            return Err(DrainError::PeerIsLost { slice, peer });
+        }
+        holds_any |= is_named || claimed_in == Some(roles.epoch);
     }
     Ok(holds_any)
+}
+
+/// A worker that has only just started has yet to notice that a peer is lost, so it asks.
+async fn peers_are_acting<M: Machine>(local: &LocalCopies<M>) -> bool {
+    let node = &local.node;
+    let asked = local.copies().map(|copy| node.ask(copy.peer, copy.slice(), Request::IsActing));
+    let answers = timeout(node.settings.heartbeat_timeout, join_all(asked)).await;
+    answers.is_ok_and(|answers| answers.iter().all(|answer| matches!(answer, Ok(true))))
 }

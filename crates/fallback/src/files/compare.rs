@@ -14,7 +14,7 @@ use understudy_placement::{Epoch, Position, SliceId};
 use crate::copy::{SavedSnapshot, SliceCopy, State};
 use crate::entry::Body;
 use crate::error::CompareError;
-use crate::files::transfer;
+use crate::files::{repair, transfer};
 use crate::machine::{FilePath, Machine};
 use crate::messages::Request;
 
@@ -126,7 +126,7 @@ async fn repair_damaged<M: Machine>(
     for file in files {
         if !transfer::is_intact(copy, &file).await {
             probe!("a comparison finds a damaged file");
-            transfer::repair(copy, &file)
+            repair::repair(copy, &file)
                 .await
                 .map_err(|error| format!("{file} is damaged: {error}"))?;
             damaged.push(file);

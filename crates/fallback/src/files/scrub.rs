@@ -8,7 +8,7 @@ use understudy_host::probe;
 
 use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
-use crate::files::transfer;
+use crate::files::{repair, transfer};
 use crate::machine::{FilePath, Machine, Role};
 
 pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
@@ -31,12 +31,13 @@ pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
 /// Returns the bytes read. A file that cannot be repaired now is met again in the next pass.
 async fn scrub<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> u64 {
     let _pinned = copy.pin(vec![file.clone()]);
-    if *copy.role.borrow() == Role::Stale || !copy.is_complete(&file) {
+    let is_dropped = || !copy.is_complete(&file) && !transfer::is_named(copy, &file);
+    if *copy.role.borrow() == Role::Stale || is_dropped() {
         return 0;
     }
     if !transfer::is_intact(copy, &file).await {
         probe!("a scrub finds a damaged file");
-        if let Err(error) = transfer::repair(copy, &file).await {
+        if let Err(error) = repair::repair(copy, &file).await {
             tracing::warn!(%error, "{file} is damaged, and cannot yet be replaced");
         }
     }

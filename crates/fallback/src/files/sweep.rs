@@ -3,22 +3,48 @@
 //! A file is deleted in two steps. One sweep finds that nothing names it, and marks it. A later
 //! sweep deletes it, if the log as it stood at the first is by then durable here and received by
 //! the other copy. After that, neither a restart nor a lagging peer can need the file. A stale copy
-//! might have an old disk, so it deletes nothing until it is following the live log.
+//! might have an old disk, so it deletes nothing until it is following the live log and has every
+//! file that its new state names, or needs the room for those.
 
 use std::collections::HashSet;
+use std::io;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use understudy_host::probe;
+use understudy_host::{Disk, probe};
 use understudy_placement::Position;
 
 use crate::copy::SliceCopy;
+use crate::files::transfer;
 use crate::machine::{FilePath, Machine, Role, directory_of};
 
 /// A slice whose log stands still is swept this often, for the files that readers have let go.
 const IDLE_SWEEP: Duration = Duration::from_secs(20);
 /// A sweep lists every file, so sweeps are a second apart for each this many files.
 const FILES_PER_SECOND_OF_REST: usize = 2000;
+
+/// Where spared files go. Only an operator deletes them.
+const SET_ASIDE: &str = "set-aside";
+
+/// Called when a copy goes on without a file that its state names. The files that it does not name
+/// may be the lost file's inputs or its successor, and so the only place where those rows are left.
+pub(crate) fn spare_unnamed_files<M: Machine>(copy: &SliceCopy<M>) {
+    let directory = directory_of(copy.slice.id);
+    let names = copy.node.host.disk.list(&directory).unwrap_or_default();
+    let listed = names.iter().map(|name| format!("{directory}/{name}")).collect();
+    let unnamed = without(listed, || transfer::named_files(copy));
+    let whole = unnamed.into_iter().filter(|file| !file.ends_with(".partial"));
+    copy.files.lock().spared.extend(whole);
+}
+
+fn set_aside(disk: &dyn Disk, file: &str) -> io::Result<()> {
+    let path = format!("{SET_ASIDE}/{}", file.replacen('/', ".", 1));
+    // This creates the directory too.
+    disk.create(&path)?;
+    disk.rename(file, &path)?;
+    tracing::warn!("{file} may hold rows of a file that was lost, and is kept as {path}");
+    Ok(())
+}
 
 /// The sizes of the files that nothing wants any more, and that sweeps have yet to delete.
 pub fn unswept_files<M: Machine>(copy: &SliceCopy<M>) -> Vec<u64> {
@@ -56,7 +82,9 @@ pub(crate) async fn sweep<M: Machine>(copy: &SliceCopy<M>) {
     let (disk, files) = (copy.node.host.disk.clone(), copy.files.clone());
     let delete = move || {
         for file in deletable {
-            if let Err(error) = disk.remove(&file) {
+            let is_spared = files.lock().spared.contains(&file);
+            let gone = if is_spared { set_aside(&*disk, &file) } else { disk.remove(&file) };
+            if let Err(error) = gone {
                 tracing::warn!(%error, "cannot delete {file}");
             }
             files.lock().busy.remove(&file);
@@ -78,7 +106,8 @@ fn is_due_for_sweep<M: Machine>(copy: &SliceCopy<M>) -> bool {
         true => position != state.last || when.elapsed() > IDLE_SWEEP,
         false => released >= position.index,
     };
-    (state.role != Role::Stale || state.following.is_some()) && files.swept.is_none_or(is_due)
+    let may_delete = state.following.is_some_and(|it| it.ready || it.needs_room);
+    (state.role != Role::Stale || may_delete) && files.swept.is_none_or(is_due)
 }
 
 /// Returns the marked files that are still unwanted, and marks those that are newly unwanted.

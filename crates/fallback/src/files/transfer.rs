@@ -1,5 +1,5 @@
-//! Moves a slice's files from one copy to the other: ahead of the entry that names them, during
-//! catch-up, and to repair damage.
+//! Moves a slice's files from one copy to the other: ahead of the entry that names them, and
+//! during catch-up.
 //!
 //! The copy that wants a file always fetches it. *Shipping* a file only asks the other copy to do
 //! that early. A standby takes no entry before it has the entry's files, so a change of roles
@@ -36,7 +36,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 const SHIPPING_ATTEMPTS: u32 = 50;
 
 /// Only one task at a time writes or deletes a file of a given name.
-struct FileLock<'f>(&'f Mutex<FileSet>, &'f str);
+pub(crate) struct FileLock<'f>(&'f Mutex<FileSet>, &'f str);
 
 impl Drop for FileLock<'_> {
     fn drop(&mut self) {
@@ -81,16 +81,7 @@ pub async fn ship<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result
     here.and(there)
 }
 
-/// Replaces a damaged or missing file with the other copy's. It must then be opened anew.
-pub async fn repair<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), FileError> {
-    let _busy = lock_file(copy, file).await;
-    download_checked(copy, copy.peer, file, false, |_| ()).await?;
-    probe!("a file is repaired from the other copy");
-    tracing::warn!("repaired {file} from {}", copy.peer);
-    Ok(())
-}
-
-fn owns<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+pub(crate) fn owns<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
     let inside = |(directory, name): (&str, &str)| {
         directory == directory_of(copy.slice.id) && !name.contains('/') && !name.starts_with('.')
     };
@@ -202,7 +193,10 @@ pub(crate) fn fetch_soon<M: Machine>(copy: &Arc<SliceCopy<M>>, mut files: Vec<Fi
     }
 }
 
-async fn lock_file<'f, M: Machine>(copy: &'f SliceCopy<M>, file: &'f str) -> FileLock<'f> {
+pub(crate) async fn lock_file<'f, M: Machine>(
+    copy: &'f SliceCopy<M>,
+    file: &'f str,
+) -> FileLock<'f> {
     while !copy.files.lock().busy.insert(file.to_owned()) {
         sleep(RETRY_DELAY).await;
     }
@@ -225,7 +219,7 @@ pub(crate) async fn obtain<M: Machine>(
             copy.progress.lock().advance(length);
         }
     };
-    download_checked(copy, copy.peer, file, catching_up, progress).await
+    download_checked(copy, copy.peer, file, progress).await
 }
 
 /// Fetches the file from a third worker's record, unless it is complete here already. `progress`
@@ -240,7 +234,7 @@ pub(crate) async fn obtain_from<M: Machine>(
     if copy.is_complete(file) {
         Ok(())
     } else {
-        download_checked(copy, third, file, false, progress).await
+        download_checked(copy, third, file, progress).await
     }
 }
 
@@ -261,49 +255,60 @@ async fn adopt<M: Machine>(
         return Ok(false);
     }
     probe!("a file found on the disk is kept");
-    sync_files(copy, &[file.to_owned()]).await?;
-    copy.files.lock().complete.insert(file.to_owned());
+    keep(copy, file).await?;
     if catching_up {
         copy.progress.lock().advance(bytes);
     }
     Ok(true)
 }
 
-async fn download_checked<M: Machine>(
+/// Makes a file that is on the disk durable, and counts it as complete.
+pub(crate) async fn keep<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), FileError> {
+    sync_files(copy, &[file.to_owned()]).await?;
+    copy.files.lock().complete.insert(file.to_owned());
+    Ok(())
+}
+
+pub(crate) async fn download_checked<M: Machine>(
     copy: &SliceCopy<M>,
     source: WorkerId,
     file: &str,
-    catching_up: bool,
     progress: impl Fn(u64),
 ) -> Result<(), FileError> {
+    let is_intact = download_if_intact(copy, source, file, progress).await?;
+    if is_intact { Ok(()) } else { Err(source_error(source, file, "its copy is damaged")) }
+}
+
+/// Returns false if the file arrives damaged, and then leaves any that has its name here alone.
+pub(crate) async fn download_if_intact<M: Machine>(
+    copy: &SliceCopy<M>,
+    source: WorkerId,
+    file: &str,
+    progress: impl Fn(u64),
+) -> Result<bool, FileError> {
     if !owns(copy, file) {
         return Err(source_error(source, file, "it is not in the slice's directory"));
     }
     let partial = partial_path(file);
     let _pinned = copy.pin(vec![partial.clone()]);
     download(&copy.node, source, copy.slice.id, file, &partial, progress).await?;
-    if !is_intact(copy, &partial).await {
+    if !is_intact_at(copy, file, &partial).await {
         probe!("a file arrives damaged");
-        if !catching_up {
-            return Err(source_error(source, file, "its copy is damaged"));
-        }
-        // The only current copy of this file is damaged. Catch-up goes on regardless, or else all
-        // the other files would have one copy for good.
-        tracing::warn!("{file} is damaged on {}, which has the only current copy", copy.peer);
-        if is_intact(copy, file).await {
-            sync_files(copy, &[file.to_owned()]).await?;
-            copy.files.lock().complete.insert(file.to_owned());
-            return Ok(());
-        }
+        _ = copy.node.host.disk.remove(&partial);
+        return Ok(false);
     }
     publish(&copy.node, &partial, file).await?;
     copy.files.lock().complete.insert(file.to_owned());
-    Ok(())
+    Ok(true)
 }
 
 pub(crate) async fn is_intact<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
-    let (context, file) = (copy.context.clone(), file.to_owned());
-    copy.node.host.compute(move || M::is_intact(&context, &file)).await
+    is_intact_at(copy, file, file).await
+}
+
+async fn is_intact_at<M: Machine>(copy: &SliceCopy<M>, file: &str, path: &str) -> bool {
+    let (context, file, path) = (copy.context.clone(), file.to_owned(), path.to_owned());
+    copy.node.host.compute(move || M::is_intact(&context, &file, &path)).await
 }
 
 pub(crate) async fn checksum<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> Option<u32> {
@@ -425,8 +430,23 @@ fn chunk_of(disk: &dyn Disk, path: &str, offset: u64) -> io::Result<Chunk> {
     Ok(Chunk { file_bytes, bytes })
 }
 
-pub(crate) fn lacking_files<M: Machine>(copy: &SliceCopy<M>) -> Vec<FilePath> {
+pub(crate) fn named_files<M: Machine>(copy: &SliceCopy<M>) -> Vec<FilePath> {
     let snapshot = copy.state.lock().machine.snapshot();
-    let named = M::files_of_snapshot(&snapshot);
+    M::files_of_snapshot(&snapshot)
+}
+
+pub(crate) fn is_named<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+    named_files(copy).iter().any(|named| named == file)
+}
+
+pub(crate) fn lacking_files<M: Machine>(copy: &SliceCopy<M>) -> Vec<FilePath> {
+    let named = named_files(copy);
     copy.files.lock().lacking(named)
+}
+
+/// Whether this copy may have the file to give, even if its state does not name it. Whoever takes
+/// a file checks it.
+pub(crate) fn may_have<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+    let is_absent = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+    owns(copy, file) && !copy.node.host.disk.open(file).is_err_and(is_absent)
 }

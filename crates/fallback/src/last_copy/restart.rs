@@ -3,17 +3,22 @@
 //! The roles still name an earlier incarnation of this worker. If the peer has restarted too, the
 //! copy with the longer log acts for both, so that the slice comes back with two copies. Otherwise
 //! the copy claims the slice alone.
+//!
+//! The council records no compaction, so a log that has lost one passes its test. Such a state
+//! names files that were deleted long ago, and must not replace a good one. So a copy that lacks a
+//! file claims only once every worker that may have the file, or a longer log, has answered.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::timeout;
 use understudy_council::Claim;
-use understudy_host::{NetworkError, Service, probe};
+use understudy_host::{Bug, NetworkError, Service, probe};
 use understudy_placement::{Epoch, Position, Roles, Slice};
 
 use crate::copy::SliceCopy;
 use crate::failover::reconfiguration;
+use crate::files::{repair, sweep, transfer};
 use crate::last_copy::{claim, equalize, replay};
 use crate::machine::Machine;
 use crate::messages::{CopyReport, PeerLogReport, Request};
@@ -71,6 +76,10 @@ pub(crate) async fn recover_last_copy<M: Machine>(
         probe!("an old disk is not believed");
         return Err("its disk is older than what has been committed");
     }
+    if !own.has_all_files && !node.host.planted(Bug::ClaimWithoutFiles) {
+        seek_lacking_files(copy, roles, recorded, peer).await?;
+    }
+    let Some(own) = report() else { return Ok(()) };
     // A peer that lacks recorded entries may be a long way behind, and is left to catch up later.
     if peer.is_some_and(|peer| (recorded..own.last).contains(&peer.last)) {
         peer = equalize::ask_peer_to_equalize(copy, roles, own.last).await.or(peer);
@@ -90,7 +99,46 @@ pub(crate) async fn recover_last_copy<M: Machine>(
         copy.candidates.keep_or_replace(roles.third_worker, &health).filter(|_| standby.is_none());
     let proposed = Roles { acting, standby, third_worker, ..roles };
     let suspect = (peer_is_named && peer.is_none()).then_some(copy.peer);
+    if !own.has_all_files {
+        sweep::spare_unnamed_files(copy);
+    }
     claim::submit(copy, proposed, Claim { last: own.last, is_salvage: false }, suspect).await
+}
+
+/// Succeeds if the copy then has every file, or if nobody has a better copy. `named_peer` is the
+/// report of a peer that the roles name, and that gives way to this copy.
+async fn seek_lacking_files<M: Machine>(
+    copy: &SliceCopy<M>,
+    roles: Roles,
+    recorded: Position,
+    named_peer: Option<CopyReport>,
+) -> Result<(), &'static str> {
+    const WAITING: &str = "it lacks files, which a worker that does not answer may have";
+    probe!("a restarted copy lacks files");
+    let all_have_answered = repair::gather_lacking(copy).await;
+    if roles.standby.is_none() {
+        // A third worker that has only now answered may have the entries that drop the files.
+        replay::follow_third_copies(copy, &roles, recorded).await;
+    }
+    if transfer::lacking_files(copy).is_empty() {
+        return Ok(());
+    }
+    if !all_have_answered || (roles.standby.is_some() && named_peer.is_none()) {
+        return Err(WAITING);
+    }
+    if named_peer.is_some() {
+        return Ok(());
+    }
+    let request = Request::AskPeer { from: copy.node.me, roles };
+    match copy.node.ask(copy.peer, copy.slice.id, request).await {
+        Ok(PeerLogReport::Restarted(evicted))
+            if evicted.has_all_files && evicted.last >= recorded =>
+        {
+            Err("it lacks files, and leaves the slice to the evicted copy, which lacks nothing")
+        }
+        Ok(PeerLogReport::Restarted(_)) => Ok(()),
+        _ => Err(WAITING),
+    }
 }
 
 /// A peer that is still reading its disk is worth waiting for, or the slice would begin with one

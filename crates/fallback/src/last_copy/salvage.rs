@@ -11,7 +11,7 @@ use understudy_placement::{Epoch, Position, Roles, SliceId};
 
 use crate::copy::SliceCopy;
 use crate::error::SalvageError;
-use crate::files::transfer;
+use crate::files::{repair, sweep, transfer};
 use crate::last_copy::{claim, replay};
 use crate::machine::{Machine, Role};
 
@@ -60,6 +60,9 @@ pub async fn salvage<M: Machine>(
     if found != agreed {
         return Err(SalvageError::Changed);
     }
+    if found.missing_files > 0 {
+        sweep::spare_unnamed_files(copy);
+    }
     let claim = Claim { last: found.last, is_salvage: true };
     claim::serve_alone(copy, roles, claim, found.last, None).await;
     if *copy.role.borrow() != Role::Acting {
@@ -76,6 +79,7 @@ async fn assess_in_place<M: Machine>(
     let (slice, roles) = (copy.slice.id, copy.state.lock().roles);
     let known = copy.node.council.recorded(slice).await?;
     replay::follow_third_copies(copy, &roles, known).await;
+    repair::gather_lacking(copy).await;
     let last = claim::copy_report(copy, &roles).ok_or(SalvageError::Changed)?.last;
     let missing_files = transfer::lacking_files(copy).len();
     Ok((roles, Assessment { slice, epoch: roles.epoch, last, known, missing_files }))

@@ -1,5 +1,6 @@
 //! Answers the `Transfer` service.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,9 +11,9 @@ use understudy_placement::{Roles, SliceId};
 
 use crate::catch_up::backlog;
 use crate::copy::local::LocalCopies;
-use crate::files::{compare, transfer};
+use crate::files::{compare, repair, transfer};
 use crate::last_copy::{claim, equalize};
-use crate::machine::Machine;
+use crate::machine::{FilePath, Machine, Role};
 use crate::messages::Request;
 use crate::node::health::Fault;
 use crate::third_copy::stored_path;
@@ -35,8 +36,13 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
             encode(&span)
         }
         Request::Stored(mut files) => {
-            let copies = local.node.third_copies.lock();
-            files.retain(|file| copies.files.contains_key(file));
+            match copy {
+                Some(copy) => files.retain(|file| transfer::may_have(copy, file)),
+                None => {
+                    let copies = local.node.third_copies.lock();
+                    files.retain(|file| copies.files.contains_key(file));
+                }
+            }
             encode(&files)
         }
         Request::Store { survivor, epoch, files } => {
@@ -63,7 +69,7 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         Request::Checksum(_) => encode(&None::<u32>),
         Request::Read { file, offset } => {
             let path = match copy {
-                Some(copy) => copy.is_complete(&file).then_some(file),
+                Some(copy) => transfer::owns(copy, &file).then_some(file),
                 None => local
                     .node
                     .third_copies
@@ -77,6 +83,12 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         Request::Pull(files) => encode(&transfer::pull(copy?, files).await),
         Request::HasRoom(bytes) => encode(&local.node.has_room_for(bytes)),
         Request::DiskSpace => encode(&local.node.report_disk()),
+        Request::NamedFiles if *copy?.role.borrow() == Role::Acting => {
+            encode(&transfer::sizes_by_name(copy?, transfer::named_files(copy?)).await)
+        }
+        Request::NamedFiles => encode(&BTreeMap::<FilePath, u64>::new()),
+        Request::Defect(file) => encode(&repair::defect_of(copy?, file).await),
+        Request::IsActing => encode(&(*copy?.role.borrow() == Role::Acting)),
         Request::Digest(position) => encode(&compare::digest_saved(copy?, position).await),
     })
 }

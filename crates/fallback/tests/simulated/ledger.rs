@@ -10,6 +10,8 @@ use understudy_placement::SliceId;
 
 /// A new file pushes the oldest out, as a compaction would.
 pub const FILES_KEPT: usize = 3;
+/// Damage to the start of a file passes its check, so that only a comparison finds it.
+const UNCHECKED_BYTES: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -76,5 +78,10 @@ impl Machine for Ledger {
             hasher.update(&disk.read(file)?.ok_or_else(|| format!("{file} is missing"))?);
         }
         Ok(hasher.finalize().into())
+    }
+
+    fn is_intact(disk: &Self::Context, file: &str, path: &str) -> bool {
+        let Ok(Some(bytes)) = disk.read(path) else { return false };
+        bytes.get(UNCHECKED_BYTES..) == contents_of(file).get(UNCHECKED_BYTES..)
     }
 }

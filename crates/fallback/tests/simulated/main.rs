@@ -1,5 +1,6 @@
 //! Replication under faults, with the real council, on the simulated host. All times are simulated.
 
+mod last_good_copy;
 mod ledger;
 mod random_faults;
 mod scenarios;

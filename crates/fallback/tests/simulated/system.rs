@@ -64,6 +64,8 @@ pub struct System {
     pub layout: Arc<Layout>,
     settings: Settings,
     workers: Arc<Mutex<BTreeMap<WorkerId, Fallback<Ledger>>>>,
+    /// The latest process of each worker.
+    pub hosts: Arc<Mutex<BTreeMap<WorkerId, Host>>>,
     committed: Arc<Mutex<BTreeMap<SliceId, Committed>>>,
     writing: Arc<AtomicBool>,
     council: Arc<OnceLock<Client>>,
@@ -90,6 +92,7 @@ impl System {
             layout: Arc::new(layout),
             settings,
             workers,
+            hosts: Arc::default(),
             committed,
             council,
             writing: Arc::new(true.into()),
@@ -125,6 +128,7 @@ impl System {
             return understudy_council::serve(&host, self.config());
         };
         self.workers.lock().remove(&worker);
+        self.hosts.lock().insert(worker, host.clone());
         host.spawn(self.clone().work(host.clone(), worker));
     }
 

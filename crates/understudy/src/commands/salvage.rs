@@ -5,21 +5,23 @@
 //! lost, and acts only once that is confirmed. Each worker checks again that its copy is still as
 //! it was described.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write, stdin, stdout};
 
 use futures::future::join_all;
 use indicatif::HumanCount;
 use understudy_council::Client;
+use understudy_fallback::Assessment;
 use understudy_host::Host;
-use understudy_placement::{Map, Slice, SliceId, WorkerId};
+use understudy_placement::{Map, NodeId, Slice, SliceId, WorkerId};
 use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Context, Error, Result};
 use crate::system::System;
 
-pub async fn run(system: &System, confirmed: bool) -> Result<()> {
+pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Result<()> {
     let host = system.operator()?;
     let map = Client::new(&host, system.council_config()?).refresh_map().await?;
     let stranded = stranded_slices(&host, &map).await;
@@ -32,13 +34,9 @@ pub async fn run(system: &System, confirmed: bool) -> Result<()> {
     for (slice, offers) in
         stranded.iter().zip(join_all(stranded.iter().map(|slice| offers(&host, slice))).await)
     {
-        // A copy that lacks files cannot read the tables that they belong to, which is worse than
-        // being behind.
-        let newest = offers
-            .iter()
-            .max_by_key(|(_, it)| (it.assessment.missing_files == 0, it.assessment.last));
-        println!("{}", describe(slice, &offers, newest));
-        plan.extend(newest.map(|(worker, offer)| (*worker, offer.assessment)));
+        let chosen = choose(&offers, preferred);
+        println!("{}", describe(slice, &offers, chosen));
+        plan.extend(chosen.map(|worker| (worker, offers[&worker].assessment)));
     }
     if plan.is_empty() {
         return Err(Error::NotSalvaged(stranded.len()));
@@ -96,33 +94,77 @@ async fn offers(host: &Host, slice: &Slice) -> BTreeMap<WorkerId, SalvageOffer> 
     join_all([slice.primary, slice.fallback].map(ask)).await.into_iter().flatten().collect()
 }
 
+/// The copy with the longer log comes first. One that lacks a file can still read its other tables.
+fn newest_first(offers: &BTreeMap<WorkerId, SalvageOffer>) -> Vec<(WorkerId, SalvageOffer)> {
+    let mut ranked: Vec<_> = offers.iter().map(|(worker, offer)| (*worker, *offer)).collect();
+    ranked.sort_by_key(|(_, it)| (Reverse(it.assessment.last), it.assessment.missing_files));
+    ranked
+}
+
+/// The copy to serve from. The other is then overwritten, so if each may have rows that the other
+/// lacks, only the operator can choose.
+fn choose(offers: &BTreeMap<WorkerId, SalvageOffer>, preferred: &[NodeId]) -> Option<WorkerId> {
+    let ranked = newest_first(offers);
+    let mut workers = ranked.iter().map(|(worker, _)| *worker);
+    workers.find(|worker| preferred.contains(&(*worker).into())).or(match ranked[..] {
+        [(_, newer), (_, older)]
+            if newer.assessment.missing_files > 0
+                && older.assessment.last < newer.assessment.last
+                && older.rows > 0 =>
+        {
+            None
+        }
+        _ => ranked.first().map(|(worker, _)| *worker),
+    })
+}
+
 fn describe(
     slice: &Slice,
     offers: &BTreeMap<WorkerId, SalvageOffer>,
-    newest: Option<(&WorkerId, &SalvageOffer)>,
+    chosen: Option<WorkerId>,
 ) -> String {
     let Slice { id, primary, fallback, .. } = *slice;
     let mut lines =
         vec![format!("{id}, the rows on {primary} and {fallback}, has no current copy.")];
-    let Some((worker, SalvageOffer { assessment, rows })) = newest else {
-        lines.push(
+    for (which, (worker, offer)) in ["newest", "other"].into_iter().zip(newest_first(offers)) {
+        let SalvageOffer { assessment, rows } = offer;
+        lines.push(format!(
+            "The {which} copy is on {worker}. It has {} rows, and its log ends at entry {}.",
+            HumanCount(rows),
+            assessment.last.index
+        ));
+        if chosen.is_some_and(|chosen| chosen != worker) {
+            lines.push("It would be overwritten.".to_owned());
+        } else {
+            lines.extend(losses(assessment));
+        }
+    }
+    match chosen.map(|worker| slice.peer_of(worker)) {
+        Some(other) if offers.contains_key(&other) => {}
+        Some(other) => lines.push(format!(
+            "{other} does not answer. If its disk still exists, start it instead of salvaging."
+        )),
+        None if offers.is_empty() => lines.push(
             "Neither worker answers. Start one, on an empty directory if its disk is gone."
                 .to_owned(),
-        );
-        return lines.join("\n  ") + "\n";
-    };
-    lines.push(format!(
-        "The newest copy is on {worker}. It has {} rows, and its log ends at entry {}.",
-        HumanCount(*rows),
-        assessment.last.index
-    ));
-    lines.push(match assessment.missing_entries() {
+        ),
+        None => lines.push(
+            "Each copy may have rows that the other lacks. Choose one with --prefer WORKER."
+                .to_owned(),
+        ),
+    }
+    lines.join("\n  ") + "\n"
+}
+
+/// What serving from a copy would lose.
+fn losses(assessment: Assessment) -> Vec<String> {
+    let mut lines = vec![match assessment.missing_entries() {
         0 => "No commit would be lost.".to_owned(),
         missing => format!(
             "WOULD BE LOST: every commit to these rows since then, about {} log entries.",
             HumanCount(missing)
         ),
-    });
+    }];
     if assessment.missing_files > 0 {
         lines.push(format!(
             "WOULD BE LOST: {} segment files. The tables that they belong to must be truncated or \
@@ -130,13 +172,7 @@ fn describe(
             assessment.missing_files
         ));
     }
-    let other = slice.peer_of(*worker);
-    if !offers.contains_key(&other) {
-        lines.push(format!(
-            "{other} does not answer. If its disk still exists, start it instead of salvaging."
-        ));
-    }
-    lines.join("\n  ") + "\n"
+    lines
 }
 
 /// Only a person is asked. A script must pass `--yes`.
@@ -148,4 +184,39 @@ fn asks_to_go_on() -> Result<bool> {
     let mut answer = String::new();
     stdout().flush().and_then(|()| stdin().read_line(&mut answer)).doing("read the answer")?;
     Ok(answer.trim() == "salvage")
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::{Epoch, Position};
+
+    use super::*;
+
+    /// Chooses between the copies of workers 0 and 1, each given by the end of its log, its rows
+    /// and its missing files.
+    fn chosen(copies: [(u64, u64, usize); 2], preferred: &[NodeId]) -> Option<u32> {
+        let offer = |(index, rows, missing_files)| {
+            let (slice, epoch) = (SliceId(0), Epoch(1));
+            let (last, known) = (Position { epoch, index }, Position { epoch, index: 99 });
+            SalvageOffer {
+                assessment: Assessment { slice, epoch, last, known, missing_files },
+                rows,
+            }
+        };
+        let offers = (0..).map(WorkerId).zip(copies.map(offer)).collect();
+        choose(&offers, preferred).map(|worker| worker.0)
+    }
+
+    #[test]
+    fn a_copy_that_lacks_a_file_is_better_than_an_empty_one() {
+        assert_eq!(chosen([(50, 1_000, 1), (0, 0, 0)], &[]), Some(0));
+        assert_eq!(chosen([(50, 1_000, 1), (50, 1_000, 0)], &[]), Some(1));
+    }
+
+    #[test]
+    fn only_the_operator_chooses_between_a_newer_copy_and_a_whole_one() {
+        let copies = [(50, 1_000, 1), (40, 900, 0)];
+        assert_eq!(chosen(copies, &[]), None);
+        assert_eq!(chosen(copies, &[WorkerId(1).into()]), Some(1));
+    }
 }

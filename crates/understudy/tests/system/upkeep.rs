@@ -151,3 +151,16 @@ fn a_dead_machine_is_replaced_by_one_at_another_address() {
         succeed(&mut up("127.0.0.2", &new));
     });
 }
+
+#[test]
+fn a_worker_that_is_still_starting_cannot_be_drained() {
+    let system = System::start(&["--workers", "2"]);
+    system.kill("worker-1");
+    system.kill("worker-0");
+    // Without the council, the worker cannot finish starting.
+    system.kill("council-0");
+    system.kill("council-1");
+    system.launch("worker-0");
+    eventually("it answers", || system.node("worker-0")["state"] == "catching_up");
+    assert!(fail(system.command("drain").arg("worker-0")).contains("still starting"));
+}

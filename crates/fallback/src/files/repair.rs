@@ -1,0 +1,177 @@
+//! Finds a good copy of a file that is damaged or missing, wherever there is one.
+//!
+//! A file's *holders* are the other copy, current or stale, and every worker that is or has been
+//! the slice's third worker. While a slice has one current copy, only a third worker has a second
+//! copy of its new files, and it drops them once there is a standby again. So a file is given up
+//! only after the holders have been asked for it.
+
+use std::io;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use understudy_host::{Bug, probe};
+use understudy_placement::WorkerId;
+
+use crate::copy::SliceCopy;
+use crate::error::FileError;
+use crate::files::{sweep, transfer};
+use crate::machine::{FilePath, Machine, Role};
+use crate::messages::{Defect, Request};
+
+/// What came of asking the holders for a file.
+enum Search {
+    Found(WorkerId),
+    /// Every holder has answered, and none has it intact.
+    Nowhere,
+    /// A holder that could not be asked, or whose file could not be fetched, may yet have it.
+    Undecided,
+}
+
+/// Replaces a damaged or missing file with an intact one from any holder. It must then be opened
+/// anew.
+pub async fn repair<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), FileError> {
+    let _busy = transfer::lock_file(copy, file).await;
+    let source = match transfer::download_checked(copy, copy.peer, file, |_| ()).await {
+        Ok(()) => {
+            probe!("a file is repaired from the other copy");
+            copy.peer
+        }
+        Err(error @ FileError::Peer { .. }) => match search(copy, third_workers(copy), file).await?
+        {
+            Search::Found(third) => third,
+            Search::Nowhere | Search::Undecided => return Err(error),
+        },
+        Err(error) => return Err(error),
+    };
+    tracing::warn!("repaired {file} from {source}");
+    Ok(())
+}
+
+/// Fetches the files that a stale copy's state names and its disk lacks. Returns false if a holder
+/// that has not answered may have one of those that are still lacking.
+pub(crate) async fn gather_lacking<M: Machine>(copy: &SliceCopy<M>) -> bool {
+    let mut holders = [vec![copy.peer], third_workers(copy)].concat();
+    let mut is_decided = true;
+    for file in transfer::lacking_files(copy) {
+        let _busy = transfer::lock_file(copy, &file).await;
+        let found = search(copy, holders.clone(), &file).await;
+        if matches!(found, Ok(Search::Undecided) | Err(_)) {
+            is_decided = false;
+            // A silent holder would cost a timeout for each file.
+            holders.retain(|holder| !copy.node.health.borrow().is_unreachable(*holder));
+        }
+    }
+    is_decided
+}
+
+/// Fetches a file for a copy that is catching up. If it is intact nowhere, the copy takes it as it
+/// is, since all the slice's other files would otherwise have one copy for good.
+pub(crate) async fn obtain_for_catch_up<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+) -> Result<(), FileError> {
+    let error = match transfer::obtain(copy, file, true).await {
+        Err(error @ FileError::Peer { .. }) => error,
+        outcome => return outcome,
+    };
+    let (node, slice) = (&copy.node, copy.slice.id);
+    let asked = node.ask::<Option<Defect>>(copy.peer, slice, Request::Defect(file.to_owned()));
+    let Ok(Some(defect)) = asked.await else { return Err(error) };
+    let _busy = transfer::lock_file(copy, file).await;
+    if copy.is_complete(file) || transfer::is_intact(copy, file).await {
+        return transfer::keep(copy, file).await;
+    }
+    match (search(copy, third_workers(copy), file).await?, defect) {
+        (Search::Found(_), _) => return Ok(()),
+        // An error in reading may pass, and says nothing of the contents.
+        (Search::Undecided, _) | (_, Defect::Unreadable) => return Err(error),
+        (Search::Nowhere, Defect::Damaged) => {
+            // Its undamaged pieces can still be read.
+            let partial = transfer::partial_path(file);
+            let _pinned = copy.pin(vec![partial.clone()]);
+            transfer::download(node, copy.peer, slice, file, &partial, |_| ()).await?;
+            transfer::publish(node, &partial, file).await?;
+        }
+        (Search::Nowhere, Defect::Missing) if node.host.disk.open(file).is_ok() => {}
+        (Search::Nowhere, Defect::Missing) => {
+            // An empty file is a damaged one: reads of it fail, and repair goes on trying.
+            node.host.disk.create(file).map_err(|error| transfer::disk_error(node, file, error))?;
+        }
+    }
+    probe!("a copy catches up without a file that is intact nowhere");
+    tracing::warn!("{file} is intact on no worker, so its table cannot be read");
+    sweep::spare_unnamed_files(copy);
+    transfer::keep(copy, file).await
+}
+
+/// What is wrong with the acting primary's file. It is `None` for an intact file, and for one that
+/// the state no longer names.
+pub(crate) async fn defect_of<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> Option<Defect> {
+    let is_needed = || *copy.role.borrow() == Role::Acting && transfer::is_named(copy, &file);
+    if !is_needed() || transfer::is_intact(copy, &file).await {
+        return None;
+    }
+    let defect = match copy.node.host.disk.open(&file).map(drop) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Defect::Missing,
+        _ if transfer::checksum(copy, file.clone()).await.is_some() => Defect::Damaged,
+        _ => Defect::Unreadable,
+    };
+    is_needed().then_some(defect)
+}
+
+/// The present third worker, and then those that it may have replaced.
+fn third_workers<M: Machine>(copy: &SliceCopy<M>) -> Vec<WorkerId> {
+    if copy.node.host.planted(Bug::RepairFromPeerOnly) {
+        return Vec::new();
+    }
+    let present = copy.state.lock().roles.third_worker.map(|third| third.worker);
+    let others = copy.candidates.all().filter(|worker| Some(*worker) != present);
+    present.into_iter().chain(others).collect()
+}
+
+/// Whether the worker is too unlikely a holder to wait for. One worker of every cluster may be
+/// down, so some of the many that could stand in from outside usually are.
+fn is_remote<M: Machine>(copy: &SliceCopy<M>, worker: WorkerId) -> bool {
+    const LIKELY_OUTSIDE: usize = 2;
+    let is_present = copy.state.lock().roles.third_worker.is_some_and(|it| it.worker == worker);
+    !is_present
+        && copy.candidates.outside_cluster.iter().skip(LIKELY_OUTSIDE).any(|it| *it == worker)
+}
+
+/// Takes the file from the first of `holders` that has it intact. The caller holds its lock.
+async fn search<M: Machine>(
+    copy: &SliceCopy<M>,
+    holders: Vec<WorkerId>,
+    file: &str,
+) -> Result<Search, FileError> {
+    let node = &copy.node;
+    let mut outcome = Search::Nowhere;
+    let ask = |holder: &WorkerId| {
+        let request = Request::Stored(vec![file.to_owned()]);
+        timeout(node.settings.heartbeat_timeout, node.ask(*holder, copy.slice.id, request))
+    };
+    let answers: Vec<Result<Result<Vec<FilePath>, _>, _>> = join_all(holders.iter().map(ask)).await;
+    for (holder, answer) in holders.into_iter().zip(answers) {
+        match answer {
+            Ok(Ok(stored)) if stored.is_empty() => continue,
+            Ok(Ok(_)) => {}
+            _ if is_remote(copy, holder) => continue,
+            _ => {
+                outcome = Search::Undecided;
+                continue;
+            }
+        }
+        // From here on its silence is noticed, and ends any wait for it.
+        node.watch(holder);
+        match transfer::download_if_intact(copy, holder, file, |_| ()).await {
+            Ok(true) => {
+                probe!("a file is found on another holder");
+                return Ok(Search::Found(holder));
+            }
+            Ok(false) => {}
+            Err(FileError::Peer { .. }) => outcome = Search::Undecided,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(outcome)
+}

@@ -1,0 +1,253 @@
+//! Damage to one disk never costs the good copy on another.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use understudy_fallback::{FilePath, Role, Settings, SliceCopy, directory_of};
+use understudy_host::simulated::{DiskFaults, DiskImage};
+use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
+
+use crate::ledger::{FILES_KEPT, Ledger, Line, contents_of};
+use crate::system::{System, milliseconds, run_with, seconds};
+
+/// The primary and the fallback of [`SLICE`], and its third worker if there are three workers.
+const A: WorkerId = WorkerId(0);
+const B: WorkerId = WorkerId(1);
+const C: WorkerId = WorkerId(2);
+const SLICE: SliceId = SliceId(0);
+
+/// Runs `scenario` on a system that has been written for a while, and is now idle.
+fn idle<Scenario: Future<Output = ()>>(workers: usize, scenario: impl Fn(System) -> Scenario) {
+    idle_with(workers, Settings::default(), scenario);
+}
+
+fn idle_with<Scenario: Future<Output = ()>>(
+    workers: usize,
+    settings: Settings,
+    scenario: impl Fn(System) -> Scenario,
+) {
+    run_with(1, Layout::even(workers, workers).unwrap(), settings, async |system| {
+        system.stop_writing();
+        sleep(seconds(1)).await;
+        system.compact(A).await;
+        scenario(system).await;
+    });
+}
+
+impl System {
+    fn copy_on(&self, worker: WorkerId) -> Arc<SliceCopy<Ledger>> {
+        self.worker(worker).unwrap().copy(SLICE).unwrap().clone()
+    }
+
+    fn role_of(&self, worker: WorkerId) -> Role {
+        *self.copy_on(worker).role().borrow()
+    }
+
+    fn files(&self, worker: WorkerId) -> Vec<FilePath> {
+        self.copy_on(worker).inspect().files.clone()
+    }
+
+    /// Replaces all of the slice's files, and waits until the old ones are deleted. As with a
+    /// compaction, the council records no position.
+    async fn compact(&self, acting: WorkerId) {
+        sleep(seconds(1)).await;
+        let copy = self.copy_on(acting);
+        for _ in 0..FILES_KEPT {
+            let number = self.world.roll(0..=1 << 60);
+            let file = format!("{}/{number:x}", directory_of(SLICE));
+            let _pinned = copy.pin(vec![file.clone()]);
+            let disk = self.hosts.lock()[&acting].disk.clone();
+            disk.create(&file).unwrap().write_at(0, &contents_of(&file)).unwrap();
+            understudy_fallback::ship(&copy, std::slice::from_ref(&file)).await.unwrap();
+            let line = Line { number, file: Some(file), padding: Default::default() };
+            let ticket = copy.primary(Epoch::default()).unwrap().append(line);
+            copy.committed(ticket).await.unwrap();
+        }
+        sleep(seconds(8)).await;
+    }
+
+    fn delete(&self, worker: WorkerId, file: &str) {
+        self.hosts.lock()[&worker].disk.remove(file).unwrap();
+    }
+
+    fn has_intact(&self, worker: WorkerId, files: &[FilePath]) -> bool {
+        let image = self.world.disk(worker).image().0;
+        files.iter().all(|file| image.get(file) == Some(&contents_of(file)))
+    }
+
+    /// Kills the worker, and gives it the log of `earlier` beside the files that it has now.
+    fn cut_log_back(&self, worker: WorkerId, earlier: DiskImage) {
+        self.world.kill(worker);
+        let mut image = self.world.disk(worker).image();
+        image.0.retain(|path, _| !path.starts_with("log/"));
+        image.0.extend(earlier.0.into_iter().filter(|(path, _)| path.starts_with("log/")));
+        self.world.disk(worker).restore(image);
+    }
+
+    async fn assert_both_have(&self, files: &[FilePath]) {
+        self.until_serving().await;
+        sleep(seconds(10)).await;
+        for worker in [A, B] {
+            assert_eq!(self.files(worker), files);
+            assert!(self.has_intact(worker, files), "{worker} lacks a file");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_a_compaction_waits_for_its_peer() {
+    idle(3, async |system| {
+        let earlier = system.world.disk(A).image();
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.kill(B);
+        system.cut_log_back(A, earlier);
+        system.boot(A);
+        sleep(seconds(20)).await;
+        assert_eq!(system.role_of(A), Role::Stale);
+        system.boot(B);
+        system.assert_both_have(&files).await;
+    });
+}
+
+#[test]
+fn a_survivor_that_has_lost_a_compaction_waits_for_its_third_worker() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let earlier = system.world.disk(A).image();
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.kill(C);
+        system.cut_log_back(A, earlier);
+        system.boot(A);
+        sleep(seconds(20)).await;
+        assert_eq!(system.role_of(A), Role::Stale);
+        system.boot(C);
+        sleep(seconds(5)).await;
+        system.boot(B);
+        system.assert_both_have(&files).await;
+    });
+}
+
+#[test]
+fn two_restarted_copies_that_each_lack_a_file_make_each_other_whole() {
+    idle(2, async |system| {
+        let files = system.files(A);
+        system.delete(A, &files[0]);
+        system.delete(B, &files[1]);
+        [A, B].into_iter().for_each(|worker| system.world.kill(worker));
+        [A, B].into_iter().for_each(|worker| system.boot(worker));
+        system.assert_both_have(&files).await;
+    });
+}
+
+#[test]
+fn a_returning_copy_takes_from_the_third_worker_what_the_survivor_cannot_give() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.disk(A).flip_bit(&files[0], 100);
+        system.delete(A, &files[1]);
+        // The third worker asks meanwhile which files the survivor still needs.
+        sleep(seconds(10)).await;
+        system.boot(B);
+        system.until_serving().await;
+        assert!(system.has_intact(B, &files));
+    });
+}
+
+#[test]
+fn a_damaged_file_is_not_given_up_while_the_third_worker_is_down() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.disk(A).flip_bit(&files[0], 100);
+        system.world.kill(C);
+        system.boot(B);
+        sleep(seconds(10)).await;
+        system.boot(C);
+        system.until_serving().await;
+        assert!(system.has_intact(B, &files));
+    });
+}
+
+#[test]
+fn a_survivor_repairs_a_file_from_the_third_worker() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.disk(A).flip_bit(&files[0], 100);
+        understudy_fallback::repair(&system.copy_on(A), &files[0]).await.unwrap();
+        assert!(system.has_intact(A, &files));
+    });
+}
+
+#[test]
+fn a_returning_copy_stays_whole_while_it_fetches_files() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let slow = DiskFaults { sync_ms: 100..=100, ..DiskFaults::default() };
+        system.world.disk(B).set_faults(slow);
+        system.boot(B);
+        while system.worker(B).is_none() || system.role_of(B) == Role::Stale {
+            assert!(system.worker(B).is_none() || system.has_intact(B, &system.files(B)));
+            sleep(milliseconds(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_file_that_exists_nowhere_stops_no_catch_up_and_what_it_replaced_is_set_aside() {
+    idle(2, async |system| {
+        let replaced = system.files(B);
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.delete(A, &files[0]);
+        system.boot(B);
+        system.until_serving().await;
+        sleep(seconds(10)).await;
+        assert!(system.has_intact(B, &files[1..]));
+        let image = system.world.disk(B).image().0;
+        for file in replaced {
+            assert_eq!(image[&format!("set-aside/{}", file.replace('/', "."))], contents_of(&file));
+        }
+
+        [A, B].into_iter().for_each(|worker| system.world.cut_power(worker));
+        [A, B].into_iter().for_each(|worker| system.boot(worker));
+        system.until_serving().await;
+    });
+}
+
+#[test]
+fn a_restarted_worker_with_the_only_current_copy_is_not_drained() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        sleep(seconds(1)).await;
+        system.boot(A);
+        while system.worker(A).is_none() {
+            sleep(milliseconds(1)).await;
+        }
+        assert_eq!(system.role_of(A), Role::Stale);
+        assert!(system.worker(A).unwrap().drain().await.is_err());
+    });
+}
+
+#[test]
+fn an_evicted_worker_whose_survivor_is_lost_is_not_drained() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        sleep(seconds(1)).await;
+        system.world.kill(A);
+        system.boot(B);
+        while system.worker(B).is_none() {
+            sleep(milliseconds(1)).await;
+        }
+        assert!(system.worker(B).unwrap().drain().await.is_err());
+    });
+}
