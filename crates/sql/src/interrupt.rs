@@ -1,8 +1,8 @@
 //! Ending a statement early, on a client's request or at `statement_timeout`.
 //!
 //! A statement is stopped by dropping its future, wherever it waits. Every layer below allows that,
-//! provided that the transaction is then rolled back, as after any error. A commit is never
-//! guarded, so a cancel cannot leave its outcome in doubt.
+//! provided that the transaction is then rolled back, as after any error. A commit is guarded only
+//! until it is proposed, so a cancel cannot leave its outcome in doubt.
 //!
 //! A statement that is computing does not wait, so its [checkpoints](understudy_budget) ask here
 //! too.

@@ -55,7 +55,7 @@ pub use database::{Database, Image, Login, NamedTable, Settings, TableChoice, Ta
 pub use interrupt::HANG_UP_GRACE;
 pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use results::{Notice, Rows};
-pub use session::{Prepared, Session};
+pub use session::{Prepared, SavepointNumber, Session};
 pub use statements::{CopyOut, Response, serve_loads};
 pub use syntax::Parsed;
 pub use variables::parse_milliseconds;

@@ -4,7 +4,8 @@
 //! only with `setval`. The council counts how many values have been given out since. A gateway
 //! *leases* a run of values by adding to that count, and hands them out from memory. No value is
 //! used before its lease is durable, so none is ever given twice, and a gateway that dies only
-//! leaves a gap.
+//! leaves a gap. Sequences are outside transactions, so a lease is compared with the newest
+//! catalog, and not with the caller's snapshot.
 //!
 //! Until the transaction that made a counter commits, nobody else can see it. It is *private*: it
 //! lives in its gateway's memory, and that commit stores it. So an entry that no sequence names is
@@ -19,12 +20,13 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::OwnedMutexGuard;
 use understudy_council::Author;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::codec;
-use understudy_transaction::{Catalog, CatalogEntry, Coordinator, Transaction};
+use understudy_transaction::{CatalogEntry, CatalogVersion, Coordinator, Transaction};
 
-use crate::catalog::{self, Oid, SequenceDefinition};
+use crate::catalog::{self, Oid, Relation, SequenceDefinition};
 use crate::error::failed;
 
 pub const COUNTERS: &str = "counter/";
@@ -58,6 +60,10 @@ struct Lease {
     is_private: bool,
     /// When the last one was taken, and its length.
     renewed: Option<(Instant, u32)>,
+    /// The catalog in which it last looked for a `setval` or a `RESTART`.
+    checked: Option<CatalogVersion>,
+    /// The counter that a `RESTART` has put in the place of this one.
+    successor: Option<Oid>,
 }
 
 #[derive(Debug)]
@@ -78,10 +84,18 @@ fn store(transaction: &mut Transaction, counter: Oid, origin: Origin) {
     );
 }
 
+/// Moves the origin of a sequence that is being restored to a counter that was never used.
+pub fn renumber(transaction: &mut Transaction, sequence: &mut SequenceDefinition, counter: Oid) {
+    let old = key(std::mem::replace(&mut sequence.counter, counter));
+    let entry = transaction.catalog().get(&old).cloned();
+    transaction.change_catalog(old, None);
+    transaction.change_catalog(key(counter), entry);
+}
+
 impl Lease {
     fn private(first: i128) -> Lease {
         let origin = Origin { first, settings: 0 };
-        Lease { origin, left: 0..u64::MAX, is_private: true, renewed: None }
+        Lease { origin, left: 0..u64::MAX, is_private: true, ..Lease::default() }
     }
 }
 
@@ -105,22 +119,51 @@ impl Counters {
         self.leases.lock().remove(&counter);
     }
 
-    fn lease(&self, sequence: &Sequence) -> Arc<tokio::sync::Mutex<Lease>> {
-        self.leases.lock().entry(sequence.definition.counter).or_default().clone()
+    fn lease(&self, counter: Oid) -> Arc<tokio::sync::Mutex<Lease>> {
+        self.leases.lock().entry(counter).or_default().clone()
     }
 
-    /// The sequence's next value. `seen` is the caller's catalog, which shows any `setval` that the
-    /// caller may know of.
-    pub async fn next(self: &Arc<Self>, sequence: &Sequence, seen: &Catalog) -> Result<i64> {
-        let lease = self.lease(sequence);
-        let mut lease = lease.lock().await;
-        if let Some(entry) = seen.peek(&key(sequence.definition.counter))
-            && catalog::decode::<Origin>(&entry.value)?.settings > lease.origin.settings
-        {
-            lease.left = 0..0;
+    /// The counter that the sequence has now, and its lease, after every `setval` and `RESTART`
+    /// from before `asked`. The caller's snapshot may be too old to show those.
+    async fn current(
+        &self,
+        sequence: &Sequence,
+        asked: Instant,
+    ) -> Result<(Oid, OwnedMutexGuard<Lease>)> {
+        if self.coordinator.timestamp_within(asked.elapsed()).is_none() {
+            let coordinator = self.coordinator.clone();
+            let refreshing = self.runtime.spawn(async move { coordinator.timestamp().await });
+            refreshing.await.map_err(SqlError::internal)?.map_err(failed)?;
         }
+        let mut counter = sequence.definition.counter;
+        loop {
+            let mut lease = self.lease(counter).lock_owned().await;
+            let latest = self.coordinator.council().latest_catalog();
+            if !lease.is_private && lease.checked != Some(latest.version()) {
+                if let Some(entry) = latest.get(&key(counter))
+                    && catalog::decode::<Origin>(&entry.value)?.settings > lease.origin.settings
+                {
+                    lease.left = 0..0;
+                }
+                let entry = latest.get(&catalog::relation_key(sequence.oid));
+                let relation =
+                    entry.map(|it| catalog::decode::<Relation>(&it.value)).transpose()?;
+                let newest = relation.and_then(|it| Some(it.sequence()?.counter));
+                lease.successor = newest.filter(|&newest| newest != counter);
+                lease.checked = Some(latest.version());
+            }
+            match lease.successor {
+                Some(successor) => counter = successor,
+                None => return Ok((counter, lease)),
+            }
+        }
+    }
+
+    /// The sequence's next value, for a client whose request arrived at `asked`.
+    pub async fn next(self: &Arc<Self>, sequence: &Sequence, asked: Instant) -> Result<i64> {
+        let (counter, mut lease) = self.current(sequence, asked).await?;
         if lease.left.is_empty() {
-            Box::pin(self.renew(&mut lease, sequence)).await?;
+            Box::pin(self.renew(&mut lease, counter, sequence)).await?;
         }
         let value = lease.origin.after(&sequence.definition, lease.left.start).first;
         let value = sequence.within_bounds(value)?;
@@ -128,13 +171,18 @@ impl Counters {
         Ok(value)
     }
 
-    async fn renew(self: &Arc<Self>, lease: &mut Lease, sequence: &Sequence) -> Result<()> {
+    async fn renew(
+        self: &Arc<Self>,
+        lease: &mut Lease,
+        counter: Oid,
+        sequence: &Sequence,
+    ) -> Result<()> {
         if lease.renewed.is_none() {
             self.runtime.spawn(self.clone().sweep());
         }
         let short_lived = lease.renewed.filter(|(when, _)| when.elapsed() < SHORT_LEASE_TIME);
         let count = short_lived.map_or(MIN_LEASE, |(_, last)| MAX_LEASE.min(4 * last));
-        let (council, key) = (self.coordinator.council().clone(), key(sequence.definition.counter));
+        let (council, key) = (self.coordinator.council().clone(), key(counter));
         let leasing = self.runtime.spawn(async move { council.lease(key, count).await });
         let counter = leasing.await.map_err(SqlError::internal)?.map_err(failed)?;
         let counter = counter.ok_or_else(|| sequence.gone())?;
@@ -146,8 +194,7 @@ impl Counters {
 
     /// Each call leaves a version in the catalog, which is charged to `author`.
     pub async fn set(&self, sequence: &Arc<Sequence>, first: i128, author: Author) -> Result<()> {
-        let lease = self.lease(sequence);
-        let mut lease = lease.lock().await;
+        let (counter, mut lease) = self.current(sequence, Instant::now()).await?;
         if lease.is_private {
             *lease = Lease::private(first);
             return Ok(());
@@ -157,7 +204,7 @@ impl Counters {
         let setting = self.runtime.spawn(async move {
             let mut conflicts = 0;
             loop {
-                match try_set(&coordinator, &sequence, first, author).await {
+                match try_set(&coordinator, &sequence, counter, first, author).await {
                     Err(error)
                         if error.state == SqlState::SERIALIZATION_FAILURE
                             && conflicts < MAX_CONFLICTS => {}
@@ -184,7 +231,7 @@ impl Counters {
     /// `last_value` and `is_called`, as `setval` must be given them to go on without repeating any
     /// value that has been leased so far.
     pub async fn position(&self, sequence: &Sequence) -> Result<(i64, bool)> {
-        let (definition, lease) = (&sequence.definition, self.lease(sequence));
+        let (definition, lease) = (&sequence.definition, self.lease(sequence.definition.counter));
         let lease = lease.lock().await;
         let next = match lease.is_private {
             true => lease.origin.after(definition, lease.left.start),
@@ -219,10 +266,11 @@ impl Counters {
 async fn try_set(
     coordinator: &Coordinator,
     sequence: &Sequence,
+    counter: Oid,
     first: i128,
     author: Author,
 ) -> Result<()> {
-    let (mut transaction, counter) = (coordinator.begin(), sequence.definition.counter);
+    let mut transaction = coordinator.begin();
     transaction.next_statement().await.map_err(failed)?;
     let entry = transaction.catalog().get(&key(counter)).ok_or_else(|| sequence.gone())?;
     let settings = catalog::decode::<Origin>(&entry.value)?.settings + 1;

@@ -10,7 +10,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_sql::{Prepared, Response, TransactionStatus};
+use understudy_sql::{Prepared, Response, SavepointNumber, TransactionStatus};
 
 use super::Connection;
 use super::results::{Unsent, row_description};
@@ -29,6 +29,9 @@ pub struct Portal {
     excerpt: Excerpt,
     formats: Vec<Format>,
     progress: Progress,
+    /// It may show any change from before the next savepoint, so it must not outlive a rollback to
+    /// this one or an earlier one.
+    savepoint: SavepointNumber,
 }
 
 enum Progress {
@@ -112,10 +115,10 @@ impl Connection<'_> {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len())?,
             None => Vec::new(),
         };
-        let excerpt = self.current.clone();
+        let (excerpt, savepoint) = (self.current.clone(), self.session.last_savepoint());
         self.portals.insert(
             name,
-            Portal { statement, excerpt, formats, progress: Progress::Bound(values) },
+            Portal { statement, excerpt, formats, progress: Progress::Bound(values), savepoint },
         );
         self.outbox.put(BindComplete::new())
     }
@@ -151,6 +154,7 @@ impl Connection<'_> {
         self.current = portal.excerpt.clone();
         let unsent = match portal.progress {
             Progress::Bound(values) => {
+                portal.savepoint = self.session.last_savepoint();
                 let response = self.session.execute(&portal.statement, &values).await?;
                 if let Response::Rows(rows) = &response
                     && !same_types(rows.columns(), portal.statement.columns().unwrap_or_default())
@@ -179,6 +183,13 @@ impl Connection<'_> {
         portal.progress = unsent.map_or(Progress::Ended, Progress::Suspended);
         self.portals.insert(name, portal);
         Ok(())
+    }
+
+    /// Closes the portals whose transaction has ended, or has undone what they could see.
+    pub fn close_ended_portals(&mut self) {
+        if let Some(from) = self.session.take_ended() {
+            self.portals.retain(|_, portal| portal.savepoint < from);
+        }
     }
 
     pub fn close(&mut self, close: Close) -> Result {

@@ -64,6 +64,7 @@ pub async fn converse(
         arrival.note_authenticated();
         let portals = HashMap::new();
         let (terminated, budget) = (session.terminated(), session.budget());
+        let may_have_committed = session.may_have_committed();
         if let Some(descriptor) = descriptor {
             session.watch_connection(move || has_hung_up(descriptor));
         }
@@ -77,7 +78,7 @@ pub async fn converse(
             current: Excerpt::default(),
             excerpts: HashMap::new(),
         };
-        let ended = tokio::select! {
+        let mut ended = tokio::select! {
             biased;
             () = terminated => {
                 let reason = "terminating connection due to administrator command";
@@ -88,7 +89,11 @@ pub async fn converse(
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_overdrawn() => Err(Interruption::Fatal(reason.into())),
         };
-        if let Err(Interruption::Fatal(error)) = &ended {
+        if let Err(Interruption::Fatal(error)) = &mut ended {
+            if may_have_committed() {
+                let message = format!("the outcome of the commit is unknown: {}", error.message);
+                *error = SqlState::new("40003").error(message);
+            }
             failures::record(&user, &Excerpt::default(), error);
         }
         ended
@@ -127,6 +132,7 @@ impl Connection<'_> {
                 }
                 () = inbox.hung_up(descriptor) => return Ok(()),
             }
+            self.close_ended_portals();
         }
     }
 

@@ -1,9 +1,9 @@
 //! What a transaction's statements leave to be done when it commits.
 
 use understudy_dialect::SqlType;
-use understudy_rows::{ColumnId, Value};
+use understudy_rows::{ColumnId, TableId, Value};
 
-use crate::catalog::{Oid, Table};
+use crate::catalog::{ForeignKey, Oid, Table};
 
 /// Rolling back to a savepoint removes nothing from here. Each step allows for what it names being
 /// gone.
@@ -24,15 +24,38 @@ impl AtCommit {
 }
 
 /// A search, still to be run, for rows whose foreign key refers to no row. It identifies the table
-/// and the constraint instead of holding them, since they may be altered before the commit.
+/// and the constraint by what no `ALTER TABLE` can change before the commit.
 #[derive(Clone, PartialEq)]
 pub struct ForeignKeyCheck {
     pub child: Oid,
-    pub constraint: String,
+    pub columns: Vec<ColumnId>,
+    pub parent: Oid,
+    pub referenced: Vec<ColumnId>,
+    /// The child's rows, of which `bounds` are true. A copy of them may have other keys.
+    pub rows: TableId,
     pub bounds: Bounds,
     /// Whether the referenced table was the one that changed, which decides how the error is
     /// worded.
     pub parent_changed: bool,
+}
+
+impl ForeignKeyCheck {
+    pub fn new(child: &Table, key: &ForeignKey, bounds: Bounds) -> ForeignKeyCheck {
+        ForeignKeyCheck {
+            child: child.oid,
+            columns: key.columns.clone(),
+            parent: key.parent,
+            referenced: key.referenced.clone(),
+            rows: child.shape.id,
+            bounds,
+            parent_changed: false,
+        }
+    }
+
+    pub fn is_of(&self, key: &ForeignKey) -> bool {
+        (&self.columns, self.parent, &self.referenced)
+            == (&key.columns, key.parent, &key.referenced)
+    }
 }
 
 /// Lists of values that limit a search. Only rows that match all the lists need be examined.

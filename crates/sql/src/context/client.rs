@@ -12,7 +12,7 @@ use crate::access::lock_policy;
 use crate::activity::Activity;
 use crate::interrupt::Interrupt;
 use crate::results::{Batches, Notice, Rows, Tag, one_batch};
-use crate::scope::{Environment, Identity};
+use crate::scope::{Environment, Identity, Moments};
 use crate::variables::{PendingSettings, Variables};
 
 pub struct ClientState {
@@ -25,6 +25,7 @@ pub struct ClientState {
     pub has_temporary_schema: bool,
     /// See [`Environment::prepared_in`]. It is set anew for each statement.
     pub prepared_in: Option<Context>,
+    pub moments: Arc<Moments>,
     pub notices: Vec<Notice>,
     pub at_commit: AtCommit,
     pub interrupt: Arc<Interrupt>,
@@ -60,6 +61,7 @@ impl ClientState {
             pending_settings: PendingSettings::default(),
             has_temporary_schema: false,
             prepared_in: None,
+            moments: Arc::default(),
             notices: Vec::new(),
             at_commit: AtCommit::default(),
             interrupt,

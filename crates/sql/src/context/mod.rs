@@ -49,7 +49,7 @@ impl StatementContext<'_> {
         Scope {
             services: self.services.clone(),
             catalog: self.transaction.catalog().clone(),
-            snapshot: self.transaction.snapshot(),
+            moments: self.client.moments.clone(),
             identity: self.client.identity.clone(),
             environment: self.client.environment(),
             variables: self.client.variables.clone(),

@@ -1,9 +1,9 @@
 //! The catalog's part in a backup and in a restore. No statement reaches any of this.
 //!
 //! An [`Image`] is every entry of the catalog as it is stored, so whatever the catalog learns to
-//! hold is backed up without a change here. Objects keep their oids. Only tables' ids are made
-//! anew, since the workers of the new system may remember having dropped a table of the same
-//! number.
+//! hold is backed up without a change here. Objects keep their oids. Only the ids of tables and
+//! of counters are made anew. The workers of the new system may remember having dropped a table of
+//! the same number, and its gateways may still hold a lease on a counter of the same number.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +15,9 @@ use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 
 use super::Database;
-use crate::catalog::{self, Body, TEMPORARY_PREFIX, Table};
+use crate::catalog::{self, Body, Oid, TEMPORARY_PREFIX, Table};
 use crate::error::failed;
+use crate::sequences;
 use crate::statements::remove_within;
 
 pub struct Image {
@@ -79,11 +80,7 @@ impl Database {
         let mut transaction = self.0.services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         // Counters outlast their sequences.
-        if transaction
-            .catalog()
-            .scan("")
-            .any(|(key, _)| !key.starts_with(crate::sequences::COUNTERS))
-        {
+        if transaction.catalog().scan("").any(|(key, _)| !key.starts_with(sequences::COUNTERS)) {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }
@@ -91,10 +88,17 @@ impl Database {
             transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
         }
         for mut relation in catalog::relations(transaction.catalog())? {
-            if let Body::Table(table) = &mut relation.body {
-                table.id = transaction.create_table().await.map_err(failed)?;
-                catalog::store(&mut transaction, &relation);
+            match &mut relation.body {
+                Body::Table(table) => {
+                    table.id = transaction.create_table().await.map_err(failed)?
+                }
+                Body::Sequence(sequence) => {
+                    let id = self.council().allocate_ids(1).await.map_err(failed)?.start;
+                    sequences::renumber(&mut transaction, sequence, Oid::numbered(id));
+                }
+                _ => continue,
             }
+            catalog::store(&mut transaction, &relation);
         }
         tables_of(transaction)
     }

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use understudy_dialect::{Context, Result};
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, Value, value_at};
-use understudy_transaction::{Catalog, Operation, Operations, Transaction};
+use understudy_transaction::{Operation, Operations, Transaction};
 
 use super::KeyedResult;
 use super::additions::Additions;
@@ -147,7 +147,7 @@ impl Insert {
         arguments: Arguments<'_>,
         serials: SerialSource<'_>,
     ) -> Result<Option<KeyedResult>> {
-        let proposed = self.proposed(transaction.catalog(), arguments, serials).await?;
+        let proposed = self.proposed(arguments, serials).await?;
         let Some(proposed) = proposed else { return Ok(None) };
         self.write(transaction, proposed, arguments).await
     }
@@ -275,7 +275,6 @@ impl Insert {
 
     async fn proposed(
         &self,
-        catalog: &Catalog,
         arguments: Arguments<'_>,
         serials: SerialSource<'_>,
     ) -> Result<Option<Vec<Row>>> {
@@ -292,7 +291,7 @@ impl Insert {
         } else {
             rows_of(&self.rows, arguments)?
         };
-        serials.fill(&mut rows, &self.serials, catalog, arguments.context).await?;
+        serials.fill(&mut rows, &self.serials, arguments.context).await?;
         rows.iter_mut().for_each(|row| self.constraints.table.round(row));
         if let Some(position) = self.constraints.table.row_id() {
             let ids = row_ids(rows.len());

@@ -9,10 +9,9 @@ use std::sync::Arc;
 
 use understudy_dialect::{Context, Result, SqlType, assign_value, checkpoint};
 use understudy_rows::{Row, Value};
-use understudy_transaction::Catalog;
 
 use crate::catalog::Table;
-use crate::scope::{Identity, Scope, next_value_of, oid_literals};
+use crate::scope::{Identity, Moments, Scope, next_value_of, oid_literals};
 use crate::sequences::{Counters, Sequence};
 use crate::syntax::Privileges;
 
@@ -21,6 +20,7 @@ use crate::syntax::Privileges;
 pub struct SerialSource<'s> {
     pub counters: &'s Arc<Counters>,
     pub identity: &'s Identity,
+    pub moments: &'s Moments,
 }
 
 #[derive(Debug)]
@@ -64,17 +64,12 @@ impl Serial {
 }
 
 impl SerialSource<'_> {
-    pub async fn fill(
-        self,
-        rows: &mut [Row],
-        serials: &[Serial],
-        catalog: &Catalog,
-        context: Context,
-    ) -> Result<()> {
+    pub async fn fill(self, rows: &mut [Row], serials: &[Serial], context: Context) -> Result<()> {
         for (nth, row) in rows.iter_mut().enumerate() {
             for serial in serials.iter().filter(|serial| serial.is_drawn_in(nth)) {
                 checkpoint()?;
-                let value = self.counters.next(&serial.sequence, catalog).await?;
+                let asked = *self.moments.last_request.lock();
+                let value = self.counters.next(&serial.sequence, asked).await?;
                 self.identity.last_values.lock().note(serial.sequence.oid, value);
                 row[serial.position] =
                     assign_value(Value::Integer(value), SqlType::Int8, serial.sql_type, context)?;

@@ -50,8 +50,8 @@ impl Scope {
             let message = format!("the time of AS OF, {}, is in the future", show(time));
             return Err(SqlError::invalid_parameter(message));
         }
-        // One time must mean one timestamp throughout a statement.
-        if let Some(&(_, known)) = self.notes.lock().times.iter().find(|(it, _)| *it == time) {
+        // One time must mean one timestamp throughout a transaction.
+        if let Some(&known) = self.moments.as_of.lock().get(&time) {
             return Ok(known);
         }
         let Some(answer) = wait_for(self.services.council().timestamp_at(time)) else {
@@ -65,10 +65,8 @@ impl Scope {
                 .error(format!("cannot read as of {}: {limit}", show(time)))
                 .with_hint("History is kept for history_retention, while it fits in undo_budget.")
         };
-        // A transaction sees nothing that is later than its own snapshot.
-        let timestamp = answer.map_err(failed)?.map_err(too_early)?.min(self.snapshot);
-        self.notes.lock().times.push((time, timestamp));
-        Ok(timestamp)
+        let timestamp = answer.map_err(failed)?.map_err(too_early)?;
+        Ok(*self.moments.as_of.lock().entry(time).or_insert(timestamp))
     }
 
     /// The rows that `table` had at `timestamp`. `columns` are its own, by the reader's names.

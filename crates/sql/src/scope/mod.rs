@@ -17,6 +17,7 @@ mod view_text;
 mod views;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -62,6 +63,20 @@ impl Identity {
     /// Who is charged for the session's changes to the catalog. A superuser has no quota.
     pub fn catalog_author(&self) -> understudy_council::Author {
         (!self.is_superuser).then_some(self.role.oid.0)
+    }
+}
+
+/// The points in time that a session's scopes share, and that change while those are in use.
+pub struct Moments {
+    /// When the client last sent a statement, or more rows for one.
+    pub last_request: Mutex<Instant>,
+    /// The times that the transaction has read tables as of, and their timestamps.
+    pub as_of: Mutex<HashMap<i64, Timestamp>>,
+}
+
+impl Default for Moments {
+    fn default() -> Moments {
+        Moments { last_request: Mutex::new(Instant::now()), as_of: Mutex::default() }
     }
 }
 
@@ -127,8 +142,7 @@ impl Dependencies {
 pub struct Scope {
     pub services: Services,
     pub catalog: Catalog,
-    /// The transaction's, when the scope was made.
-    pub snapshot: Timestamp,
+    pub moments: Arc<Moments>,
     pub identity: Arc<Identity>,
     pub environment: Environment,
     pub variables: Variables,
@@ -152,8 +166,6 @@ pub struct Notes {
     /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
-    /// The times that it reads tables as of, and their timestamps.
-    times: Vec<(i64, Timestamp)>,
     /// The plan is generic, so `now()` is one of its parameters, even within a view.
     pub leaves_now_open: bool,
     pub(super) inventory: Option<Arc<SystemCatalog>>,
@@ -171,7 +183,7 @@ impl Scope {
         Scope {
             services: self.services.clone(),
             catalog: self.catalog.clone(),
-            snapshot: self.snapshot,
+            moments: self.moments.clone(),
             identity: self.identity.clone(),
             environment: self.environment.clone(),
             variables: self.variables.clone(),

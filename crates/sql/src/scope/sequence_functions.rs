@@ -144,7 +144,8 @@ impl Caller {
 
     fn next(&self, text: &str) -> Result<i64> {
         let sequence = self.find(text, Privileges::INSERT)?;
-        let value = wait_for(self.scope.services.counters().next(&sequence, &self.scope.catalog))?;
+        let asked = *self.scope.moments.last_request.lock();
+        let value = wait_for(self.scope.services.counters().next(&sequence, asked))?;
         self.scope.identity.last_values.lock().note(sequence.oid, value);
         Ok(value)
     }

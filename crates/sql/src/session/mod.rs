@@ -15,6 +15,8 @@ mod literal_rows;
 mod transactions;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -22,6 +24,7 @@ use foldhash::HashMap;
 use understudy_budget::{Budget, Charge};
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
 
+pub use transactions::SavepointNumber;
 use transactions::SessionTransaction;
 
 use crate::activity::{Activity, CancelKey, SessionRegistry, TransactionStatus, now};
@@ -55,6 +58,11 @@ pub struct Session {
     open: Option<SessionTransaction>,
     /// The `WITH HOLD` cursors that have outlived their transactions.
     held_cursors: Vec<cursors::Cursor>,
+    last_savepoint: SavepointNumber,
+    /// See [`Session::take_ended`].
+    ended_from: Option<SavepointNumber>,
+    /// See [`Session::may_have_committed`].
+    may_have_committed: Arc<AtomicBool>,
 }
 
 /// A statement whose parameters and results are known. Cheap to clone; planned again when the
@@ -108,6 +116,9 @@ impl Session {
             copy: None,
             open: None,
             held_cursors: Vec::new(),
+            last_savepoint: SavepointNumber::default(),
+            ended_from: None,
+            may_have_committed: Arc::default(),
         })
     }
 
@@ -118,6 +129,13 @@ impl Session {
     /// Ends when somebody has terminated the session, which should then be dropped.
     pub fn terminated(&self) -> impl Future<Output = ()> + use<> {
         self.activity().termination.clone().cancelled_owned()
+    }
+
+    /// Gives a test of whether the client's present request has got as far as proposing a commit.
+    /// If it has, an error that ends the session must not claim that the request failed.
+    pub fn may_have_committed(&self) -> impl Fn() -> bool + use<> {
+        let flag = self.may_have_committed.clone();
+        move || flag.load(Ordering::Relaxed)
     }
 
     /// The session's memory and cancellation budget. Make every call on the session under it, or
@@ -146,6 +164,7 @@ impl Session {
 
     /// Call this when telling the client that it may send its next request.
     pub fn become_idle(&mut self) {
+        self.may_have_committed.store(false, Ordering::Relaxed);
         self.client.memory.become_idle();
         self.activity().end_statement(&self.registry, None);
         self.activity().become_idle(self.status(), &self.client.variables);
@@ -282,6 +301,7 @@ impl Session {
     /// Checks that the statement may run now, and starts its timeout.
     fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
         self.client.prepared_in = None;
+        self.may_have_committed.store(false, Ordering::Relaxed);
         self.ensure_not_aborted(&parsed.command)?;
         self.apply_pending_settings()?;
         self.start_clock();
@@ -293,12 +313,18 @@ impl Session {
         Ok(self.client.interrupt.clone())
     }
 
+    fn note_request(&self) {
+        *self.client.moments.last_request.lock() = Instant::now();
+    }
+
     fn start_clock(&self) {
+        self.note_request();
         self.client.interrupt.start_statement(self.client.variables.statement_timeout);
     }
 
     pub async fn copy_data(&mut self, chunk: Bytes) -> Result<()> {
         let mut copy = self.copy.take().ok_or_else(no_copy)?;
+        self.note_request();
         let interrupt = self.client.interrupt.clone();
         interrupt.guard(copy.feed(&mut self.running_statement()?, chunk)).await?;
         self.copy = Some(copy);
@@ -308,6 +334,7 @@ impl Session {
     /// Ends a `COPY FROM`, and returns the command tag.
     pub async fn copy_done(&mut self) -> Result<String> {
         let copy = self.copy.take().ok_or_else(no_copy)?;
+        self.note_request();
         let interrupt = self.client.interrupt.clone();
         let count = interrupt.guard(Box::pin(copy.finish(&mut self.running_statement()?))).await?;
         self.warn_of_skew()?;

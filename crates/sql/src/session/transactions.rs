@@ -8,8 +8,10 @@
 //! This module keeps PostgreSQL's rules for blocks. Snapshots, locks and two-phase commit belong to
 //! [`Transaction`], in the `transaction` crate.
 
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use futures::TryFutureExt;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{Savepoint, Transaction};
 
@@ -43,8 +45,13 @@ pub(super) struct SessionTransaction {
     variables_to_keep: Variables,
 }
 
+/// Counts all the savepoints that a session has made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SavepointNumber(u64);
+
 struct NamedSavepoint {
     name: String,
+    number: SavepointNumber,
     savepoint: Savepoint,
     variables: Variables,
     variables_to_keep: Variables,
@@ -72,6 +79,21 @@ impl Session {
         }
     }
 
+    /// The number with which to mark a portal, when it is bound and again when it starts to run.
+    pub fn last_savepoint(&self) -> SavepointNumber {
+        self.last_savepoint
+    }
+
+    /// If a transaction has ended or been rolled back to a savepoint since the last call, the
+    /// portals that are marked with this number or a later one must be closed.
+    pub fn take_ended(&mut self) -> Option<SavepointNumber> {
+        self.ended_from.take()
+    }
+
+    fn note_ended(&mut self, from: SavepointNumber) {
+        self.ended_from = Some(self.ended_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
     /// Commits the implicit transaction, if there is one. Call it at `Sync`, and in a simple query
     /// before sending the last statement's tag. An error here has already rolled back.
     pub async fn sync(&mut self) -> Result<()> {
@@ -81,7 +103,12 @@ impl Session {
             return Err(refusal);
         }
         match self.status() {
-            TransactionStatus::Idle => self.commit().await,
+            TransactionStatus::Idle => {
+                self.start_clock();
+                let outcome = self.commit().await;
+                self.client.interrupt.go_idle();
+                outcome
+            }
             _ => Ok(()),
         }
     }
@@ -131,6 +158,7 @@ impl Session {
     }
 
     fn begin(&mut self) -> Result<SessionTransaction> {
+        self.client.moments.as_of.lock().clear();
         let variables = self.client.variables.clone();
         if variables.is_on("default_transaction_read_only") {
             self.client.variables.set(READ_ONLY, "on")?;
@@ -269,11 +297,14 @@ impl Session {
             Control::Rollback { chain } => self.end(false, *chain).await?,
             Control::Savepoint(name) => {
                 let variables = self.client.variables.clone();
+                self.last_savepoint.0 += 1;
+                let number = self.last_savepoint;
                 let open = self.block("SAVEPOINT")?;
                 let (savepoint, variables_to_keep) =
                     (open.transaction.savepoint(), open.variables_to_keep.clone());
                 open.savepoints.push(NamedSavepoint {
                     name: name.clone(),
+                    number,
                     savepoint,
                     variables,
                     variables_to_keep,
@@ -312,13 +343,13 @@ impl Session {
         Ok(if commit { "COMMIT" } else { "ROLLBACK" })
     }
 
-    /// Runs the deferred checks and then commits. A commit is never cancelled or timed out here,
-    /// since that would leave its outcome unknown.
+    /// Runs the deferred checks and then commits. It can be cancelled or time out until it is
+    /// proposed, and not afterwards, since that would leave its outcome unknown.
     async fn commit(&mut self) -> Result<()> {
+        let interrupt = self.client.interrupt.clone();
         if self.open.is_some() && !self.client.at_commit.is_empty() {
-            if let Err(error) =
-                Box::pin(async { before_commit(&mut self.statement_context().await?).await }).await
-            {
+            let checks = async { before_commit(&mut self.statement_context().await?).await };
+            if let Err(error) = Box::pin(interrupt.guard(checks)).await {
                 self.roll_back();
                 return Err(error);
             }
@@ -326,7 +357,7 @@ impl Session {
         }
         let Some(SessionTransaction {
             cursors,
-            transaction,
+            mut transaction,
             variables_before,
             variables_to_keep,
             ..
@@ -334,16 +365,24 @@ impl Session {
         else {
             return Ok(());
         };
+        self.note_ended(SavepointNumber::default());
+        // The last statement may have had `NOWAIT`.
+        transaction.set_lock_timeout(self.client.variables.lock_timeout);
         let held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
         self.activity().count_wait(&self.registry.waits);
         let began = Instant::now();
-        let outcome = transaction.commit().await;
+        let outcome = async {
+            let prepared = interrupt.guard(transaction.prepare().map_err(failed)).await?;
+            self.may_have_committed.store(true, Ordering::Relaxed);
+            prepared.commit().await.map_err(failed)
+        };
+        let outcome = outcome.await;
         if outcome.as_ref().is_ok_and(Option::is_some) {
             self.registry.waits.commits.record(began.elapsed());
         }
         self.held_cursors.extend(held.into_iter().filter(|_| outcome.is_ok()));
         self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
-        outcome.map(drop).map_err(failed)
+        outcome.map(drop)
     }
 
     pub(super) fn discard_at_commit(&mut self) {
@@ -352,6 +391,7 @@ impl Session {
     }
 
     fn roll_back(&mut self) {
+        self.note_ended(SavepointNumber::default());
         self.discard_at_commit();
         if let Some(SessionTransaction { transaction, variables_before, .. }) = self.open.take() {
             self.client.variables = variables_before;
@@ -362,6 +402,9 @@ impl Session {
     async fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let open = self.block("ROLLBACK TO SAVEPOINT")?;
         let index = open.find(name)?;
+        let number = open.savepoints[index].number;
+        self.note_ended(number);
+        let open = self.open()?;
         open.savepoints.truncate(index + 1);
         open.cursors.retain(|cursor| cursor.depth <= index);
         let saved = &open.savepoints[index];

@@ -84,7 +84,7 @@ pub async fn run_plan_repeatedly(
     let done = match &plan.path {
         ExecutionPath::Keyed(keyed) => {
             let (counters, identity) = (context.services.counters(), &*context.client.identity);
-            let serials = SerialSource { counters, identity };
+            let serials = SerialSource { counters, identity, moments: &context.client.moments };
             let arguments = Arguments { values, repetitions, context: context.evaluation };
             let mut result = keyed.run(context.transaction, arguments, serials).await?;
             if let Some(rows) = result.as_mut().and_then(|result| result.changed_rows.take()) {

@@ -72,7 +72,9 @@ pub(super) struct Backdating {
     has_too_many_targets: bool,
     /// Each succeeds if nobody read its targets between the snapshot and their reservation.
     inquiries: Vec<oneshot::Receiver<()>>,
-    /// Its reads have been overwritten, so its snapshot can never move.
+    /// Its reads seemed overwritten, so its snapshot no longer follows the ranges that it locks.
+    /// That may prove untrue once pending additions are folded, and it may then commit at a later
+    /// timestamp. So its reads under those ranges are validated like plain ones.
     pub is_pinned: bool,
     /// Its snapshot is another's commit timestamp, which its own commit must not share.
     pub snapshot_is_shared: bool,

@@ -65,22 +65,50 @@ fn committed_at(
     }
 }
 
-impl Transaction {
+/// A transaction that is through the first phase. It is still rolled back if it is dropped.
+pub struct PreparedTransaction(Option<Box<(Transaction, Decision)>>);
+
+/// How the council is to decide a prepared transaction.
+enum Decision {
+    Backdated,
+    AtEarlyStamp { may_backdate: bool },
+    AtOnce { is_costly: bool, validates_forward: bool, may_backdate: bool },
+}
+
+impl PreparedTransaction {
     /// Commits, and gives the transaction's timestamp if it wrote anything. Once this has been
     /// polled it runs to its end, even if the future is dropped. Any error but
     /// [`TransactionError::OutcomeUnknown`] means that the transaction was rolled back.
-    pub async fn commit(mut self) -> Result<Option<Timestamp>> {
+    pub async fn commit(self) -> Result<Option<Timestamp>> {
+        let Some((transaction, decision)) = self.0.map(|it| *it) else { return Ok(None) };
+        let (sender, receiver) = oneshot::channel();
+        let host = transaction.coordinator.host().clone();
+        host.spawn(transaction.commit_and_complete(decision, sender));
+        let stopped = || TransactionError::OutcomeUnknown(Box::new(TransactionError::Cancelled));
+        receiver.await.unwrap_or_else(|_| Err(stopped())).map(Some)
+    }
+}
+
+impl Transaction {
+    /// Both [`prepare`](Self::prepare) and [`PreparedTransaction::commit`]. If the future is
+    /// dropped, the transaction may or may not commit.
+    pub async fn commit(self) -> Result<Option<Timestamp>> {
+        self.prepare().await?.commit().await
+    }
+
+    /// The first phase, which may have to wait for other transactions' locks. An error, or
+    /// dropping the future, rolls the transaction back.
+    pub async fn prepare(mut self) -> Result<PreparedTransaction> {
         self.close_grants();
         if self.id.is_none()
             && self.buffer.first_statement().is_none()
             && self.catalog.own.is_empty()
         {
-            return Ok(None);
+            return Ok(PreparedTransaction(None));
         }
-        let (sender, receiver) = oneshot::channel();
-        self.coordinator.host().clone().spawn(self.commit_and_complete(sender));
-        let stopped = || TransactionError::OutcomeUnknown(Box::new(TransactionError::Cancelled));
-        receiver.await.unwrap_or_else(|_| Err(stopped()))
+        self.ensure_id();
+        let decision = Box::pin(self.prepare_slices()).await?;
+        Ok(PreparedTransaction(decision.map(|decision| Box::new((self, decision)))))
     }
 
     /// Takes effect at once for readers. The locks are freed a round trip later.
@@ -88,13 +116,17 @@ impl Transaction {
         drop(self);
     }
 
-    async fn commit_and_complete(mut self, client: oneshot::Sender<Result<Option<Timestamp>>>) {
+    async fn commit_and_complete(
+        mut self,
+        decision: Decision,
+        client: oneshot::Sender<Result<Timestamp>>,
+    ) {
         let id = self.ensure_id();
-        let result = self.reach_outcome(id).await;
+        let result = self.reach_outcome(id, decision).await;
         let outcome = match &result {
-            Ok(Some(timestamp)) => Some(Outcome::Committed(*timestamp)),
+            Ok(timestamp) => Some(Outcome::Committed(*timestamp)),
             Err(TransactionError::OutcomeUnknown(_)) => None,
-            Ok(None) | Err(_) => Some(Outcome::Aborted),
+            Err(_) => Some(Outcome::Aborted),
         };
         if result.is_ok() || outcome.is_none() {
             self.keep_tables_in_use();
@@ -113,7 +145,8 @@ impl Transaction {
         }
     }
 
-    async fn reach_outcome(&mut self, id: TransactionId) -> Result<Option<Timestamp>> {
+    /// `None` if there is nothing for the council to decide.
+    async fn prepare_slices(&mut self) -> Result<Option<Decision>> {
         if !self.sent.unfinished_locks.is_empty()
             && !self.coordinator.host().planted(Bug::CommitOutOfTurn)
         {
@@ -157,12 +190,26 @@ impl Transaction {
         let prepare = Prepared { takes_early_stamp, statement: self.statement };
         let prepared = self.send_edits(edits, Some(prepare), read_sets).await;
         prepared.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
-        self.coordinator.registry().set_phase(id, Phase::Proposed);
-        if backdates {
-            return Box::pin(self.backdate(id)).await.map(Some);
+        Ok(Some(if backdates {
+            Decision::Backdated
         } else if takes_early_stamp {
-            return Box::pin(self.check_and_decide(id, may_backdate)).await.map(Some);
-        }
+            Decision::AtEarlyStamp { may_backdate }
+        } else {
+            Decision::AtOnce { is_costly, validates_forward, may_backdate }
+        }))
+    }
+
+    async fn reach_outcome(&mut self, id: TransactionId, decision: Decision) -> Result<Timestamp> {
+        self.coordinator.registry().set_phase(id, Phase::Proposed);
+        let (is_costly, validates_forward, may_backdate) = match decision {
+            Decision::Backdated => return Box::pin(self.backdate(id)).await,
+            Decision::AtEarlyStamp { may_backdate } => {
+                return Box::pin(self.check_and_decide(id, may_backdate)).await;
+            }
+            Decision::AtOnce { is_costly, validates_forward, may_backdate } => {
+                (is_costly, validates_forward, may_backdate)
+            }
+        };
         if is_costly {
             // An unknown outcome is costly for a bulk load or DDL, so fail early if the council is
             // down.
@@ -179,7 +226,7 @@ impl Transaction {
                     TransactionError::Conflict { table }
                 })
             }
-            (result, _) => result.map(Some),
+            (result, _) => result,
         }
     }
 

@@ -32,6 +32,7 @@ use understudy_placement::{Incarnation, NodeId, Timestamp};
 
 pub use backdating::LockPolicy;
 pub use catalog::Catalog;
+pub use commit::PreparedTransaction;
 pub use operations::ReadBack;
 pub use registry::OpenTransaction;
 pub use transaction::{Audience, Transaction};
@@ -54,7 +55,7 @@ struct Shared {
     router: Router,
     registry: Mutex<Registry>,
     unsettled: settling::Queue,
-    /// With the moment at which it arrived.
+    /// With the moment at which it was asked for.
     newest_timestamp: Mutex<Option<(Timestamp, Instant)>>,
     last_lock_order: AtomicU64,
 }
@@ -154,10 +155,12 @@ impl Coordinator {
         }
     }
 
-    async fn timestamp(&self) -> Result<Timestamp> {
+    /// A new timestamp. The cached catalog then has every commit from before the call.
+    pub async fn timestamp(&self) -> Result<Timestamp> {
+        let asked = Instant::now();
         let timestamp = self.council().timestamp().await?.timestamp;
         let mut newest = self.0.newest_timestamp.lock();
-        *newest = Some((timestamp, Instant::now())).max(*newest);
+        *newest = Some((timestamp, asked)).max(*newest);
         self.0.last_lock_order.fetch_max(timestamp.0, Ordering::Relaxed);
         Ok(timestamp)
     }
@@ -166,10 +169,10 @@ impl Coordinator {
         self.timestamp_within(Duration::MAX).unwrap_or_default()
     }
 
-    /// The newest timestamp that a transaction here has had, unless that was longer ago.
-    fn timestamp_within(&self, max_age: Duration) -> Option<Timestamp> {
-        let (timestamp, arrived) = (*self.0.newest_timestamp.lock())?;
-        (arrived.elapsed() <= max_age).then_some(timestamp)
+    /// The newest timestamp that a transaction here has had, unless it was asked for longer ago.
+    pub fn timestamp_within(&self, max_age: Duration) -> Option<Timestamp> {
+        let (timestamp, asked) = (*self.0.newest_timestamp.lock())?;
+        (asked.elapsed() <= max_age).then_some(timestamp)
     }
 
     fn next_lock_order(&self) -> LockOrder {

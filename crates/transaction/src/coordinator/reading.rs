@@ -199,12 +199,25 @@ impl Transaction {
 
     async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
         self.require_snapshot()?;
+        if let Some(timestamp) = table.as_of {
+            return Box::pin(self.ready_to_read_as_of(Timestamp(timestamp))).await;
+        }
         self.lock_added_rows(table, filter).await?;
         if self.reads_lock {
             self.lock_where(table, filter, LockMode::Shared).await?;
         }
         if self.buffer.holds(table.id) {
             self.flush().await?;
+        }
+        Ok(())
+    }
+
+    /// History needs no lock, and shows none of the transaction's own changes. But a transaction
+    /// sees nothing later than its snapshot, so that has to move if it is earlier.
+    async fn ready_to_read_as_of(&mut self, timestamp: Timestamp) -> Result<()> {
+        self.confirm_snapshot().await?;
+        if timestamp > self.snapshot {
+            self.move_snapshot(self.coordinator.timestamp().await?).await?;
         }
         Ok(())
     }
@@ -230,7 +243,12 @@ impl Transaction {
     }
 
     fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
-        if table.as_of.is_none() && !self.is_guarded(table.id, filter, LockMode::Shared) {
+        // A lock keeps rows as they were when it was taken, which may be after a pinned snapshot.
+        let is_safe = match self.backdating.is_pinned {
+            true => self.private.contains(&table.id),
+            false => self.is_guarded(table.id, filter, LockMode::Shared),
+        };
+        if table.as_of.is_none() && !is_safe {
             self.reads.add(table, filter.clone());
         }
     }

@@ -186,3 +186,40 @@ async fn history_expires() {
     eventually("the files are gone", || system.segment_files() == 0);
     assert_eq!(refusal(&client, &format!("SELECT * FROM stock {then}")).await.0, "72000");
 }
+
+#[tokio::test]
+async fn a_time_after_the_snapshot_shows_every_commit_before_it() {
+    let system = System::start(&["--workers", "2"]);
+    let (reader, writer) = (system.connect().await, system.connect().await);
+    rows(&writer, "CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE counts (n bigint)").await;
+    let count = "SELECT count(*) FROM t FOR SYSTEM_TIME AS OF now()";
+    for k in 1..=5 {
+        // The second of these starts from the timestamp that the first had.
+        rows(&writer, &format!("INSERT INTO t VALUES ({k})")).await;
+        let counted = rows(&writer, &format!("INSERT INTO counts {count} RETURNING n")).await;
+        assert_eq!(counted, [k.to_string()]);
+    }
+    rows(&reader, "BEGIN; SELECT * FROM counts").await;
+    rows(&writer, "DELETE FROM t WHERE k = 1").await;
+    let query = format!("SELECT count(*) FROM t {}", as_of_now(&writer).await);
+    assert_eq!(rows(&reader, &query).await, ["4"]);
+    assert_eq!(rows(&reader, "SELECT count(*) FROM t").await, ["4"]);
+
+    // It has now read rows that are about to change, so it cannot be shown a still later time.
+    rows(&writer, "DELETE FROM t WHERE k = 2").await;
+    assert_eq!(rows(&reader, &query).await, ["4"]);
+    let later = format!("SELECT count(*) FROM t {}", as_of_now(&writer).await);
+    assert_eq!(refusal(&reader, &later).await.0, "40001");
+}
+
+#[tokio::test]
+async fn history_is_read_without_locking_the_rows_that_the_reader_has_added_to() {
+    let system = System::start(&["--workers", "2"]);
+    let (reader, till) = (system.connect().await, system.connect().await);
+    rows(&till, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 5)").await;
+    let query = format!("SET lock_timeout = 1; SELECT n FROM t {}", as_of_now(&till).await);
+    for client in [&reader, &till] {
+        rows(client, "BEGIN; UPDATE t SET n = n + 1 WHERE k = 1").await;
+    }
+    assert_eq!(rows(&reader, &query).await, ["5"]);
+}

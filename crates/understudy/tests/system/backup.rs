@@ -174,3 +174,19 @@ async fn one_table_is_restored_beside_the_original() {
     succeed(&mut restore(&["--table", "public.item"]));
     assert_eq!(rows(&client, "SELECT count(*) FROM item").await, ["5000"]);
 }
+
+#[tokio::test]
+async fn a_restored_sequence_takes_over_no_lease_of_a_dropped_one() {
+    let start = || System::start(&["--workers", "2"]);
+    let (old, new, saved) = (start(), start(), TempDir::new().unwrap());
+    let (source, target) = (old.connect().await, new.connect().await);
+    for client in [&source, &target] {
+        rows(client, "CREATE TABLE t (id serial, v int)").await;
+        rows(client, "INSERT INTO t (v) VALUES (1)").await;
+    }
+    rows(&source, "INSERT INTO t (v) VALUES (2)").await;
+    rows(&target, "DROP TABLE t").await;
+    succeed(&mut backup(&old, saved.path()));
+    succeed(&mut restore(&new, saved.path()));
+    assert_eq!(rows(&target, "INSERT INTO t (v) VALUES (3) RETURNING id > 2").await, ["t"]);
+}

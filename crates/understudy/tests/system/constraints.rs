@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tokio_postgres::Client;
 
-use crate::support::{System, connect, rows};
+use crate::support::{System, connect, refusal, rows};
 
 const TABLES: &str = "
     CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE, name text);
@@ -83,4 +83,34 @@ async fn gateways_never_draw_the_same_number() {
     };
     join_all(clients.iter().map(draw)).await;
     assert_eq!(rows(&clients[0], "SELECT count(DISTINCT id) FROM ticket").await, ["2000"]);
+}
+
+#[tokio::test]
+async fn an_open_transaction_gives_up_its_lease_after_setval_and_restart() {
+    let system = System::start(&["--workers", "2", "--gateways", "2"]);
+    let [early, late] = &on_two_gateways(&system).await;
+    for change in ["SELECT setval('s', 3)", "ALTER SEQUENCE s RESTART WITH 4"] {
+        rows(early, "DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s").await;
+        rows(early, "BEGIN; SELECT nextval('s')").await;
+        rows(late, change).await;
+        assert_eq!(rows(late, "SELECT nextval('s'), nextval('s')").await, ["4 5"]);
+        assert_eq!(rows(early, "SELECT nextval('s') > 5; COMMIT").await, ["t"], "{change}");
+    }
+}
+
+/// PostgreSQL refuses to copy a table that has checks pending, so this is not in `tests/sql`.
+#[tokio::test]
+async fn a_deferred_foreign_key_is_checked_after_its_table_is_altered() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1);
+        CREATE TABLE child (p int CONSTRAINT old REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO child VALUES (1)";
+    rows(&client, tables).await;
+    for change in ["INSERT INTO child VALUES (9)", "DELETE FROM parent WHERE k = 1"] {
+        for alteration in ["RENAME CONSTRAINT old TO new", "ADD r float8 DEFAULT random()"] {
+            rows(&client, &format!("BEGIN; {change}; ALTER TABLE child {alteration}")).await;
+            assert_eq!(refusal(&client, "COMMIT").await.0, "23503", "{change}, {alteration}");
+        }
+    }
 }

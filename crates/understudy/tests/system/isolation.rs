@@ -291,3 +291,64 @@ async fn the_usual_ways_to_add_share_a_row_and_keep_each_others_conditions() {
     rows(&first, "COMMIT").await;
     assert_eq!(rows(&second, "SELECT n + price FROM t").await, ["40.25"]);
 }
+
+#[tokio::test]
+async fn a_batch_that_read_a_locked_range_as_it_was_commits_no_orphan() {
+    let (system, batch, _) = start().await;
+    let (till, other) = (system.connect().await, system.connect().await);
+    let tables = "CREATE TABLE stock (k int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 5);
+        CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1);
+        CREATE TABLE child (k int PRIMARY KEY, parent int REFERENCES parent)";
+    rows(&other, tables).await;
+    rows(&batch, "BEGIN; SELECT count(*) FROM stock WHERE n < 0").await;
+    // While one addition is pending and another has committed, that read looks overwritten.
+    let addition = "UPDATE stock SET n = n + 1 WHERE k = 1";
+    rows(&till, &format!("BEGIN; {addition}")).await;
+    rows(&other, addition).await;
+    rows(&other, "DELETE FROM parent WHERE k = 1").await;
+    answer(&batch, "INSERT INTO child SELECT i, 1 FROM generate_series(1, 3) i").await;
+    // Once the additions have been folded, it no longer does. The lock waits for that.
+    rows(&till, "COMMIT").await;
+    rows(&other, "SELECT * FROM stock WHERE k = 1 FOR UPDATE").await;
+    answer(&batch, "COMMIT").await;
+    assert_eq!(rows(&other, "SELECT count(*) FROM child").await, ["0"]);
+}
+
+#[tokio::test]
+async fn a_commit_that_waits_for_a_lock_can_be_stopped_and_then_never_happens() {
+    let (system, batch, _) = start().await;
+    let watcher = system.connect().await;
+    rows(&batch, TABLES).await;
+    // The row is free to lock, and enters the batch's range only when it is prepared.
+    let update = "UPDATE b SET v = 7 WHERE k = 1";
+    for (function, state) in [("pg_terminate_backend", "57P01"), ("pg_cancel_backend", "57014")] {
+        rows(&batch, "BEGIN; UPDATE b SET v = v + 1 WHERE v > 5").await;
+        let small = system.connect().await;
+        let pid = answer(&small, "SELECT pg_backend_pid()").await;
+        let stop = async {
+            until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+            rows(&watcher, &format!("SELECT {function}({pid})")).await
+        };
+        assert_eq!(tokio::join!(answer(&small, update), stop).0, state);
+        rows(&batch, "ROLLBACK").await;
+        assert_eq!(answer(&watcher, "SELECT v FROM b WHERE k = 1 FOR UPDATE").await, "0");
+    }
+    rows(&batch, "BEGIN; UPDATE b SET v = v + 1 WHERE v > 5").await;
+    rows(&watcher, "SET statement_timeout = '300ms'").await;
+    assert_eq!(answer(&watcher, update).await, "57014");
+}
+
+#[tokio::test]
+async fn nowait_does_not_last_into_the_commit() {
+    let (system, batch, _) = start().await;
+    let (small, watcher) = (system.connect().await, system.connect().await);
+    rows(&batch, TABLES).await;
+    rows(&batch, "BEGIN; UPDATE b SET v = v + 1 WHERE v > 5").await;
+    rows(&small, "BEGIN; UPDATE b SET v = 7 WHERE k = 1").await;
+    rows(&small, "SELECT v FROM a WHERE k = 1 FOR UPDATE NOWAIT").await;
+    let release = async {
+        until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+        rows(&batch, "ROLLBACK").await
+    };
+    tokio::join!(rows(&small, "COMMIT"), release);
+}

@@ -75,6 +75,31 @@ async fn a_portal_gives_its_rows_a_few_at_a_time() {
 }
 
 #[tokio::test]
+async fn a_portal_ends_with_the_changes_that_it_could_show() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY)").await;
+    let query = "SELECT k FROM t UNION ALL VALUES (8), (9)";
+    for ending in ["ROLLBACK TO s", "ROLLBACK AND CHAIN", "ROLLBACK; BEGIN"] {
+        let transaction = client.transaction().await.unwrap();
+        let earlier = transaction.bind(query, &[]).await.unwrap();
+        let started_later = transaction.bind(query, &[]).await.unwrap();
+        transaction.query_portal(&earlier, 1).await.unwrap();
+        let change = "SAVEPOINT s; SAVEPOINT inner_one; INSERT INTO t VALUES (1), (2), (3)";
+        transaction.batch_execute(change).await.unwrap();
+        let only_bound = transaction.bind(query, &[]).await.unwrap();
+        transaction.query_portal(&started_later, 1).await.unwrap();
+        transaction.batch_execute(&format!("RELEASE inner_one; {ending}")).await.unwrap();
+        let survives = transaction.query_portal(&earlier, 0).await.is_ok();
+        assert_eq!(survives, ending == "ROLLBACK TO s");
+        for portal in [started_later, only_bound] {
+            let error = transaction.query_portal(&portal, 0).await.expect_err(ending);
+            assert_eq!(error.code(), Some(&SqlState::INVALID_CURSOR_NAME), "{ending}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_waiting_statement_can_be_cancelled_and_a_vanished_client_is_rolled_back() {
     let system = System::start(&["--workers", "2"]);
     let (holder, waiter) = (system.connect().await, system.connect().await);

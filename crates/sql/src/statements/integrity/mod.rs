@@ -47,6 +47,7 @@ pub async fn enforce_constraints(
 ) -> Result<()> {
     let (mut table_changes, mut foreign_key_checks) =
         (VecDeque::from_iter(table_changes), Vec::<(ForeignKeyCheck, bool)>::new());
+    let mut moved = Vec::new();
     while let Some(table_change) = table_changes.pop_front() {
         let table = &table_change.table;
         for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
@@ -55,12 +56,7 @@ pub async fn enforce_constraints(
             }
         }
         for key in &table.definition.foreign_keys {
-            let check = |bounds| ForeignKeyCheck {
-                child: table.oid,
-                constraint: key.name.clone(),
-                bounds,
-                parent_changed: false,
-            };
+            let check = |bounds| ForeignKeyCheck::new(table, key, bounds);
             foreign_key_checks.extend(
                 table_change.new_references(key).map(|bounds| (check(bounds), key.is_deferred)),
             );
@@ -79,27 +75,38 @@ pub async fn enforce_constraints(
                     if reaction == ReferentialAction::Restrict {
                         return Err(still_referenced(context, &references, &values));
                     }
-                    table_changes.push_back(
+                    let action =
                         run_action(context, references.affected(&transition, event, reaction)?)
-                            .await?,
-                    );
+                            .await?;
+                    if action.moves_rows() {
+                        moved.push(action.table.oid);
+                    }
+                    table_changes.push_back(action);
                 }
-                // A default may be the very key that was taken away.
-                if matches!(reaction, ReferentialAction::NoAction | ReferentialAction::SetDefault) {
-                    let (constraint, bounds) = (key.name.clone(), bounds.clone());
-                    let check = ForeignKeyCheck {
-                        child: child.oid,
-                        constraint,
-                        bounds,
-                        parent_changed: true,
-                    };
-                    foreign_key_checks
-                        .push((check, key.is_deferred && reaction == ReferentialAction::NoAction));
-                }
+                let may_wait = match reaction {
+                    ReferentialAction::NoAction => key.is_deferred,
+                    // A default may be the very key that was taken away. As in PostgreSQL, that is
+                    // an error at once. Any other default is a new reference, with its own check.
+                    ReferentialAction::SetDefault if key.is_deferred => {
+                        let transition = table_change.transition(&key)?;
+                        let search =
+                            references.affected(&transition, event, ReferentialAction::Restrict)?;
+                        first_text(context, search).await?.is_none()
+                    }
+                    ReferentialAction::SetDefault => false,
+                    _ => continue,
+                };
+                let check = ForeignKeyCheck::new(&child, &key, bounds.clone());
+                foreign_key_checks
+                    .push((ForeignKeyCheck { parent_changed: true, ..check }, may_wait));
             }
         }
     }
-    for (check, may_wait) in foreign_key_checks {
+    for (mut check, may_wait) in foreign_key_checks {
+        if moved.contains(&check.child) {
+            // An action may have given the rows in question other keys.
+            check.bounds.0.retain(|bound| check.columns.contains(&bound.column));
+        }
         if may_wait { defer(context, check) } else { check_foreign_key(context, &check).await? }
     }
     Ok(())
@@ -109,11 +116,12 @@ fn defer(context: &mut StatementContext<'_>, check: ForeignKeyCheck) {
     let deferred = &mut context.client.at_commit.foreign_key_checks;
     deferred.push(check);
     if deferred.len() > MAX_DEFERRED {
-        deferred.iter_mut().for_each(|check| check.bounds = Bounds::default());
-        deferred.sort_by(|one, other| {
-            (one.child.0, &one.constraint).cmp(&(other.child.0, &other.constraint))
-        });
-        deferred.dedup();
+        for mut check in std::mem::take(deferred) {
+            check.bounds = Bounds::default();
+            if !deferred.contains(&check) {
+                deferred.push(check);
+            }
+        }
     }
 }
 
@@ -124,12 +132,12 @@ pub async fn check_foreign_key(
     let Some(child) = context.scope().find_oid(check.child)?.map(Table::new).transpose()? else {
         return Ok(());
     };
-    let Some(key) = child.definition.foreign_keys.iter().find(|key| key.name == check.constraint)
-    else {
+    let Some(key) = child.definition.foreign_keys.iter().find(|key| check.is_of(key)) else {
         return Ok(());
     };
     let parent = context.scope().table_of(key.parent)?;
-    let references = References { child: &child, key, parent: &parent, bounds: &check.bounds };
+    let bounds = if child.shape.id == check.rows { &check.bounds } else { &Bounds::default() };
+    let references = References { child: &child, key, parent: &parent, bounds };
     let Some(values) = first_text(context, references.orphans()?).await? else { return Ok(()) };
     if check.parent_changed {
         return Err(still_referenced(context, &references, &values));
@@ -174,11 +182,11 @@ pub async fn validate_foreign_key(
     child: Oid,
     constraint: String,
 ) -> Result<()> {
-    check_foreign_key(
-        context,
-        &ForeignKeyCheck { child, constraint, bounds: Bounds::default(), parent_changed: false },
-    )
-    .await
+    let child = context.scope().table_of(child)?;
+    for key in child.definition.foreign_keys.iter().filter(|key| key.name == constraint) {
+        check_foreign_key(context, &ForeignKeyCheck::new(&child, key, Bounds::default())).await?;
+    }
+    Ok(())
 }
 
 /// Tests a new index on every row.

@@ -96,6 +96,11 @@ impl TableChange {
             || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
     }
 
+    /// Whether it may have given rows other primary keys.
+    pub(super) fn moves_rows(&self) -> bool {
+        self.assigns(&self.table.definition.key)
+    }
+
     fn assigns(&self, columns: &[ColumnId]) -> bool {
         columns.iter().any(|id| self.assigned.contains(id))
     }
@@ -158,7 +163,7 @@ impl TableChange {
         // A deferred search would miss a row whose own key has changed meanwhile, so such a change
         // counts as a new row.
         let own_key = &self.table.definition.key;
-        let moves = key.is_deferred && self.assigns(own_key);
+        let moves = key.is_deferred && self.moves_rows();
         let columns = key.columns.iter().chain(own_key).map(|&id| (id, id));
         self.bounds(rows.filter(|_| !moves), columns)
             .filter(|_| self.inserts || moves || self.assigns(&key.columns))
