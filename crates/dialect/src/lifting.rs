@@ -35,11 +35,19 @@ impl Lifter {
     /// Lifts from every `WHERE`, `ON` and `HAVING` of a query, and from the arguments of its
     /// aggregates. Other results are left alone, since one may have to match a `GROUP BY` key.
     pub fn query(&mut self, query: &mut ast::Query) {
-        let _ = query.visit(self);
+        if !has_grouping_sets(query) {
+            let _ = query.visit(self);
+        }
     }
 
     /// Lifts whatever is compared with something that is not constant, anywhere in `condition`.
     pub fn condition(&mut self, condition: &mut impl VisitMut) {
+        if !has_grouping_sets(condition) {
+            self.comparisons(condition);
+        }
+    }
+
+    fn comparisons(&mut self, condition: &mut impl VisitMut) {
         let _ = ast::visit_expressions_mut(condition, |part| {
             self.comparison(part);
             ControlFlow::<()>::Continue(())
@@ -119,8 +127,18 @@ impl Lifter {
     }
 
     fn joins(&mut self, table: &mut ast::TableWithJoins) {
-        table.joins.iter_mut().for_each(|join| self.condition(&mut join.join_operator));
+        table.joins.iter_mut().for_each(|join| self.comparisons(&mut join.join_operator));
     }
+}
+
+/// Nothing is lifted from a query that has them. With a parameter in it, `a > 3` no longer matches
+/// that key of `GROUP BY`. It would be computed from the key `a`, which is null in other sets.
+fn has_grouping_sets(syntax: &mut impl VisitMut) -> bool {
+    let stop_at_sets = |part: &mut Expr| match part {
+        Expr::GroupingSets(_) | Expr::Rollup(_) | Expr::Cube(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions_mut(syntax, stop_at_sets).is_break()
 }
 
 /// The `n` of `$n`.
@@ -134,8 +152,8 @@ impl ast::VisitorMut for Lifter {
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
         select.from.iter_mut().for_each(|table| self.joins(table));
-        self.condition(&mut select.selection);
-        self.condition(&mut select.having);
+        self.comparisons(&mut select.selection);
+        self.comparisons(&mut select.having);
         ControlFlow::Continue(())
     }
 
@@ -150,8 +168,8 @@ impl ast::VisitorMut for Lifter {
         if let Expr::Function(call) = expr
             && is_aggregate(&function_name(&call.name))
         {
-            self.condition(&mut call.args);
-            self.condition(&mut call.filter);
+            self.comparisons(&mut call.args);
+            self.comparisons(&mut call.filter);
         }
         ControlFlow::Continue(())
     }

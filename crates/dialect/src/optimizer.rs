@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, FunctionalDependencies, NullEquality, Result};
+use datafusion::common::{DFSchema, FunctionalDependencies, NullEquality, Result, internal_err};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::optimizer::eliminate_join::EliminateJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -22,7 +23,7 @@ use crate::functions::{
 };
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::parameters::test_both_sides;
-use crate::repeatability::has_effect;
+use crate::repeatability::{has_effect, is_volatile_call};
 
 /// Registers the functions and rules that plans from [`Binder`](crate::Binder) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
@@ -42,7 +43,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         .options_mut()
         .execution
         .skip_physical_aggregate_schema_check = true;
-    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 4] = [
+    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; _] = [
+        Arc::new(KeepJoinsOfVolatileRows(EliminateJoin::new())),
         Arc::new(KeepScanConditions(SimplifyExpressions::new())),
         Arc::new(KeepVolatileConditions(KeepFiltersAboveTotals(PushDownFilter::new()))),
         Arc::new(KeepRepeatedWindows(CommonSubexprEliminate::new())),
@@ -58,7 +60,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
     for position in (0..rules.len()).rev() {
         if RULES_THAT_USE_KEYS.contains(&rules[position].name()) {
-            rules.insert(position, Arc::new(ForgetInheritedKeys));
+            rules.insert(position, Arc::new(ForgetKeys));
         }
     }
     rules.insert(0, Arc::new(LimitInlinedDepth));
@@ -161,15 +163,16 @@ const RULES_THAT_USE_KEYS: [&str; 4] = [
     "optimize_projections",
 ];
 
-/// If `a` was once unique, DataFusion believes that it determines every column of `GROUP BY a, b`,
-/// even with a join between. It then drops `b` from a later `ORDER BY` or `GROUP BY`. Any rule may
-/// make it believe so afresh.
+/// Clears every functional dependency. DataFusion infers that a column is unique, or determines
+/// others, and goes on believing it after a join, an unnest or a grouping set has repeated its
+/// rows. It then removes joins, and keys of `ORDER BY` and `GROUP BY`. Any rule that makes a node
+/// infers them afresh, so this runs before each rule that uses them.
 #[derive(Debug)]
-struct ForgetInheritedKeys;
+struct ForgetKeys;
 
-impl OptimizerRule for ForgetInheritedKeys {
+impl OptimizerRule for ForgetKeys {
     fn name(&self) -> &str {
-        "forget_inherited_keys"
+        "forget_keys"
     }
 
     fn rewrite(
@@ -178,26 +181,64 @@ impl OptimizerRule for ForgetInheritedKeys {
         _: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
         let has_keys = |plan: &LogicalPlan| !plan.schema().functional_dependencies().is_empty();
-        let inherits = |node: &LogicalPlan| {
-            matches!(node, LogicalPlan::Aggregate(aggregate)
-            if has_keys(&aggregate.input) && has_keys(node))
-        };
-        if !plan.exists(|node| Ok(inherits(node)))? {
+        if !plan.exists(|node| Ok(has_keys(node)))? {
             return Ok(Transformed::no(plan));
         }
-        plan.transform_up(|node| {
-            let node = if has_keys(&node) { node.recompute_schema()? } else { node };
-            Ok(Transformed::yes(match (inherits(&node), node) {
-                (true, LogicalPlan::Aggregate(mut aggregate)) => {
-                    let schema = Arc::unwrap_or_clone(aggregate.schema);
-                    aggregate.schema = Arc::new(
-                        schema.with_functional_dependencies(FunctionalDependencies::empty())?,
-                    );
-                    LogicalPlan::Aggregate(aggregate)
-                }
-                (_, node) => node,
-            }))
+        plan.transform_up(|mut node| {
+            if !has_keys(&node) {
+                return Ok(Transformed::no(node));
+            }
+            let schema = match &mut node {
+                LogicalPlan::Aggregate(node) => &mut node.schema,
+                LogicalPlan::EmptyRelation(node) => &mut node.schema,
+                LogicalPlan::Join(node) => &mut node.schema,
+                LogicalPlan::Projection(node) => &mut node.schema,
+                LogicalPlan::RecursiveQuery(node) => &mut node.schema,
+                LogicalPlan::SubqueryAlias(node) => &mut node.schema,
+                LogicalPlan::TableScan(node) => &mut node.projected_schema,
+                LogicalPlan::Union(node) => &mut node.schema,
+                LogicalPlan::Unnest(node) => &mut node.schema,
+                LogicalPlan::Values(node) => &mut node.schema,
+                LogicalPlan::Window(node) => &mut node.schema,
+                // The others have the schema of their input, or are never made.
+                _ => return internal_err!("{} has keys of its own", node.display()),
+            };
+            let none = FunctionalDependencies::empty();
+            *schema = Arc::new(DFSchema::clone(schema).with_functional_dependencies(none)?);
+            Ok(Transformed::yes(node))
         })
+    }
+}
+
+/// Removes joins as DataFusion does, unless the plan makes a volatile call. Repeated rows matter
+/// even beneath a `DISTINCT` if each of them gets a value of its own.
+#[derive(Debug)]
+struct KeepJoinsOfVolatileRows(EliminateJoin);
+
+impl OptimizerRule for KeepJoinsOfVolatileRows {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let is_volatile = |node: &LogicalPlan| {
+            let visited = node.apply_expressions(|expr| {
+                Ok(match expr.exists(|part| Ok(is_volatile_call(part)))? {
+                    true => TreeNodeRecursion::Stop,
+                    false => TreeNodeRecursion::Continue,
+                })
+            });
+            Ok(visited? == TreeNodeRecursion::Stop)
+        };
+        if plan.exists(is_volatile)? {
+            Ok(Transformed::no(plan))
+        } else {
+            self.0.rewrite(plan, config)
+        }
     }
 }
 

@@ -46,10 +46,12 @@ pub fn looks_constant(expr: &ast::Expr, is_allowed: impl Fn(&ast::Expr) -> bool)
 
 fn is_foldable(function: &str) -> bool {
     let overloads = functions::overloads(function);
+    let is_immutable = SqlType::from_name(function).is_ok()
+        || (!overloads.is_empty() && overloads.iter().all(|it| it.function.is_immutable()));
+    // Any other name may be that of a user's function, which a lifted constant cannot call.
     CLOCKS.contains(&function)
         || SPECIAL_FORMS.contains(&function)
-        || SqlType::from_name(function).is_ok()
-        || (!overloads.is_empty() && overloads.iter().all(|it| it.function.is_immutable()))
+        || (is_immutable && super::sql_functions::is_built_in(function))
 }
 
 /// The `x` of a query that is only `SELECT x`, as some tools write around every constant.

@@ -54,7 +54,7 @@ impl Binder<'_> {
         // DataFusion takes any call with constant arguments for a constant, and would not sort by
         // it.
         Ok(Some(Typed::new(
-            if call.is_volatile_node() { super::padding::varying(call) } else { call },
+            if call.is_volatile_node() { super::nodes::varying(call) } else { call },
             returns,
         )))
     }

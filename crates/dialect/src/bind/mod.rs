@@ -32,7 +32,6 @@ mod literals;
 mod logic;
 mod nodes;
 mod overloads;
-mod padding;
 mod postgres_signatures;
 mod query;
 mod records;

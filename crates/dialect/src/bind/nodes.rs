@@ -103,7 +103,6 @@ pub fn aggregate(
     aggregates: Vec<Expr>,
 ) -> Result<LogicalPlan> {
     check_width(keys.len() + aggregates.len(), MAX_COLUMNS, "grouping keys and aggregates")?;
-    let input = super::padding::shield(input, &keys)?;
     Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
 }
 
@@ -129,6 +128,12 @@ pub fn text(value: impl Into<String>) -> Expr {
 /// strict function's result null.
 pub fn witness(sql_type: SqlType) -> Expr {
     lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"))
+}
+
+/// The same value, which the optimiser cannot take for a constant.
+pub fn varying(value: Expr) -> Expr {
+    use crate::functions::call;
+    call("unchanged", [value, call(crate::repeatability::VARYING, [])])
 }
 
 pub fn named(expr: Expr, column: &Column) -> Expr {

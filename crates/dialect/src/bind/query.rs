@@ -78,7 +78,6 @@ pub fn refuse(clauses: &[(bool, &str)]) -> Result<()> {
 
 pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
     nodes::check_width(keys.len(), nodes::MAX_SORT_KEYS, "sort keys")?;
-    let input = super::padding::shield(input, keys.iter().map(|key| &key.expr))?;
     Ok(if keys.is_empty() {
         input
     } else {

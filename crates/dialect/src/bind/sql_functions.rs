@@ -233,7 +233,7 @@ fn find_function<'c>(
     }
 }
 
-fn is_built_in(name: &str) -> bool {
+pub(super) fn is_built_in(name: &str) -> bool {
     matches!(name, "coalesce" | "nullif" | "greatest" | "least" | "grouping")
         || crate::postgres_names::has_function_named(name)
 }

@@ -407,7 +407,6 @@ impl Binder<'_> {
 }
 
 pub fn window_node(input: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
-    let input = super::padding::shield(input, &calls)?;
     Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
 }
 

@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::common::{Result, ScalarValue, resources_err};
 use datafusion::functions_aggregate::array_agg::ArrayAgg;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -14,6 +14,8 @@ use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature,
 };
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::expressions::Column;
 
 pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(false));
 pub static GATHER_FRAME: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(true));
@@ -71,7 +73,14 @@ impl AggregateUDFImpl for Gather {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        self.inner.state_fields(arguments)
+        let keys = arguments.ordering_fields.iter().enumerate();
+        // The accumulator names the fields of its state after its keys.
+        let rename = |(position, field): (usize, &FieldRef)| {
+            Arc::new(field.as_ref().clone().with_name(key_at(position).to_string()))
+        };
+        let renamed = Vec::from_iter(keys.map(rename));
+        let ordering_fields = if renamed.len() > 1 { &renamed } else { arguments.ordering_fields };
+        self.inner.state_fields(StateFieldsArgs { ordering_fields, ..arguments })
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
@@ -81,7 +90,13 @@ impl AggregateUDFImpl for Gather {
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         // The accumulators that sort, or drop duplicates, copy their values and count them.
         let counts_itself = arguments.is_distinct || !arguments.order_bys.is_empty();
-        let inner = self.inner.accumulator(arguments)?;
+        let inner = match with_keys_apart(&arguments)? {
+            Some((schema, keys)) => {
+                let arguments = AccumulatorArgs { schema: &schema, order_bys: &keys, ..arguments };
+                self.inner.accumulator(arguments)?
+            }
+            None => self.inner.accumulator(arguments)?,
+        };
         let is_window = self.is_window;
         Ok(if counts_itself {
             inner
@@ -101,6 +116,26 @@ impl AggregateUDFImpl for Gather {
         let inner = self.inner.create_groups_accumulator(arguments)?;
         Ok(Box::new(Groups { inner, groups: 0, bytes: 0 }))
     }
+}
+
+/// If there are several sort keys, gives keys of the same types that all differ. DataFusion's
+/// accumulator would drop a repeated key, and yet be given a column for it, so that the later keys
+/// and their directions would no longer line up.
+fn with_keys_apart(arguments: &AccumulatorArgs) -> Result<Option<(Schema, Vec<PhysicalSortExpr>)>> {
+    let keys = arguments.order_bys;
+    if keys.len() <= 1 {
+        return Ok(None);
+    }
+    let (mut fields, mut apart) = (Vec::new(), Vec::new());
+    for (position, key) in keys.iter().enumerate() {
+        fields.push(Field::new("key", key.expr.data_type(arguments.schema)?, true));
+        apart.push(PhysicalSortExpr::new(Arc::new(key_at(position)), key.options));
+    }
+    Ok(Some((Schema::new(fields), apart)))
+}
+
+fn key_at(position: usize) -> Column {
+    Column::new("key", position)
 }
 
 #[derive(Debug)]

@@ -178,6 +178,29 @@ impl SeenKeys {
     }
 }
 
+/// A set of whole rows. It forgets none, and fails if they do not fit in memory.
+pub(super) struct SeenRows(SeenKeys);
+
+impl SeenRows {
+    pub fn new(schema: &Schema, context: &TaskContext) -> Result<SeenRows> {
+        let columns = schema.fields().iter().enumerate();
+        let keys = columns.map(|(position, it)| Arc::new(Column::new(it.name(), position)) as _);
+        SeenKeys::new(&Vec::from_iter(keys), schema, context).map(SeenRows)
+    }
+
+    /// Adds the rows, and gives one of each that was not in the set.
+    pub fn keep_new(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let (SeenRows(seen), mut passing) = (self, BooleanBufferBuilder::new(batch.num_rows()));
+        for chunk in chunks(batch) {
+            let known = seen.values.len();
+            seen.add(&chunk?)?;
+            seen.reservation.try_resize(seen.values.size())?;
+            passing.append_buffer(first_of_each(seen, known).values());
+        }
+        Ok(filter_record_batch(batch, &passing.finish().into())?)
+    }
+}
+
 /// The rows of `batch` in chunks, with a checkpoint before each. A gateway's broadcast arrives as
 /// one batch, which may have millions of rows and take seconds to go through.
 ///

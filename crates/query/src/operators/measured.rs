@@ -46,7 +46,7 @@ pub(crate) fn steps_of(plan: &Plan, fragment: FragmentId) -> Steps {
 
 /// Which of `steps` a node is, or stands for.
 pub(crate) fn step_for(node: &Plan, steps: &Steps) -> Option<StepId> {
-    // A runtime filter has the properties of its input from the start, so the names must decide.
+    // A node may have the very properties of its input, so the names must decide.
     let mut alike = steps.iter().filter(|(it, _)| Arc::ptr_eq(it.properties(), node.properties()));
     alike.clone().find(|(it, _)| it.name() == node.name()).or(alike.next()).map(|(_, step)| *step)
 }

@@ -22,9 +22,11 @@ mod key_set;
 mod materialize;
 mod measured;
 mod nesting;
+mod order;
 mod parallel;
 mod per_part;
 mod ranged_join;
+mod recursion;
 mod repetition;
 mod restarts;
 mod runtime_filter;
@@ -66,6 +68,7 @@ use given::Given;
 pub(crate) use key_set::KeySet;
 pub(crate) use materialize::{Location, Materialize, MaterializedScan, Partition};
 pub(crate) use measured::{Steps, measured, step_for, steps_of};
+pub(crate) use order::is_sorted;
 pub(crate) use parallel::probes;
 pub(crate) use per_part::{PartCache, PerPart};
 pub(crate) use runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
@@ -110,7 +113,8 @@ pub(crate) trait Operation:
     }
 
     /// Like [`plan`](Self::plan), with the very properties of another node, so that nodes above
-    /// need not change.
+    /// need not change. Properties are not sent to workers, so a node that will be sent must not
+    /// take any in this way.
     fn in_place_of(self, other: &Plan, inputs: Vec<Plan>) -> Plan {
         Arc::new(Operator {
             operation: Arc::new(self),
@@ -192,7 +196,8 @@ pub(crate) fn for_this_worker(
 
 /// The rewrites that both gateways and workers make to a plan just before running it.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
-    let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(plan)?)?;
+    let plan = recursion::with_distinct_unions(&order::without_assumed_order(plan)?)?;
+    let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(&plan)?)?;
     kept_join::with_kept_hash_tables(&checked::with_checkpoints(&window_memory::within_memory(
         &plan,
     )?)?)

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::physical_expr::{LexOrdering, ScalarFunctionExpr};
+use datafusion::physical_expr::{LexOrdering, OrderingRequirements, ScalarFunctionExpr};
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
@@ -39,7 +39,7 @@ use super::lineage::{Join, column_of};
 use super::{Estimator, Executor, PlanContext};
 use crate::operators::{
     Barrier, Concat, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan,
-    Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles, with_inputs,
+    Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles, is_sorted, with_inputs,
 };
 use placement::{Key, Place, Placed, is_hashable};
 pub(super) use reuse::Fetch;
@@ -310,15 +310,20 @@ fn rebuild(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     let node = with_inputs(node, inputs)?;
     let mut sorted = Vec::new();
     for (input, required) in node.children().into_iter().zip(node.required_input_ordering()) {
-        sorted.push(match required.map(|required| required.into_single()) {
-            Some(order)
-                if !input
-                    .equivalence_properties()
-                    .ordering_satisfy_requirement(order.clone())? =>
-            {
-                Arc::new(SortExec::new(order.into(), input.clone()))
+        let missing = match required {
+            Some(hard @ OrderingRequirements::Hard(_)) => {
+                Some(hard.into_single()).filter(|order| !is_sorted(input, order))
             }
-            _ => input.clone(),
+            // An aggregate sorts its own values anyway, so here DataFusion's guess will do.
+            Some(soft) => {
+                let (order, inferred) = (soft.into_single(), input.equivalence_properties());
+                (!inferred.ordering_satisfy_requirement(order.clone())?).then_some(order)
+            }
+            None => None,
+        };
+        sorted.push(match missing {
+            Some(order) => Arc::new(SortExec::new(order.into(), input.clone())),
+            None => input.clone(),
         });
     }
     let node = with_inputs(&node, sorted)?;

@@ -273,7 +273,7 @@ impl Distributor<'_> {
         }
         if !collected_keys.is_empty() {
             sides[0].plan = CollectKeys(collected_keys)
-                .in_place_of(&sides[0].plan, vec![sides[0].plan.clone()]);
+                .plan(sides[0].plan.schema(), vec![sides[0].plan.clone()]);
         }
         Ok(())
     }
@@ -349,11 +349,10 @@ impl Distributor<'_> {
         });
         let is_complete = Concat::of(plan).is_none() || branches.len() == inputs.len();
         if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
-            return Ok(
-                RuntimeFilter([&key_filters[..], &[key_filter]].concat()).in_place_of(plan, inputs)
-            );
+            return Ok(RuntimeFilter([&key_filters[..], &[key_filter]].concat())
+                .plan(plan.schema(), inputs));
         } else if branches.is_empty() || !is_complete {
-            return Ok(RuntimeFilter(vec![key_filter]).in_place_of(plan, vec![plan.clone()]));
+            return Ok(RuntimeFilter(vec![key_filter]).plan(plan.schema(), vec![plan.clone()]));
         }
         let own_side = origin(plan, key_filter.column).map(|(input, _)| input);
         for (input, column) in branches {
