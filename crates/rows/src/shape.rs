@@ -165,6 +165,16 @@ impl TableShape {
         self.columns.iter().position(|column| column.id == id)
     }
 
+    /// Whether no row can have a null at `position`. Being in the key is not enough, since a hidden
+    /// key is the distribution columns, which may be null, and then a row id. A declared key of that
+    /// form cannot be told from it, and is given the same doubt.
+    pub fn is_never_null(&self, position: usize) -> bool {
+        let (&last, others) = self.key.split_last().expect("a key has columns");
+        let may_be_hidden = self.columns[last].column_type == ColumnType::Bytes
+            && others.iter().all(|other| self.distribution.contains(other));
+        position == last || (others.contains(&position) && !may_be_hidden)
+    }
+
     /// The primary key of a whole row.
     pub fn key_of(&self, row: &[Value]) -> Key {
         self.key.iter().map(|&position| row[position].clone()).collect()

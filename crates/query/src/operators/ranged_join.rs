@@ -50,7 +50,7 @@ pub(super) fn with_ranged_joins(plan: Plan) -> Result<Plan> {
 }
 
 /// The type of `key`, if it is the column that `side`'s one table is first ordered by, and is never
-/// null.
+/// null. A null would be in no range.
 fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     let index = key.downcast_ref::<Column>().filter(|_| side.fetch().is_none())?.index();
     if Checked::of(side).is_some() {
@@ -72,7 +72,7 @@ fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     // Values of the other types can be equal in a join and yet stored apart.
     let is_exact =
         !matches!(column_type, ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval);
-    (is_exact && table.order.first() == Some(&position) && table.key.contains(&position))
+    (is_exact && table.order.first() == Some(&position) && table.is_never_null(position))
         .then_some(column_type)
 }
 

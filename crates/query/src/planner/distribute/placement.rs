@@ -73,7 +73,7 @@ impl Placed {
     }
 
     /// Whether each row, written as these outputs say, is sure to go to a slice of the task that
-    /// has it. A key is never written as null.
+    /// has it. A null would go to the slice of null, unless its column refuses it.
     pub fn writes_in_place(&self, table: &TableShape, outputs: &[Output]) -> bool {
         let is_alike = |key: &&Key| {
             key.hashing == Hashing::of(table) && key.parts.len() == table.distribution.len()
@@ -85,7 +85,7 @@ impl Placed {
             parts.iter().zip(&table.distribution).all(|(part, &position)| {
                 output.column_for(table, position).is_some_and(|column| {
                     part.columns.contains(&column)
-                        || (part.or_null.contains(&column) && table.key.contains(&position))
+                        || (part.or_null.contains(&column) && table.is_never_null(position))
                 })
             })
         })
@@ -196,4 +196,44 @@ pub(super) fn is_hashable(expression: &Expression, input: &Plan) -> bool {
     };
     let volatile = datafusion::physical_expr_common::physical_expr::is_volatile(expression);
     !volatile && expression.data_type(&input.schema()).is_ok_and(hashable)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use datafusion::physical_plan::empty::EmptyExec;
+    use understudy_rows::{Column, ColumnId, ColumnType, TableId};
+    use understudy_transaction::BulkAction;
+
+    use super::*;
+
+    /// A lost task is undone on its own slices alone, so it must have written to no others.
+    #[test]
+    fn a_padded_column_is_written_in_place_only_if_its_table_refuses_nulls() {
+        let column =
+            |id, column_type| Column { id: ColumnId(id), column_type, missing: Value::Null };
+        let with_key = TableShape {
+            id: TableId(1),
+            columns: vec![column(0, ColumnType::Int32), column(1, ColumnType::Bytes)],
+            key: vec![0],
+            distribution: vec![0],
+            spread: None,
+            order: vec![0],
+            as_of: None,
+        };
+        let with_row_id = TableShape { key: vec![0, 1], ..with_key.clone() };
+        let writes_in_place = |part: &KeyPart, table: &TableShape| {
+            let key = Key { parts: vec![part.clone()], hashing: Hashing::of(table) };
+            let plan = Arc::new(EmptyExec::new(table.schema()));
+            let output = Output { action: BulkAction::Insert, columns: vec![0, 1], when: None };
+            Placed { plan, place: Place::Workers(Some(key)), rows: 1.0 }
+                .writes_in_place(table, &[output])
+        };
+        let intact = KeyPart { columns: vec![0], ..KeyPart::default() };
+        let padded = KeyPart { or_null: vec![0], ..KeyPart::default() };
+        assert!(writes_in_place(&intact, &with_row_id));
+        assert!(writes_in_place(&padded, &with_key));
+        assert!(!writes_in_place(&padded, &with_row_id));
+    }
 }
