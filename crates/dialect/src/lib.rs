@@ -13,6 +13,7 @@ mod error;
 mod functions;
 mod inlined_depth;
 mod lifting;
+mod lists;
 mod materialization;
 mod optimizer;
 mod orderings;
@@ -26,6 +27,7 @@ mod types;
 mod unknown_name;
 mod values;
 mod wire;
+mod zeros;
 
 pub use barrier::Barrier;
 pub use bind::{

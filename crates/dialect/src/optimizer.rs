@@ -22,8 +22,10 @@ use crate::functions::{
     EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };
 use crate::inlined_depth::LimitInlinedDepth;
+use crate::lists::keeping_lists_apart;
 use crate::parameters::test_both_sides;
 use crate::repeatability::{has_effect, is_volatile_call};
+use crate::zeros::{node_with_equal_zeros, with_equal_zeros};
 
 /// Registers the functions and rules that plans from [`Binder`](crate::Binder) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
@@ -342,16 +344,17 @@ impl OptimizerRule for KeepFiltersAboveTotals {
             {
                 Ok(Transformed::no(plan))
             }
-            _ => self.0.rewrite(test_both_sides(with_plain_comparisons(plan))?, config),
+            _ => self.0.rewrite(test_both_sides(with_plain_comparisons(plan)?)?, config),
         }
     }
 }
 
 /// Of several comparisons of one column with constants DataFusion keeps the strictest, which it
-/// gets wrong if a constant is null or comes first. Such are left where a filter has just moved
-/// beneath a constant column.
-fn with_plain_comparisons(plan: LogicalPlan) -> LogicalPlan {
-    let LogicalPlan::Filter(mut filter) = plan else { return plan };
+/// gets wrong if a constant is null or `-0`, or comes first. Such are left where a filter has just
+/// moved beneath a constant column.
+fn with_plain_comparisons(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(mut filter) = plan else { return Ok(plan) };
+    filter.predicate = with_equal_zeros(filter.predicate)?.data;
     if split_conjunction(&filter.predicate).into_iter().any(|test| plain_comparison(test).is_some())
     {
         let tests = split_conjunction_owned(filter.predicate).into_iter();
@@ -359,9 +362,9 @@ fn with_plain_comparisons(plan: LogicalPlan) -> LogicalPlan {
             .expect("it had a test");
     }
     if matches!(*filter.input, LogicalPlan::Filter(_)) {
-        filter.input = Arc::new(with_plain_comparisons(Arc::unwrap_or_clone(filter.input)));
+        filter.input = Arc::new(with_plain_comparisons(Arc::unwrap_or_clone(filter.input))?);
     }
-    LogicalPlan::Filter(filter)
+    Ok(LogicalPlan::Filter(filter))
 }
 
 fn plain_comparison(test: &Expr) -> Option<Expr> {
@@ -430,7 +433,10 @@ impl OptimizerRule for KeepScanConditions {
         if matches!(plan, LogicalPlan::TableScan(_)) {
             Ok(Transformed::no(plan))
         } else {
-            Ok(self.0.rewrite(plan, config)?.update_data(without_constant_keys))
+            // The simplifier both compares constants, and makes new constants and lists.
+            let plan = node_with_equal_zeros(plan)?;
+            let simplified = keeping_lists_apart(plan, |plan| self.0.rewrite(plan, config))?;
+            simplified.map_data(|it| Ok(without_constant_keys(node_with_equal_zeros(it)?)))
         }
     }
 }

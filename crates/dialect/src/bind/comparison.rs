@@ -17,6 +17,7 @@ use super::volatility::for_each_copy;
 use super::{Binder, Typed};
 use crate::functions::{self, call};
 use crate::types::MAX_PRECISION;
+use crate::zeros::both_zeros;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 /// An ordering of rows nests once for each field.
@@ -497,10 +498,8 @@ pub fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
     (0..values.len()).map(constant).collect::<Result<_>>().map(Some)
 }
 
-/// Any of the tests, as one `IN` if each sets the same value equal to a constant.
-///
-/// A null in the list is kept outside it, because the optimiser's algebra on lists assumes that
-/// there is none.
+/// Any of the tests. If each sets the same value equal to something, the constants among those make
+/// one `IN`.
 pub fn one_of(tests: Vec<Expr>) -> Expr {
     let sides = |test: &Expr| match test {
         Expr::BinaryExpr(equality)
@@ -513,13 +512,7 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         _ => None,
     };
     let pairs: Vec<(Expr, Expr)> = tests.iter().map_while(sides).collect();
-    // The other zero, which is added below, cannot be added for a float that is not yet known.
-    let is_unknown_float = |item: &Expr| {
-        crate::has_parameter(item)
-            && item.get_type(&DFSchema::empty()).is_ok_and(|held| held.is_floating())
-    };
     if tests.len() < 2
-        || pairs.iter().any(|(_, item)| is_unknown_float(item))
         || pairs.len() < tests.len()
         || pairs.iter().any(|(value, _)| *value != pairs[0].0)
     {
@@ -530,14 +523,25 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         .into_iter()
         .map(|(_, item)| item)
         .partition(|item| item.as_literal().is_some_and(ScalarValue::is_null));
+    let (mut listed, others): (Vec<Expr>, Vec<Expr>) = items.into_iter().partition(may_be_listed);
     // A list compares the bits of floats, in which there are two zeros.
-    let other_zero = |item: &Expr| match *item.as_literal()? {
-        ScalarValue::Float64(Some(zero @ 0.0)) => Some(lit(-zero)),
-        ScalarValue::Float32(Some(zero @ 0.0)) => Some(lit(-zero)),
-        _ => None,
+    listed.extend(listed.iter().find_map(both_zeros).into_iter().flatten());
+    let list = (!listed.is_empty()).then(|| value.clone().in_list(listed, false));
+    let others = others.into_iter().map(|item| value.clone().eq(item));
+    let null = (!nulls.is_empty()).then(|| lit(SqlType::Bool.null()));
+    nodes::any(list.into_iter().chain(others).chain(null).collect())
+}
+
+/// DataFusion computes the items of a list over no rows, and takes any value that it gets for a
+/// constant. A `CASE` then gives its last branch, whatever its conditions are. A float must be known
+/// already, since a zero needs the other zero beside it.
+fn may_be_listed(item: &Expr) -> bool {
+    let may_vary = |part: &Expr| match part {
+        Expr::Literal(..) | Expr::Placeholder(_) | Expr::Cast(_) => false,
+        Expr::ScalarFunction(_) => part.is_volatile_node(),
+        _ => true,
     };
-    let items: Vec<Expr> =
-        items.iter().filter_map(other_zero).chain(items.iter().cloned()).collect();
-    let listed = if items.is_empty() { lit(false) } else { value.in_list(items, false) };
-    if nulls.is_empty() { listed } else { listed.or(lit(SqlType::Bool.null())) }
+    item.as_literal().is_some()
+        || (!nodes::contains(item, may_vary)
+            && item.get_type(&DFSchema::empty()).is_ok_and(|held| !held.is_floating()))
 }

@@ -1,8 +1,6 @@
 //! `AND`, `OR` and `CASE`, shaped so that the optimiser's rewrites of them keep their meaning.
 //!
-//! Two of its rewrites do not. It turns a boolean `CASE` into `AND`s and `OR`s, which computes
-//! every branch for every row; and it intersects two `IN` lists of one value into plain `false`
-//! even where that value is null.
+//! It turns a boolean `CASE` into `AND`s and `OR`s, which computes every branch for every row.
 
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::split_binary;
@@ -10,7 +8,6 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 
 use super::nodes;
 use super::subquery::has_subquery;
-use crate::functions::call;
 
 /// A `CASE` whose branches are computed only for the rows that reach them.
 pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
@@ -28,11 +25,6 @@ pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
 /// `left AND right`, or `OR`.
 pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
     let earlier = || split_binary(&left, operator).into_iter();
-    if listed_value(&right)
-        .is_some_and(|value| earlier().any(|test| listed_value(test) == Some(value)))
-    {
-        right = call("cast_int4_bool", [call("cast_bool_int4", [right])]);
-    }
     // Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect
     // the division. A right side that can fail is therefore put under the earlier tests of its own
     // columns.
@@ -57,25 +49,6 @@ pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
         }
     }
     binary_expr(left, operator, right)
-}
-
-/// The value that a test compares with several constants, if the optimiser would read the test as a
-/// list.
-fn listed_value(test: &Expr) -> Option<&Expr> {
-    match test {
-        Expr::Not(inner) => listed_value(inner),
-        Expr::InList(list) => Some(&list.expr),
-        Expr::BinaryExpr(either) if either.op == Operator::Or => {
-            let mut values = split_binary(test, Operator::Or).into_iter().map(|term| match term {
-                Expr::BinaryExpr(equality) if equality.op == Operator::Eq => Some(&*equality.left),
-                Expr::InList(list) => Some(&*list.expr),
-                _ => None,
-            });
-            let first = values.next()?;
-            values.all(|value| value == first).then_some(first)?
-        }
-        _ => None,
-    }
 }
 
 /// The failures that people write a test against.
