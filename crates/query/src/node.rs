@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::disk_manager::DiskManagerBuilder;
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
@@ -168,7 +168,15 @@ impl Node {
     /// A context to run a plan in. It lists no functions, since copying them would take longer than
     /// a short task does.
     pub fn context(&self, config: SessionConfig) -> Arc<TaskContext> {
-        let runtime = self.state().runtime_env().clone();
+        self.context_with(config, self.state().runtime_env().clone())
+    }
+
+    /// As [`context`](Self::context), with another runtime than the node's.
+    pub fn context_with(
+        &self,
+        config: SessionConfig,
+        runtime: Arc<RuntimeEnv>,
+    ) -> Arc<TaskContext> {
         let (scalar, higher_order, aggregate, window) = Default::default();
         Arc::new(TaskContext::new(
             None,

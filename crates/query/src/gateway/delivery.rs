@@ -52,6 +52,7 @@ pub(super) struct Delivery {
     /// Present if the plan holds rows on the workers.
     memory_pressure: Option<Arc<Notify>>,
     was_suspended: bool,
+    has_sent: bool,
 }
 
 pub(super) enum Progress {
@@ -60,7 +61,7 @@ pub(super) enum Progress {
 }
 
 enum Policy {
-    /// No worker takes part, so there is only ever one attempt.
+    /// No worker takes part, so none can be lost. No attempt may follow one that has sent a row.
     Stream,
     StreamWithReceipts(RowConverter),
     Hold,
@@ -96,6 +97,7 @@ impl Delivery {
             reservation,
             memory_pressure,
             was_suspended: false,
+            has_sent: false,
         }
     }
 
@@ -151,6 +153,11 @@ impl Delivery {
         Ok(Progress::Complete)
     }
 
+    /// Whether another attempt could leave out the rows that have been sent.
+    pub fn can_resume(&self) -> bool {
+        !self.has_sent || matches!(self.policy, Policy::StreamWithReceipts(_))
+    }
+
     pub async fn client_is_ready(&mut self) -> Result<(), Failure> {
         std::future::poll_fn(|context| self.client.poll_ready(context))
             .await
@@ -194,6 +201,7 @@ impl Delivery {
         if batch.num_rows() == 0 {
             return Ok(());
         }
+        self.has_sent = true;
         self.client.feed(batch).await.map_err(Failure::internal)
     }
 }

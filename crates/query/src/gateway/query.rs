@@ -51,6 +51,11 @@ trait Consumer {
         attempt: Arc<Attempt>,
         plan: Plan,
     ) -> impl Future<Output = Result<Option<Self::Output>, Failure>> + Send;
+
+    /// Whether another attempt may follow one that has failed.
+    fn may_retry(&self) -> bool {
+        true
+    }
 }
 
 impl Consumer for Delivery {
@@ -64,6 +69,10 @@ impl Consumer for Delivery {
             Progress::Complete => Ok(Some(())),
             Progress::Suspended => self.client_is_ready().await.map(|()| None),
         }
+    }
+
+    fn may_retry(&self) -> bool {
+        self.can_resume()
     }
 }
 
@@ -118,6 +127,7 @@ impl Query {
             match outcome {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {}
+                Err(failure) if !consumer.may_retry() => return Err(failure),
                 Err(failure) => self.recover(&mut retry_state, failure).await?,
             }
         }

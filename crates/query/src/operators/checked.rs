@@ -27,6 +27,7 @@ use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_dialect::{checkpoint, held_bytes};
 
+use super::loop_join::only_in_memory;
 use super::repetition::{limit_repetition, with_batch_rows};
 use super::{Expression, Operation, Plan, Sink, with_like_inputs};
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};
@@ -91,7 +92,7 @@ fn with_checked_filter(plan: Plan) -> Result<Plan> {
     let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() else { return Ok(plan) };
     // Without a filter, a semi-join would still go through every pair.
     let always = JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty()));
-    Ok(Arc::new(NestedLoopJoinExec::try_new(
+    only_in_memory(Arc::new(NestedLoopJoinExec::try_new(
         join.left().clone(),
         join.right().clone(),
         Some(checked(join.filter().unwrap_or(&always))),

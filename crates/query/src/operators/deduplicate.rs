@@ -139,6 +139,7 @@ impl<'p> SemiJoin<'p> {
 /// Numbers the distinct keys of a stream from zero.
 struct SeenKeys {
     keys: Vec<Expression>,
+    schema: SchemaRef,
     values: Box<dyn GroupValues>,
     /// The number of each row's key, for the latest batch.
     numbers: Vec<usize>,
@@ -151,8 +152,10 @@ impl SeenKeys {
         let keys = if keys.is_empty() { vec![lit(0)] } else { keys.to_vec() };
         let field = |key: &Expression| Ok(Field::new("key", key.data_type(input)?, true));
         let schema = Schema::new(keys.iter().map(field).collect::<Result<Vec<_>>>()?);
+        let schema = Arc::new(schema);
         Ok(SeenKeys {
-            values: new_group_values(Arc::new(schema), &GroupOrdering::None)?,
+            values: new_group_values(schema.clone(), &GroupOrdering::None)?,
+            schema,
             keys,
             numbers: Vec::new(),
             reservation: MemoryConsumer::new(Deduplicate::NAME).register(context.memory_pool()),
@@ -167,14 +170,15 @@ impl SeenKeys {
 
     /// Forgets every key, and says so, if they and `bytes_per_key` more for each take too much
     /// memory.
-    fn forget_if_full(&mut self, bytes_per_key: usize) -> bool {
+    fn forget_if_full(&mut self, bytes_per_key: usize) -> Result<bool> {
         let bytes = self.values.size() + bytes_per_key * self.values.len();
         let is_full = bytes > self.max_bytes || self.reservation.try_resize(bytes).is_err();
         if is_full {
-            self.values.clear_shrink(0);
+            // `clear_shrink` would keep the number of null, and give it to another key as well.
+            self.values = new_group_values(self.schema.clone(), &GroupOrdering::None)?;
             self.reservation.free();
         }
-        is_full
+        Ok(is_full)
     }
 }
 
@@ -245,7 +249,7 @@ impl Operation for DetectDuplicates {
                     counts[key] > MAX_HARMLESS_DUPLICATES
                 };
                 self.found
-                    .store(seen.numbers.iter().any(is_common) || seen.forget_if_full(1), Relaxed);
+                    .store(seen.numbers.iter().any(is_common) || seen.forget_if_full(1)?, Relaxed);
             }
             Ok(batch)
         };
@@ -288,7 +292,7 @@ impl Operation for Deduplicate {
                     }
                 };
                 passing.append_buffer(verdicts.values());
-                if seen.forget_if_full(if self.compared.is_some() { EXTREMES_BYTES } else { 0 }) {
+                if seen.forget_if_full(if self.compared.is_some() { EXTREMES_BYTES } else { 0 })? {
                     extremes = Vec::new();
                 }
             }

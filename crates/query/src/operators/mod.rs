@@ -19,6 +19,7 @@ mod given;
 mod intermediate;
 mod kept_join;
 mod key_set;
+mod loop_join;
 mod materialize;
 mod measured;
 mod nesting;

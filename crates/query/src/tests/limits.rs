@@ -77,3 +77,68 @@ async fn stalled_readers_give_back_their_memory_and_still_get_every_row() {
         assert!(text_of(&[vec![first], rest].concat()) == expected);
     }
 }
+
+/// The keys fill their share of memory many times over, and so are forgotten as often.
+#[tokio::test]
+async fn a_subquery_with_nulls_keeps_its_keys_when_memory_is_short() {
+    let system = System::with_memory(2, 2, 24 << 20).await;
+    for key in ["g", "g::text"] {
+        let sql = format!(
+            "SELECT count(*) FROM (SELECT {key} AS k FROM generate_series(1, 150000) g) a WHERE k \
+             IN (SELECT CASE WHEN g % 7 <> 0 THEN {key} END FROM generate_series(1, 140000) g)"
+        );
+        assert_eq!(system.ask(&system.engine, &sql).await.unwrap(), ["120000"], "{sql}");
+    }
+}
+
+/// The groups fit in memory, but each batch of them is a slice of one buffer.
+#[tokio::test]
+async fn a_join_without_an_equality_keeps_all_the_groups_of_an_outer_join() {
+    let mut system = System::with_memory(2, 2, 48 << 20).await;
+    let multiples = "SELECT value * 500 AS id FROM generate_series(1, 400000)";
+    system.create_as("refund", 1, &[0], multiples).await;
+    let sql = "SELECT count(*), sum(n) FROM (SELECT g, count(id) AS n FROM generate_series(1, \
+               200000) g LEFT JOIN refund ON id = g GROUP BY g) z JOIN (SELECT id FROM refund \
+               WHERE id + 0 = 500) r ON n < r.id AND g > -r.id";
+    assert_eq!(system.ask(&system.engine, sql).await.unwrap(), ["200000|400"]);
+}
+
+/// Whatever the size of a batch, one of these ends with the batch that no longer fits.
+#[tokio::test]
+async fn an_outer_join_without_an_equality_keeps_its_unmatched_rows_or_is_refused() {
+    let mut system = System::with_memory(2, 2, 2 << 20).await;
+    let points = "SELECT value - 5 AS x FROM generate_series(1, 10000)";
+    system.create_as("point", 1, &[0], points).await;
+    let mut refused = 0;
+    for rows in (1..40).map(|batches| 8192 * batches) {
+        let sql = format!(
+            "SELECT count(*), count(low) FROM (SELECT x FROM point WHERE x + 0 <= 1) p LEFT JOIN \
+             (SELECT g AS low, g + 1 AS high FROM generate_series(1, {rows}) g) r ON x >= low AND \
+             x < high"
+        );
+        match system.ask(&system.engine, &sql).await {
+            Ok(found) => assert_eq!(found, ["6|1"], "{sql}"),
+            Err(error) if error.state.code() == "53200" => refused += 1,
+            Err(error) => panic!("{sql}: {error}"),
+        }
+    }
+    assert!((1..39).contains(&refused), "{refused} were refused");
+}
+
+#[tokio::test]
+async fn a_query_of_no_table_sends_no_row_twice_when_memory_is_short() {
+    let system = System::with_memory(2, 2, 8 << 20).await;
+    let sql = "SELECT g FROM generate_series(11, 13) g UNION ALL SELECT a FROM generate_series(1, \
+               3000000) a JOIN generate_series(1, 3000000) b ON a * 7919::bigint = b * \
+               7919::bigint WHERE a < 0 OR a + b = 2";
+    let (mut rows, _transaction) = system.open(&system.engine, sql).await;
+    let mut found = Vec::new();
+    let error = loop {
+        match rows.try_next().await {
+            Ok(batch) => found.extend(text_of(&[batch.expect("the join does not fit")])),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.state.code(), "53200");
+    assert_eq!(found, ["11", "12", "13"]);
+}
