@@ -7,6 +7,7 @@
 //! sends to it.
 
 use std::fmt;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -25,6 +26,7 @@ use super::{Expression, Operation, Plan, RunningTask, for_this_worker};
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::{Node, provided};
+use crate::pools::panicked;
 use crate::transport::FragmentId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,7 +135,10 @@ impl Operation for StageHead {
         #[cfg(test)]
         let batches = rationed(batches.boxed(), node.settings.rows_allowed.clone());
         let layout = node.council.map().layout.clone();
-        let mut batches = Some(batches.map(move |batch| self.label(batch?, &schema, &layout)));
+        let labelled = batches.map(move |batch| self.label(batch?, &schema, &layout));
+        // A broadcast reads this in a task that nobody joins, and would take a panic for the end.
+        let caught = AssertUnwindSafe(labelled).catch_unwind();
+        let mut batches = Some(caught.map(|it| it.unwrap_or_else(|it| Err(panicked(&*it).into()))));
         let mut closed = running.closed().boxed();
         Ok(futures::stream::poll_fn(move |context| match &mut batches {
             None => None.into(),

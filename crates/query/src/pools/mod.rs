@@ -273,7 +273,7 @@ pub(crate) fn yielding<S: Stream + Send + Unpin>(
     })
 }
 
-fn panicked(panic: &(dyn std::any::Any + Send)) -> Failure {
+pub(crate) fn panicked(panic: &(dyn std::any::Any + Send)) -> Failure {
     let message =
         panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
     Failure::internal(format!(

@@ -198,3 +198,17 @@ async fn a_write_survives_a_worker() {
     let found = system.ask(&system.engine, &summary("SELECT * FROM copy")).await.unwrap();
     assert_eq!(found, system.expected(&summary(sql)).await);
 }
+
+#[tokio::test]
+async fn a_panic_beneath_a_broadcast_is_not_taken_for_the_end_of_its_rows() {
+    let mut system = System::start(3, 3).await;
+    shop::stock(&mut system, 40_000).await;
+    let engine = system.engine.tuned(exchanging());
+    let sql = "SELECT note, category FROM line JOIN product USING (sku)";
+    let plan = system.explain(&engine, sql, false).await;
+    assert!(plan.contains("Broadcast") && !plan.contains("Shuffle"), "{plan}");
+    // Every stage now panics at its first batch.
+    system.rows_allowed.close();
+    let error = system.ask(&engine, sql).await.map(|rows| rows.len()).unwrap_err();
+    assert!(error.message.contains("panicked"), "{error}");
+}

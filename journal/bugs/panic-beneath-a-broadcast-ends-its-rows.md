@@ -1,0 +1,13 @@
+# A panic beneath a broadcast was taken for the end of its rows
+
+**How it showed.** It was found by reading. With a panic forced, a join gave no rows and no error.
+`DELETE .. WHERE NOT EXISTS` would have deleted too much.
+
+**Cause.** The broadcast of `datafusion-distributed` reads its input in a task that nobody joins. If
+that panics its queue is dropped, and every reader sees a clean end.
+
+**Fix.** `StageHead`, which is the input of every broadcast, turns a panic into an error.
+
+**Test.** `a_panic_beneath_a_broadcast_is_not_taken_for_the_end_of_its_rows`, in `crates/query`.
+
+**Cost.** None.
