@@ -420,7 +420,17 @@ impl Binder<'_> {
                 );
                 self.cast(Typed::new(bits, SqlType::Int8), sql_type, Coercion::Explicit)?
             }
+            // With groups, DataFusion's own ignores `DISTINCT`.
+            ("bit_xor", []) if sql_type.is_integer() && gathering.distinct => {
+                let value = self.coerce(value, SqlType::Int8)?.expr;
+                let distinct = gathering.without_nulls(&value);
+                let distinct = Gathering { order: Vec::new(), ..distinct };
+                let bits = call("array_xor", [distinct.of(GATHER.clone(), vec![value])]);
+                self.cast(Typed::new(bits, SqlType::Int8), sql_type, Coercion::Explicit)?
+            }
             ("bit_and" | "bit_or" | "bit_xor", []) if sql_type.is_integer() => {
+                // A repeated value changes nothing in the other two.
+                let gathering = Gathering { distinct: false, ..gathering.clone() };
                 Typed::new(gathering.of(built_in(name), vec![value.expr]), sql_type)
             }
             ("array_agg", []) => {

@@ -364,6 +364,11 @@ fn declare_finishers(library: &mut Library) {
             low.plus(high.plus(low.negate()?)?.scaled(|gap| gap * part)?)
         }),
     });
+    library.internal("array_xor", Returns::Always(SqlType::Int8), |call| {
+        let (values, range) = elements(call, 0);
+        let value = i64::reader(values)?;
+        call.rows(|row| Ok(range(row).map(&value).reduce(|bits, next| bits ^ next)))
+    });
     library.internal("array_total", Returns::Always(SqlType::Numeric), |call| {
         let (values, range) = elements(call, 0);
         let value = Numeric::reader(values)?;
