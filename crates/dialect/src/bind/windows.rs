@@ -53,6 +53,14 @@ impl Window {
     }
 }
 
+/// Where a key and its offset overflow, DataFusion ends the frame at the edge of the partition,
+/// beyond the nulls. So integers are measured in a type that holds the sum of any two.
+const WIDE_INTEGER: SqlType = SqlType::Decimal { precision: 20, scale: 0 };
+
+/// For the same reason, so many years of months and as many of days take no measure of a time out of
+/// the calendar's range, nor a finite one as far as an infinity's.
+const MAX_OFFSET_YEARS: u32 = 25_000;
+
 /// The type of the offsets of `RANGE` over a key of this type.
 fn offset_type(key_type: SqlType) -> Result<SqlType> {
     use SqlType::{Date, Interval, Time, Timestamp, TimestampTz};
@@ -149,6 +157,7 @@ impl Binder<'_> {
         if places.0 == 4 || places.1 == 0 || places.0 > places.1 {
             return Err(misuse("a frame cannot end before it starts"));
         }
+        let excludes_row = places.1 < 2 || places.0 > 2;
         let has_offset = places.0 % 2 == 1 || places.1 % 2 == 1;
         let (units, key_type) = match (written.units, spec.order_by.as_slice()) {
             (ast::WindowFrameUnits::Rows, _) => (WindowFrameUnits::Rows, None),
@@ -156,7 +165,7 @@ impl Binder<'_> {
                 return Err(misuse("GROUPS mode requires an ORDER BY clause"));
             }
             (ast::WindowFrameUnits::Range, [key]) if has_offset => {
-                let (measure, key_type) = self.range_measure(&key.expr)?;
+                let (measure, key_type) = self.range_measure(&key.expr, excludes_row)?;
                 order[0].expr = measure;
                 (WindowFrameUnits::Range, Some(key_type))
             }
@@ -185,10 +194,14 @@ impl Binder<'_> {
     }
 
     /// The sort key in a type that DataFusion can add an offset to, and the key's own type.
-    fn range_measure(&mut self, key: &ast::Expr) -> Result<(Expr, SqlType)> {
+    /// `excludes_row` is for a frame that lies wholly before or after its row.
+    fn range_measure(&mut self, key: &ast::Expr, excludes_row: bool) -> Result<(Expr, SqlType)> {
         let key = self.bind_known(key)?;
         let key_type = key.sql_type;
         let measure = match key_type {
+            _ if key_type.is_integer() => {
+                return Ok((self.coerce(key, WIDE_INTEGER)?.expr, key_type));
+            }
             SqlType::TimestampTz if !self.context.time_zone.is_fixed() => {
                 self.call("timezone", &[Typed::new(nodes::text("UTC"), SqlType::Text), key])?
             }
@@ -198,7 +211,8 @@ impl Binder<'_> {
             SqlType::Time | SqlType::Interval => self.call("length_as_timestamp ", &[key])?,
             _ => return Ok((sort_key(&self.coerce(key, offset_type(key_type)?)?)?, key_type)),
         };
-        Ok((self.call("frame_measure ", &[measure])?.expr, key_type))
+        let name = if excludes_row { "finite_frame_measure " } else { "frame_measure " };
+        Ok((self.call(name, &[measure])?.expr, key_type))
     }
 
     /// An offset of `RANGE`, as it is to be added to the measure of a key of this type.
@@ -215,6 +229,11 @@ impl Binder<'_> {
                 .with_hint(
                     "Order by the value AT TIME ZONE that zone, or give the offset in hours.",
                 ))
+            }
+            _ if span.months.unsigned_abs() > 12 * MAX_OFFSET_YEARS
+                || span.days.unsigned_abs() > 365 * MAX_OFFSET_YEARS =>
+            {
+                Err(SqlError::unsupported("RANGE with an offset of more than 25,000 years"))
             }
             _ => Ok(span),
         }
@@ -257,7 +276,9 @@ impl Binder<'_> {
                 return Err(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE
                     .error("frame offset must not be negative"));
             }
-            Ok(if range_type.is_some() {
+            Ok(if key_type.is_some_and(SqlType::is_integer) {
+                value.cast_to(&WIDE_INTEGER.arrow())?
+            } else if range_type.is_some() {
                 value
             } else {
                 value.cast_to(&arrow::datatypes::DataType::UInt64)?

@@ -87,15 +87,14 @@ pub(super) fn declare(library: &mut Library) {
             let far = || SqlError::unsupported("RANGE with an offset over intervals this long");
             Timestamp(span.total_microseconds().try_into().map_err(|_| far())?)
         }
-        // DataFusion takes a frame to be unbounded where it cannot add an offset, as to an
-        // infinity.
-        "frame_measure "(local: Timestamp) -> Timestamp {
-            const FAR: i64 = 200_000 * 365 * DAY;
-            if local.is_finite() && local.0.abs() > FAR / 2 {
-                return Err(SqlError::unsupported("RANGE with an offset over values beyond 100,000 \
-                    years"));
+        "frame_measure "(local: Timestamp) -> Timestamp { frame_measure(local)? }
+        // No offset moves an infinity, so its frame has its peers. An offset does move its measure.
+        "finite_frame_measure "(local: Timestamp) -> Timestamp {
+            if !local.is_finite() {
+                return Err(SqlError::unsupported("RANGE over infinite values, with a frame that \
+                    lies wholly before or after its row"));
             }
-            Timestamp(local.0.clamp(-FAR, FAR))
+            frame_measure(local)?
         }
         "isfinite"(date: Date) -> bool { date.is_finite() }
         "isfinite"(local: Timestamp) -> bool { local.is_finite() }
@@ -198,4 +197,13 @@ fn bin(stride: Interval, local: Timestamp, origin: Timestamp) -> Result<Timestam
     local.later(
         -(i128::from(local.0) - i128::from(origin.0)).rem_euclid(stride.total_microseconds()),
     )
+}
+
+/// DataFusion takes a frame to be unbounded where it cannot add an offset, as to an infinity.
+fn frame_measure(local: Timestamp) -> Result<Timestamp> {
+    const FAR: i64 = 200_000 * 365 * DAY;
+    if local.is_finite() && local.0.abs() > FAR / 2 {
+        return Err(SqlError::unsupported("RANGE with an offset over values beyond 100,000 years"));
+    }
+    Ok(Timestamp(local.0.clamp(-FAR, FAR)))
 }

@@ -20,7 +20,8 @@ use super::{Attempt, redo, small_tables};
 use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, Scatter, TaskRequest};
 use crate::operators::{
-    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, nodes_of, pack,
+    Fragment, GatewayBroadcast, Gather, IntermediateGather, Operation, Sink, check_template,
+    nodes_of, pack,
 };
 use crate::planner::merge_again;
 use crate::transport::PAGE_BYTES;
@@ -86,6 +87,8 @@ fn start_tasks(
     assignments: Vec<Assignment>,
 ) -> Result<BoxStream<'static, Result<Batches>>> {
     let plan = &fragment.plan;
+    let functions = attempt.caller.node.functions();
+    check_template(plan, functions)?;
     let job = Job {
         fragment: fragment.id,
         plan: pack(plan)?,
@@ -108,7 +111,9 @@ fn start_tasks(
     let requests = if job.repeatable && !sorts_everything {
         in_groups(attempt, assignments, |copies| {
             let gather = IntermediateGather { job: job.clone(), copies };
-            pack(&merge_again(plan, gather.plan(plan.schema(), Vec::new()))?)
+            let merging = merge_again(plan, gather.plan(plan.schema(), Vec::new()))?;
+            check_template(&merging, functions)?;
+            pack(&merging)
         })?
     } else {
         assignments.into_iter().map(TaskRequest::from).collect()

@@ -34,7 +34,7 @@ use crate::batches::Batches;
 use crate::dispatch::{Assignment, Caller, Producers, RemoteTask, RetryState};
 use crate::failure::Failure;
 use crate::gateway::Attempt;
-use crate::operators::{Codec, Plan, Sink};
+use crate::operators::{Codec, Plan, Sink, check_stage};
 use crate::pools::PriorityPool;
 use crate::transport::{
     CachedBroadcast, FragmentId, Replace, Request, StagePlan, StageTask, Task, TaskLocation,
@@ -129,7 +129,9 @@ impl Coordinator {
     async fn install_first(&self, key: StageTask, plan: Plan) -> Result<(), Failure> {
         let stage = &self.stages[&key.stage];
         if stage.encoded.get().is_none() {
-            _ = stage.encoded.set(Codec::write_stage(&plan)?);
+            let encoded = Codec::write_stage(&plan)?;
+            check_stage(&plan, &encoded, self.caller.node.functions())?;
+            _ = stage.encoded.set(encoded);
         }
         let mut state = stage.tasks[key.number].lock().await;
         match self.install_on(key, stage.routed.tasks[key.number].clone(), None).await {

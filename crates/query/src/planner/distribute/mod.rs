@@ -226,9 +226,10 @@ impl Distributor<'_> {
 
     async fn limit(&self, node: &Plan, limit: &GlobalLimitExec) -> Result<Placed> {
         let mut input = self.place(limit.input()).await?;
-        if let (Place::Workers(_), Some(fetch)) = (&input.place, limit.fetch()) {
-            input.plan =
-                Arc::new(LocalLimitExec::new(input.plan, limit.skip().saturating_add(fetch)));
+        // DataFusion encodes a task's limit in 32 bits. It only saves work, so it can be left out.
+        let each = limit.fetch().map(|fetch| limit.skip().saturating_add(fetch));
+        if let Some(each) = each.filter(|&it| input.is_on_workers() && it <= u32::MAX as usize) {
+            input.plan = Arc::new(LocalLimitExec::new(input.plan, each));
         }
         self.gather(input, None).under(node)
     }
