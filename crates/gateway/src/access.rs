@@ -53,6 +53,10 @@ impl Access {
         user: &str,
         password: String,
     ) -> Result<Option<Actor>, SqlError> {
+        // Nobody has such a password, and checking it would keep everybody else waiting.
+        if password.len() > understudy_sql::MAX_PASSWORD_BYTES {
+            return Ok(None);
+        }
         let known = match database {
             _ if user == ADMINISTRATOR => {
                 Some((Actor::administrator(), self.administrator_verifier.to_string()))
@@ -85,5 +89,24 @@ impl Gateway {
             account.verifier = Some(access.administrator_verifier.to_string());
         }
         Ok(account)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio_rustls::rustls::server::ResolvesServerCertUsingSni;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_password_that_is_too_long_takes_no_turn_at_hashing() {
+        let no_certificate = Arc::new(ResolvesServerCertUsingSni::new());
+        #[allow(deprecated, reason = "no connection is made, so any provider will do")]
+        let tls = ServerConfig::builder().with_no_client_auth().with_cert_resolver(no_certificate);
+        let access = Access::new(Arc::new(tls), "open sesame", b"secret");
+        let _all_turns = access.hashers.acquire_many(MAX_CONCURRENT_HASHES as u32).await;
+        let answer = access.admit(None, ADMINISTRATOR, "x".repeat(1025)).now_or_never();
+        assert!(matches!(answer, Some(Ok(None))));
     }
 }

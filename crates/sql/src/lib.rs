@@ -46,7 +46,7 @@ mod targets;
 mod transition;
 mod variables;
 
-pub use access::{ADMINISTRATOR, Account, Actor, RoleId};
+pub use access::{ADMINISTRATOR, Account, Actor, MAX_PASSWORD_BYTES, RoleId};
 pub use activity::{
     CancelKey, CopyReport, Histogram, LatencyHistograms, PastStatement, Report, SessionReport,
     TransactionStatus, gateway_of,

@@ -266,7 +266,7 @@ impl Variables {
             }
         };
         if name == "search_path" {
-            self.search_path = identifiers(&value).into();
+            self.search_path = search_path(&value)?.into();
         }
         Arc::make_mut(&mut self.changed).insert(name, value);
         Ok(())
@@ -276,6 +276,20 @@ impl Variables {
     pub fn reset(&mut self, name: &str, defaults: &Variables) -> Result<()> {
         self.set(name, defaults.get(name).map_or("", |(_, value)| value))
     }
+}
+
+/// Each name that is not qualified may be sought in all of them, on a thread that carries commits.
+const MAX_SEARCHED_SCHEMAS: usize = 1000;
+
+/// The schemas of a `search_path`, each once.
+fn search_path(list: &str) -> Result<Vec<String>> {
+    let (mut schemas, mut seen) = (identifiers(list), foldhash::HashSet::default());
+    if schemas.len() > MAX_SEARCHED_SCHEMAS {
+        let message = format!("search_path can have at most {MAX_SEARCHED_SCHEMAS} schemas");
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+    }
+    schemas.retain(|schema| seen.insert(schema.clone()));
+    Ok(schemas)
 }
 
 /// The changes that a running statement has asked for with `set_config`. The session makes them

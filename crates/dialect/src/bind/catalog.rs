@@ -20,7 +20,15 @@ pub trait Catalog {
         Vec::new()
     }
 
-    /// The same, with the rows that it had at `time`, a `timestamptz` that reads no column.
+    /// The columns that the relation has lost since the query was written, each with the place
+    /// that it had among the visible ones, in order. They keep their places in a list of aliases,
+    /// and their names come to mean nothing else.
+    fn dropped_columns(&self, _name: &[String]) -> Result<Vec<(usize, String)>> {
+        Ok(Vec::new())
+    }
+
+    /// The same as [`relation`](Self::relation), with the rows that it had at `time`. That is a
+    /// `timestamptz` that reads no column and has no effect.
     fn relation_as_of(&self, _name: &[String], _time: &Expr) -> Result<Option<Relation>> {
         Err(crate::SqlError::unsupported("FOR SYSTEM_TIME in this place"))
     }

@@ -10,6 +10,7 @@ use super::query::{Rows, check_column_count, refuse};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::{Binder, Relation};
 use crate::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+use crate::repeatability::has_effect;
 use crate::{Result, SqlError, SqlState, identifier};
 
 const MAX_JOINED_TABLES: usize = 100;
@@ -159,7 +160,15 @@ impl Binder<'_> {
         let outer = std::mem::take(&mut self.scopes);
         let bound = self.within(Scope::default(), Clause::SingleRow, |binder| binder.bind(time));
         self.scopes = outer;
-        Ok(self.coerce(bound?.0, crate::SqlType::TimestampTz)?.expr)
+        let time = self.coerce(bound?.0, crate::SqlType::TimestampTz)?.expr;
+        // It is computed whenever the query is bound, which is not only when somebody runs it.
+        let is_column =
+            |part: &Expr| matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..));
+        refuse(&[
+            (nodes::contains(&time, has_effect), "a function with an effect in the time of AS OF"),
+            (nodes::contains(&time, is_column), "a column in the time of AS OF"),
+        ])?;
+        Ok(time)
     }
 
     fn named_table(&mut self, name: &[String], time: Option<Expr>) -> Result<Source> {
@@ -179,14 +188,31 @@ impl Binder<'_> {
             }
             _ => SqlError::no_relation(name, &self.catalog.relations_beside(name)),
         };
-        self.relation(
+        let table = name.last().map_or("", String::as_str);
+        let (plan, mut scope) = self.relation(
             match time {
                 Some(time) => self.catalog.relation_as_of(name, &time)?,
                 None => self.catalog.relation(name)?,
             }
             .ok_or_else(missing)?,
-            name.last().map_or("", String::as_str),
-        )
+            table,
+        )?;
+        for (place, name) in self.catalog.dropped_columns(name)? {
+            let mut listed = (0..scope.columns.len()).filter(|&at| scope.columns[at].is_listed());
+            let at = listed.nth(place).unwrap_or(scope.columns.len());
+            let placeholder = ScopeColumn {
+                table: Some(table.to_owned()),
+                column: self.fresh(&name),
+                name,
+                sql_type: crate::SqlType::Unknown,
+                declared: false,
+                hidden: true,
+                merged: false,
+                dropped: true,
+            };
+            scope.columns.insert(at, placeholder);
+        }
+        Ok((plan, scope))
     }
 
     pub(super) fn relation(&mut self, relation: Relation, name: &str) -> Result<Source> {
@@ -245,7 +271,7 @@ impl Binder<'_> {
                     scope
                         .columns
                         .iter()
-                        .filter(|known| !known.hidden && !known.merged)
+                        .filter(|known| known.is_listed() && !known.merged)
                         .map(|known| known.name.clone())
                         .collect()
                 };
@@ -257,6 +283,7 @@ impl Binder<'_> {
         for name in &shared {
             let (first, second) =
                 (using_column(&ours, name, "left")?, using_column(&theirs, name, "right")?);
+            self.use_column(first).and(self.use_column(second))?;
             let (values, sql_type) =
                 self.unify(vec![first.value(), second.value()], "JOIN/USING")?;
             conditions.push(self.compare(first.value(), Operator::Eq, second.value())?);
@@ -343,13 +370,13 @@ fn aliased(mut scope: Scope, alias: &ast::TableAlias) -> Result<Scope> {
     refuse(&[(alias.at.is_some(), "AT in an alias")])?;
     // A join's row is always there, and no hidden key of one of its tables speaks for it.
     if !std::mem::take(&mut scope.padded).is_empty() {
-        scope.columns.retain(|known| !known.hidden);
+        scope.columns.retain(ScopeColumn::is_listed);
     }
     let table = identifier(&alias.name);
     scope.columns.retain(|known| !known.merged);
     scope.columns.iter_mut().for_each(|known| known.table = Some(table.clone()));
     let visible: Vec<&mut ScopeColumn> =
-        scope.columns.iter_mut().filter(|known| !known.hidden).collect();
+        scope.columns.iter_mut().filter(|known| known.is_listed()).collect();
     check_column_count(&table, visible.len(), alias.columns.len())?;
     visible
         .into_iter()

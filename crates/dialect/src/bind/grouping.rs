@@ -222,6 +222,10 @@ impl Binder<'_> {
 
     /// `GROUPING (..)`, whose arguments are matched with the keys when the node is built.
     pub(super) fn grouping(&mut self, arguments: &[Typed]) -> Result<Typed> {
+        // The result has a bit for each.
+        if arguments.len() > 31 {
+            return Err(SqlState::new("54023").error("GROUPING must have fewer than 32 arguments"));
+        }
         let is_outer = arguments.iter().any(|argument| argument.expr.contains_outer());
         super::query::refuse(&[(is_outer, "GROUPING of an outer query's columns")])?;
         let clause = self.scope().clause;

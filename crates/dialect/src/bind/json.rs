@@ -138,6 +138,7 @@ impl Binder<'_> {
         }
         let object = self.call("json_as_object ", std::slice::from_ref(object))?;
         let field = |column: &ast::TableAliasColumnDef| {
+            crate::checkpoint()?;
             let sql_type = SqlType::from_ast(column.data_type.as_ref().ok_or_else(unlisted)?)?;
             super::query::refuse(&[(
                 sql_type.element().is_some(),

@@ -49,6 +49,7 @@ mod table_functions;
 mod volatility;
 mod windows;
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -135,6 +136,8 @@ pub struct Binder<'a> {
     /// Whether a literal held a word such as `today`.
     has_relative_literals: bool,
     literal_notes: Option<session_literals::LiteralNotes>,
+    /// Present only within [`Binder::fields_used`].
+    used_fields: Option<RefCell<BTreeSet<String>>>,
     pause: Duration,
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
@@ -180,6 +183,7 @@ impl<'a> Binder<'a> {
             has_session_literals: false,
             has_relative_literals: false,
             literal_notes: None,
+            used_fields: None,
             pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
@@ -216,6 +220,15 @@ impl<'a> Binder<'a> {
     /// `FOR UPDATE` and `INTO` are refused: the caller takes them out first.
     pub fn query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         self.query_into(query, &[])
+    }
+
+    /// The names of the fields of table sources that the query uses, whether or not its plan would
+    /// need them, and whether all of the query could be bound. As in PostgreSQL, a whole row uses
+    /// no column in particular.
+    pub fn fields_used(mut self, query: &ast::Query) -> (BTreeSet<String>, Result<()>) {
+        self.used_fields = Some(RefCell::default());
+        let outcome = self.query(query).map(drop);
+        (self.used_fields.unwrap_or_default().into_inner(), outcome)
     }
 
     /// As [`Binder::query_into`], for a select list that stands for the values that `command` gives

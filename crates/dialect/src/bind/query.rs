@@ -41,6 +41,7 @@ impl Rows {
             declared: output.declared,
             hidden: false,
             merged: false,
+            dropped: false,
         };
         Scope { columns: self.columns.iter().map(column).collect(), ..Scope::default() }
     }

@@ -35,7 +35,7 @@ impl Record {
 
 impl Scope {
     fn columns_of<'s>(&'s self, table: &'s str) -> impl Iterator<Item = &'s ScopeColumn> {
-        self.columns.iter().filter(move |column| column.table.as_deref() == Some(table))
+        self.columns.iter().filter(move |it| !it.dropped && it.table.as_deref() == Some(table))
     }
 
     /// Notes that an outer join may fill these tables with nulls.

@@ -40,6 +40,8 @@ pub struct ScopeColumn {
     pub hidden: bool,
     /// Replaced by the common column of a `USING`, and so reached only through its table's name.
     pub merged: bool,
+    /// Only holds the place and the name of a [dropped](super::Catalog::dropped_columns) column.
+    pub dropped: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -76,7 +78,13 @@ impl ScopeColumn {
             declared: true,
             hidden,
             merged: false,
+            dropped: false,
         }
+    }
+
+    /// Whether a list of column aliases has a place for it.
+    pub fn is_listed(&self) -> bool {
+        !self.hidden || self.dropped
     }
 
     pub fn value(&self) -> Typed {
@@ -184,6 +192,18 @@ impl Binder<'_> {
         self.scopes.last_mut().expect("expressions are bound within a scope")
     }
 
+    /// Called for each column that the query uses: by its name, by `*`, or in `USING` or `NATURAL`.
+    pub(super) fn use_column(&self, used: &ScopeColumn) -> Result<()> {
+        if used.dropped {
+            return Err(SqlState::UNDEFINED_COLUMN
+                .error(format!("column \"{}\" has been dropped", used.name)));
+        }
+        if let Some(fields) = &self.used_fields {
+            fields.borrow_mut().insert(used.column.name.clone());
+        }
+        Ok(())
+    }
+
     /// A column of this query or, failing that, of the nearest enclosing one.
     pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Typed> {
         let mut names = parts.iter().rev().map(crate::identifier);
@@ -196,7 +216,9 @@ impl Binder<'_> {
                 found => found,
             };
             match (found, &table) {
-                (Some(found), _) => return Ok(found.seen_from(distance)),
+                (Some(found), _) => {
+                    return self.use_column(found).map(|()| found.seen_from(distance));
+                }
                 (None, Some(table)) if scope.has_table(table) => {
                     let is_call = matches!(name.as_str(), "to_json" | "to_jsonb" | "row_to_json");
                     super::query::refuse(&[(

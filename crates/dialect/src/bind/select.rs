@@ -173,6 +173,10 @@ impl Binder<'_> {
             .collect::<Result<Vec<_>>>()?;
         let grouping = self.group_by(&select.group_by, &columns)?;
         let distinct_on = match &select.distinct {
+            Some(ast::Distinct::On(exprs)) if exprs.len() > nodes::MAX_SORT_KEYS => {
+                let message = format!("DISTINCT ON can have at most {} keys", nodes::MAX_SORT_KEYS);
+                return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+            }
             Some(ast::Distinct::On(exprs)) => exprs
                 .iter()
                 .map(|expr| self.result_or_input(expr, &columns, "DISTINCT ON"))
@@ -325,15 +329,10 @@ impl Binder<'_> {
             }
             ast::SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias)),
             ast::SelectItem::Wildcard(options) if options.to_string().is_empty() => {
-                let columns = &self.scope().columns;
-                if columns.is_empty() {
+                if self.scope().columns.is_empty() {
                     return Err(SqlError::syntax("SELECT * with no tables specified is not valid"));
                 }
-                return Ok(columns
-                    .iter()
-                    .filter(|column| !column.hidden && !column.merged)
-                    .map(Output::from)
-                    .collect());
+                return self.all_columns(|column| !column.merged);
             }
             ast::SelectItem::QualifiedWildcard(
                 ast::SelectItemQualifiedWildcardKind::ObjectName(table),
@@ -343,12 +342,7 @@ impl Binder<'_> {
                 if !self.scope().has_table(&table) {
                     return Err(missing_table(&table));
                 }
-                let columns = self
-                    .scope()
-                    .columns
-                    .iter()
-                    .filter(|column| !column.hidden && column.table.as_ref() == Some(&table));
-                return Ok(columns.map(Output::from).collect());
+                return self.all_columns(|column| column.table.as_ref() == Some(&table));
             }
             other => return Err(SqlError::unsupported(format!("the result {other}"))),
         };
@@ -364,6 +358,15 @@ impl Binder<'_> {
         Ok(vec![Output { name, value, declared }])
     }
 
+    /// What a `*` stands for.
+    fn all_columns(&self, is_meant: impl Fn(&ScopeColumn) -> bool) -> Result<Vec<Output>> {
+        let columns = self.scopes.last().into_iter().flat_map(|scope| &scope.columns);
+        columns
+            .filter(|column| !column.hidden && is_meant(column))
+            .map(|column| self.use_column(column).map(|()| Output::from(column)))
+            .collect()
+    }
+
     /// An item of `ORDER BY` or the like: a result's position, a result's name, or else an
     /// expression.
     pub(super) fn result_or_input(
@@ -372,6 +375,8 @@ impl Binder<'_> {
         results: &[Output],
         clause: &str,
     ) -> Result<Typed> {
+        // A position or a name is short, and the result that it copies may be long.
+        crate::checkpoint()?;
         let chosen = match unparenthesized(expr) {
             ast::Expr::Value(constant) if !matches!(constant.value, ast::Value::Placeholder(_)) => {
                 let position = constant

@@ -152,6 +152,7 @@ impl Binder<'_> {
                 })?;
                 let mut values = Vec::new();
                 for fraction in fractions {
+                    crate::checkpoint()?;
                     let percentile = Typed::new(percentile(fraction), value.sql_type);
                     values.push(self.element(percentile)?.expr);
                 }

@@ -248,13 +248,11 @@ impl Binder<'_> {
                 Coercion::Explicit,
             )?);
         }
-        values.extend(
-            ordinals
-                .into_iter()
-                .reduce(nodes::coalesce)
-                .filter(|_| with_ordinality)
-                .map(|ordinal| Typed::new(ordinal, SqlType::Int8)),
-        );
+        if with_ordinality && let Some(last) = ordinals.pop() {
+            // The arrays that have ended give null.
+            let branches = ordinals.into_iter().map(|it| (it.clone().is_not_null(), it)).collect();
+            values.push(Typed::new(nodes::case(branches, last), SqlType::Int8));
+        }
         let mut exprs: Vec<Expr> = values.iter().map(|value| value.expr.clone()).collect();
         let plan = self.join_subqueries(nodes::one_row(), &mut exprs)?;
         let plan = self.expand_sets(plan, &mut exprs)?;

@@ -64,7 +64,8 @@ pub(crate) struct KeyFilter {
 pub(crate) enum Keys {
     /// Always tested, so an exact set can stand in for its join.
     Given(KeySet),
-    Collected(KeySetId),
+    /// An optional filter may be switched off, and so may drop only some of a key's rows.
+    Collected { id: KeySetId, is_optional: bool },
 }
 
 impl Operation for CollectKeys {
@@ -156,7 +157,9 @@ impl RuntimeFilter {
         let test = |key_filter: &KeyFilter| {
             let (keys, is_optional) = match &key_filter.keys {
                 Keys::Given(keys) => (keys.clone(), false),
-                Keys::Collected(id) => (running?.collected_keys.0.lock().get(id)?.clone(), true),
+                Keys::Collected { id, is_optional } => {
+                    (running?.collected_keys.0.lock().get(id)?.clone(), *is_optional)
+                }
             };
             Some(Test { column: key_filter.column, keys, is_optional, tested: 0, passed: 0 })
         };
@@ -194,7 +197,7 @@ impl fmt::Display for RuntimeFilter {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let describe = |KeyFilter { column, keys, .. }: &KeyFilter| match keys {
             Keys::Given(_) => format!("@{column} by keys from the gateway"),
-            Keys::Collected(id) => format!("@{column} by keys {id}"),
+            Keys::Collected { id, .. } => format!("@{column} by keys {id}"),
         };
         write!(
             formatter,

@@ -26,7 +26,7 @@ use understudy_transaction::{CatalogEntry, Transaction};
 pub use locks::lock_policy;
 pub use login::Account;
 pub use rights::{Object, Rights};
-pub use roles::{ADMINISTRATOR, Actor, Role, RoleId, all_roles};
+pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_roles};
 pub use settings::RoleSettings;
 pub use shown::shown_access;
 

@@ -12,6 +12,9 @@ use crate::syntax::Privileges;
 /// statement, restore or outage of the council can lock the operator out.
 pub const ADMINISTRATOR: &str = "understudy";
 
+/// Normalizing a password can take time quadratic in its length, and cannot be interrupted.
+pub const MAX_PASSWORD_BYTES: usize = 1024;
+
 /// The name finds a role's entry. The oid keeps a later role of that name from inheriting anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleId {

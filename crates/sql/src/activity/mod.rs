@@ -26,7 +26,7 @@ pub use waits::{Histogram, LatencyHistograms};
 
 use crate::interrupt::Interrupt;
 use crate::plan::{ExecutionPath, Plan};
-use crate::scope::{CONCEALED_PLAN, Concealment, Identity};
+use crate::scope::{CONCEALED_PLAN, Concealment, HiddenRows, Identity};
 use crate::syntax::{Change, Command, Definition, Parsed};
 use crate::variables::Variables;
 use history::{Class, Ending};
@@ -36,6 +36,7 @@ pub(crate) struct Activity {
     pub interrupt: Arc<Interrupt>,
     pub termination: CancellationToken,
     pub queueing: Queueing,
+    pub hidden_rows: HiddenRows,
     connected: i64,
     state: Mutex<State>,
 }
@@ -96,7 +97,8 @@ impl Activity {
             copy: None,
             variables,
         });
-        Activity { identity, interrupt, termination, queueing, connected, state }
+        let hidden_rows = HiddenRows::default();
+        Activity { identity, interrupt, termination, queueing, hidden_rows, connected, state }
     }
 
     pub fn begin_statement(
@@ -143,6 +145,10 @@ impl Activity {
     }
 
     pub fn set_plan(&self, plan: &Arc<Plan>) {
+        // The plan may have been bound for an earlier statement.
+        if plan.dependencies.concealment >= Concealment::Execution {
+            self.hidden_rows.mark();
+        }
         self.state.lock().plan = Some(plan.clone());
     }
 
@@ -170,12 +176,12 @@ impl Activity {
         let state = &mut *self.state.lock();
         let (plan, usage) = (state.plan.take(), state.usage.take());
         (state.query, state.copy) = (None, None);
+        let shows_own_plan = !self.hidden_rows.take();
         let (Some(mut running), Some((text, began))) = (state.running.take(), &state.statement)
         else {
             return false;
         };
         running.count_wait(&registry.waits);
-        // The conditions that a plan gains as it runs can hold values of rows that a view hides.
         let is_concealed =
             plan.as_ref().is_some_and(|it| it.dependencies.concealment >= Concealment::Execution);
         let shared = |plan: Arc<Plan>| {
@@ -184,7 +190,7 @@ impl Activity {
                 ExecutionPath::Keyed(keyed) => {
                     Some(keyed.explanation(running.verb).lines().join("\n").into())
                 }
-                _ => usage.as_ref()?.plan(),
+                _ => usage.as_ref().filter(|_| shows_own_plan)?.plan(),
             };
             let shown = match plan.shown.get() {
                 Some(shown) => shown,
@@ -202,7 +208,7 @@ impl Activity {
             wait: running.began.elapsed(),
             usage,
             plan: shared,
-            shows_own_plan: !is_concealed,
+            shows_own_plan,
             failure: failure
                 .map(|(state, message)| (state, if is_disguised { "" } else { message })),
         });

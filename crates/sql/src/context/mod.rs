@@ -56,6 +56,8 @@ impl StatementContext<'_> {
             pending_settings: self.client.pending_settings.clone(),
             context: self.evaluation,
             notes: Default::default(),
+            hidden_rows: self.client.activity.hidden_rows.clone(),
+            view_path: None,
         }
     }
 

@@ -1,6 +1,7 @@
 //! What each statement needs. A temporary relation needs nothing, but only its own session may use
 //! it.
 
+use foldhash::HashSet;
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::Scope;
@@ -39,7 +40,6 @@ impl Scope {
         self
     }
 
-    /// A view must have been bound first, which shows that its nesting ends.
     pub fn may_use(&self, relation: &Relation, needed: Privileges) -> Result<()> {
         self.ensure_reachable(relation)?;
         if let Some(held) = &self.notes.lock().confinement {
@@ -59,6 +59,14 @@ impl Scope {
             relation,
             Privileges::SELECT.with(if locks { Privileges::UPDATE } else { Privileges::NONE }),
         )
+    }
+
+    /// Notes that the statement runs a plan over a table that its user need not be able to read.
+    pub fn note_access_to(&self, table: Oid) {
+        let may_read = |table| self.may_use(&table, Privileges::SELECT);
+        if self.relation_of(table).and_then(may_read).is_err() {
+            self.hidden_rows.mark();
+        }
     }
 
     /// As in PostgreSQL, a schema's `USAGE` is needed to look a name up, and a view has done that.
@@ -95,10 +103,13 @@ impl Scope {
     /// Reading a view `AS OF` takes `SELECT` on all that is under it. The view may hide rows by
     /// marks or lists that were not there yet, so its reader must not be able to choose the time.
     pub fn may_read_history(&self, actor: &Actor, relation: &Relation) -> Result<()> {
-        let Body::View(view) = &relation.body else { return Ok(()) };
-        for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
+        let (mut unvisited, mut seen) = (Vec::from_iter(read_by(relation)), HashSet::default());
+        while let Some(oid) = unvisited.pop() {
             understudy_dialect::checkpoint()?;
-            let Some(under) = self.find_oid(binding.oid)? else { continue };
+            if !seen.insert(oid) {
+                continue;
+            }
+            let Some(under) = self.find_oid(oid)? else { continue };
             if !under.is_temporary() {
                 let rights = Object::Relation(under.oid).rights(self)?;
                 if !actor.holds(&rights).include(Privileges::SELECT) {
@@ -106,29 +117,38 @@ impl Scope {
                         .with_hint("AS OF for a view needs SELECT on everything that it reads."));
                 }
             }
-            self.may_read_history(actor, &under)?;
+            unvisited.extend(read_by(&under));
         }
         Ok(())
     }
 
     /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
     fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
-        let rights = (!relation.is_temporary())
-            .then(|| Object::Relation(relation.oid).rights(self))
-            .transpose()?;
-        if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
-            return Err(denied_for(relation));
-        }
-        let Body::View(view) = &relation.body else { return Ok(()) };
-        let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
-        let owner = rights
-            .as_ref()
-            .filter(|_| !is_invoker)
-            .map_or(&self.identity.role, |rights| &rights.owner);
-        let owner = Actor::of(self, owner)?;
-        for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
-            self.find_oid(binding.oid)?
-                .map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
+        let (mut unvisited, mut seen) = (Vec::new(), HashSet::default());
+        let mut visit = |actor: &Actor, relation: &Relation, unvisited: &mut Vec<(Actor, Oid)>| {
+            let rights = (!relation.is_temporary())
+                .then(|| Object::Relation(relation.oid).rights(self))
+                .transpose()?;
+            if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
+                return Err(denied_for(relation));
+            }
+            // What a view needs beneath it does not depend on the path by which it was reached.
+            if !matches!(relation.body, Body::View(_)) || !seen.insert(relation.oid) {
+                return Ok(());
+            }
+            let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
+            let owner = rights
+                .as_ref()
+                .filter(|_| !is_invoker)
+                .map_or(&self.identity.role, |rights| &rights.owner);
+            let owner = Actor::of(self, owner)?;
+            unvisited.extend(read_by(relation).map(|under| (owner.clone(), under)));
+            Ok(())
+        };
+        visit(actor, relation, &mut unvisited)?;
+        while let Some((owner, oid)) = unvisited.pop() {
+            understudy_dialect::checkpoint()?;
+            self.find_oid(oid)?.map_or(Ok(()), |under| visit(&owner, &under, &mut unvisited))?;
         }
         Ok(())
     }
@@ -222,6 +242,13 @@ impl Scope {
             Definition::Comment { kind, name, .. } => must_own(*kind, name),
         }
     }
+}
+
+/// What a view reads, last first. These may form a circle even if the view can be bound, since they
+/// include what its functions read when it was made.
+fn read_by(relation: &Relation) -> impl Iterator<Item = Oid> {
+    let bindings = if let Body::View(view) = &relation.body { &view.bindings[..] } else { &[] };
+    bindings.iter().rev().filter(|binding| binding.is_read()).map(|binding| binding.oid)
 }
 
 fn denied_for(relation: &Relation) -> SqlError {

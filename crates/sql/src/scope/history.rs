@@ -18,7 +18,7 @@ use understudy_dialect::{
 use understudy_placement::Timestamp;
 use understudy_rows::{Value, array_of};
 
-use super::{Scope, computed};
+use super::{Purpose, Scope, computed};
 use crate::catalog::{self, ColumnDefinition, Relation, Table};
 use crate::error::failed;
 use crate::services::wait_for;
@@ -34,7 +34,8 @@ impl Scope {
     /// The timestamp for a bound `timestamptz` that reads no column.
     pub(super) fn timestamp_at(&self, time: &Expr) -> Result<Timestamp> {
         self.notes.lock().dependencies.is_single_use = true;
-        if time.exists(|part| Ok(matches!(part, Expr::Placeholder(_))))? {
+        let is_run = self.notes.lock().purpose == Purpose::Running;
+        if !is_run || time.exists(|part| Ok(matches!(part, Expr::Placeholder(_))))? {
             return Ok(UNKNOWN);
         }
         let state = self.services.engine().state();

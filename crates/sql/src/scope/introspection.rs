@@ -70,14 +70,15 @@ impl Scope {
     }
 
     pub(super) fn inventory(&self) -> Result<Arc<SystemCatalog>> {
-        if let Some(inventory) = &self.notes.lock().inventory {
+        if let Some(inventory) = self.notes.lock().inventories.get(&self.view_path) {
             return Ok(inventory.clone());
         }
         LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
         let inventory = SystemCatalog::new(self.contents()?, self.live_tables());
         let mut notes = self.notes.lock();
         notes.dependencies.is_single_use = true;
-        Ok(notes.inventory.insert(inventory).clone())
+        notes.inventories.insert(self.view_path.clone(), inventory.clone());
+        Ok(inventory)
     }
 
     /// The answer to `SHOW CREATE`. Anybody may have it, as anybody may read `pg_catalog`.

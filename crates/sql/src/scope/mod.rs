@@ -6,6 +6,7 @@
 //! scratch table does not invalidate everybody's plans.
 
 mod checks;
+mod column_uses;
 mod functions;
 mod history;
 mod introspection;
@@ -17,6 +18,7 @@ mod view_text;
 mod views;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -99,7 +101,7 @@ pub struct Environment {
 /// The catalog entries from which a plan was made.
 #[derive(Clone, Debug, Default)]
 pub struct Dependencies {
-    entries: Vec<(String, Option<Bytes>)>,
+    entries: HashMap<String, Option<Bytes>>,
     temporary_tables: Vec<TableId>,
     /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
     /// be used again.
@@ -118,6 +120,35 @@ pub enum Concealment {
     Execution,
     /// The plan's shape too, which follows from the hidden rows' statistics.
     Everything,
+}
+
+/// Whether the running statement has touched rows that its user may not read. The conditions that
+/// its plans gain as they run can hold their values, so the history must not show those plans.
+/// Every scope of a session shares the mark, whatever kind of statement it binds for.
+#[derive(Clone, Default)]
+pub struct HiddenRows(Arc<AtomicBool>);
+
+impl HiddenRows {
+    pub fn mark(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Reads the mark, and clears it for the next statement.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::Relaxed)
+    }
+}
+
+/// Why a text is being bound.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Purpose {
+    #[default]
+    Running,
+    /// To find its mistakes. The time of an `AS OF` is not computed.
+    Checking,
+    /// To learn which columns it uses. A relation is then only a list of columns, and so takes no
+    /// privilege. Without `binds_bodies`, a function is only its signature.
+    Outlining { binds_bodies: bool },
 }
 
 impl Dependencies {
@@ -148,7 +179,11 @@ pub struct Scope {
     pub variables: Variables,
     pub pending_settings: PendingSettings,
     pub context: Context,
-    pub notes: Mutex<Notes>,
+    pub notes: Arc<Mutex<Notes>>,
+    pub hidden_rows: HiddenRows,
+    /// [Within a view](Scope::within_view), the schemas that are searched in place of the session's
+    /// path and its temporary schema.
+    pub view_path: Option<Arc<[String]>>,
 }
 
 /// What a scope has learned, or been told, while its statement is bound.
@@ -168,7 +203,9 @@ pub struct Notes {
     pub uses_sequences: bool,
     /// The plan is generic, so `now()` is one of its parameters, even within a view.
     pub leaves_now_open: bool,
-    pub(super) inventory: Option<Arc<SystemCatalog>>,
+    pub purpose: Purpose,
+    /// By the scope's `view_path`, since the catalog's functions look names up.
+    inventories: HashMap<Option<Arc<[String]>>, Arc<SystemCatalog>>,
 }
 
 impl Scope {
@@ -189,8 +226,24 @@ impl Scope {
             variables: self.variables.clone(),
             pending_settings: self.pending_settings.clone(),
             context: self.context,
-            notes: Mutex::default(),
+            notes: Arc::default(),
+            hidden_rows: self.hidden_rows.clone(),
+            view_path: self.view_path.clone(),
         }
+    }
+
+    pub fn with_purpose(self, purpose: Purpose) -> Scope {
+        self.notes.lock().purpose = purpose;
+        self
+    }
+
+    fn is_outlining(&self) -> bool {
+        matches!(self.notes.lock().purpose, Purpose::Outlining { .. })
+    }
+
+    /// The same scope with another [`view_path`](Scope::view_path).
+    fn with_view_path(&self, view_path: Option<Arc<[String]>>) -> Scope {
+        Scope { notes: self.notes.clone(), view_path, ..self.fork() }
     }
 
     /// A scope for SQL that `owner` wrote, and that this session merely causes to run. It has the
@@ -235,8 +288,7 @@ impl Scope {
 
     pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
         let (schema, name) = self.split(name)?;
-        let searched =
-            self.environment.temporary_schema.as_deref().into_iter().chain(self.search_path());
+        let searched = self.searched_temporary_schema().into_iter().chain(self.search_path());
         for schema in schema.map_or_else(|| searched.collect(), |schema| vec![schema]) {
             if let Some(relation) = self.find_in(schema, name)? {
                 return Ok(Some(relation));
@@ -360,14 +412,15 @@ impl Scope {
         Ok((schema.to_owned(), name.to_owned()))
     }
 
+    fn searched_temporary_schema(&self) -> Option<&str> {
+        self.environment.temporary_schema.as_deref().filter(|_| self.view_path.is_none())
+    }
+
     pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
         // The default user shares its name with the schema of the system's own tables, and does not
         // own it.
         let user = Some(&*self.environment.user).filter(|user| !BUILT_IN_SCHEMAS.contains(user));
-        let listed = self
-            .environment
-            .search_path
-            .iter()
+        let listed = (self.view_path.as_ref().unwrap_or(&self.environment.search_path).iter())
             .filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
         listed.filter_map(move |schema| if schema == "$user" { user } else { Some(schema) })
     }
@@ -377,7 +430,7 @@ impl Scope {
     pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
         let catalog =
             self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
-        let unlisted = self.environment.temporary_schema.as_deref().into_iter().chain(catalog);
+        let unlisted = self.searched_temporary_schema().into_iter().chain(catalog);
         unlisted
             .filter(move |_| implicit)
             .chain(self.search_path().filter(|schema| self.has_schema(schema)))
@@ -418,6 +471,9 @@ impl Scope {
         let binding =
             Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
         let described = self.describe(relation.clone(), &binding.columns, owners, as_of)?;
+        if self.is_outlining() {
+            return Ok(Some(described));
+        }
         self.may_read(&relation)?;
         if as_of.is_some() {
             self.may_read_history(&self.actor()?, &relation)?;
@@ -428,10 +484,7 @@ impl Scope {
 
     pub fn entry(&self, key: String) -> Option<Bytes> {
         let value = self.catalog.get(&key).map(|entry| entry.value.clone());
-        let entries = &mut self.notes.lock().dependencies.entries;
-        if entries.iter().all(|(noted, _)| *noted != key) {
-            entries.push((key, value.clone()));
-        }
+        self.notes.lock().dependencies.entries.entry(key).or_insert_with(|| value.clone());
         value
     }
 }
@@ -502,7 +555,10 @@ impl dialect::Catalog for Scope {
         name: &str,
         arguments: &[ScalarValue],
     ) -> Result<Option<(ScalarValue, SqlType)>> {
-        self.about_session(name, arguments)
+        match self.view_path {
+            Some(_) => self.with_view_path(None).about_session(name, arguments),
+            None => self.about_session(name, arguments),
+        }
     }
 
     fn sql_function(

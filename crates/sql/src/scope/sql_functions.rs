@@ -7,13 +7,13 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use understudy_dialect::{self as dialect, Result, SqlError, SqlFunction, SqlType};
+use understudy_dialect::{self as dialect, Result, Returns, SqlError, SqlFunction, SqlType};
 use understudy_placement::Timestamp;
 
-use super::Scope;
+use super::{Purpose, Scope};
 use crate::access::RoleId;
 use crate::catalog::{self, Binding, Body, Entries, Relation};
-use crate::syntax::{FunctionDefinition, Name, Privileges};
+use crate::syntax::{FunctionDefinition, Name, Privileges, build};
 
 /// How a view's binding records a call. No name of a table has an empty part.
 pub(super) fn written_call(name: &[String], arguments: usize) -> Name {
@@ -43,7 +43,9 @@ impl Scope {
         let (schema, own) = self.split(name)?;
         for schema in schema.map_or_else(|| self.search_path().collect(), |schema| vec![schema]) {
             if let Some(found) = self.function_in(schema, own, arguments)? {
-                self.may_in_schema(schema, Privileges::USAGE)?;
+                if !self.is_outlining() {
+                    self.may_in_schema(schema, Privileges::USAGE)?;
+                }
                 let written = written_call(name, arguments);
                 let binding = Binding { written, oid: found.oid, columns: Vec::new() };
                 self.notes.lock().bindings.push(binding);
@@ -55,7 +57,13 @@ impl Scope {
 
     pub(super) fn callable(&self, relation: &Relation) -> Result<Option<SqlFunction<'_>>> {
         let Body::Function(function) = &relation.body else { return Ok(None) };
-        self.for_binder(function).map(Some)
+        let mut function = self.for_binder(function)?;
+        if self.notes.lock().purpose == (Purpose::Outlining { binds_bodies: false }) {
+            let count =
+                if let Returns::Rows(columns) = &function.returns { columns.len() } else { 1 };
+            function.body = build::select(vec![build::null(); count], Vec::new(), None);
+        }
+        Ok(Some(function))
     }
 
     pub fn for_binder(&self, function: &FunctionDefinition) -> Result<SqlFunction<'_>> {
@@ -89,6 +97,7 @@ impl Scope {
 /// The view may hide rows by such a function. If its reader's search path were used, a temporary
 /// table or a function of the reader's own could take the place of what decides which rows.
 pub(super) struct BodyScope<'s> {
+    /// One [within the view](Scope::within_view), so that no name is found by the reader's path.
     pub scope: &'s Scope,
     /// The view's. They include the names that the bodies had when it was made.
     pub bindings: &'s [Binding],
@@ -125,12 +134,22 @@ impl BodyScope<'_> {
     }
 
     fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<dialect::Relation>> {
-        match (self.scope.system_table(name)?, as_of) {
+        let system_table = |name: &[String]| match (self.scope.system_table(name)?, as_of) {
             (Some(_), Some(_)) => Err(SqlError::unsupported("AS OF for a system table")),
-            (Some(table), None) => Ok(Some(table)),
-            (None, _) => self
-                .search(name, name, |name| self.scope.relation_to_read(name, self.owners, as_of)),
+            (found, _) => Ok(found),
+        };
+        let stored = |name: &[String]| self.scope.relation_to_read(name, self.owners, as_of);
+        let mut found = system_table(name)?;
+        if found.is_none() {
+            found = self.search(name, name, stored)?;
         }
+        // The view's maker may have had one of these in the path. Their tables leave no binding.
+        for schema in ["understudy", "information_schema"] {
+            if let (None, [bare]) = (&found, name) {
+                found = system_table(&[schema.to_owned(), bare.clone()])?;
+            }
+        }
+        Ok(found)
     }
 }
 

@@ -21,6 +21,7 @@ struct TableReference {
     name: Name,
     span: Span,
     has_alias: bool,
+    /// Its own, or those of a join that it is part of.
     has_column_aliases: bool,
 }
 
@@ -29,6 +30,8 @@ struct References {
     found: Vec<TableReference>,
     /// For each enclosing query, its `WITH` queries and the place from which each is in scope.
     common_tables: Vec<Vec<(String, Location)>>,
+    /// How many of the enclosing joins have column aliases.
+    renaming_joins: usize,
 }
 
 impl ast::Visitor for References {
@@ -54,7 +57,13 @@ impl ast::Visitor for References {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        self.renaming_joins -= usize::from(is_renaming_join(factor));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        self.renaming_joins += usize::from(is_renaming_join(factor));
         if let ast::TableFactor::Table { name, alias, args: None, .. } = factor {
             let span =
                 Span::union_iter(name.0.iter().filter_map(|part| Some(part.as_ident()?.span)));
@@ -64,8 +73,8 @@ impl ast::Visitor for References {
             if !in_scope.any(|(common, _)| name == [common.as_str()])
                 && self.found.iter().all(|earlier| earlier.span != span)
             {
-                let has_column_aliases =
-                    alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
+                let has_column_aliases = self.renaming_joins > 0
+                    || alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
                 self.found.push(TableReference {
                     name,
                     span,
@@ -76,6 +85,10 @@ impl ast::Visitor for References {
         }
         ControlFlow::Continue(())
     }
+}
+
+fn is_renaming_join(factor: &ast::TableFactor) -> bool {
+    matches!(factor, ast::TableFactor::NestedJoin { alias: Some(it), .. } if !it.columns.is_empty())
 }
 
 fn references(text: &SqlText) -> Result<References> {
@@ -171,7 +184,10 @@ impl Scope {
         let table = if columns_matter(reference, binding, relation, tokens) {
             let known = binding.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
             let columns = known.filter_map(|(id, old)| {
-                let (_, new) = present.iter().find(|(other, _)| other == id)?;
+                let Some((_, new)) = present.iter().find(|(other, _)| other == id) else {
+                    // Aliases go by position, so a dropped column must keep its place.
+                    return reference.has_column_aliases.then(|| SqlText::of("NULL AS ").name(old));
+                };
                 let column = SqlText::default().name(new);
                 Some(if new == old { column } else { column.syntax(" AS ").name(old) })
             });

@@ -2,23 +2,27 @@
 //! and handed over as a plan that the optimizer then inlines.
 //!
 //! A view that may hide rows from its reader is put under a [`Barrier`]. PostgreSQL does that only
-//! for a `security_barrier` view. Here any view gets one if it filters or joins a relation that the
+//! for a `security_barrier` view. Here any view gets one if it may drop rows of a relation that the
 //! reader could not read directly, because a grant on such a view is nearly always meant to hide
 //! the rest.
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use foldhash::HashSet;
 use understudy_dialect::{
     self as dialect, Barrier, Binder, RelationColumn, Result, SqlState, SqlType,
 };
 use understudy_placement::Timestamp;
 use understudy_rows::ColumnId;
 
-use super::sql_functions::{BodyScope, written_call};
+use super::column_uses::outline;
+use super::sql_functions::{BodyScope, called_name, written_call};
 use super::{Concealment, Scope, computed};
 use crate::access::{Actor, RoleId};
-use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
+use crate::catalog::{
+    Binding, Body, ColumnDefinition, Relation, Table, ViewDefinition, ViewOptions, as_known,
+};
 
 /// This limit also stops a view that was replaced by one that selects from itself.
 const MAX_VIEW_DEPTH: usize = 24;
@@ -35,14 +39,21 @@ impl Scope {
     ) -> Result<dialect::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
+            Body::View(_) | Body::Table(_) if self.is_outlining() => outline(relation, known),
             Body::View(view) => {
                 let within = [owners, &[self.owner_of(&relation)?]].concat();
-                let (mut plan, columns) = self.bind_view(&relation.name, view, &within, as_of)?;
                 // The owners count too: one may have put a function over this view for another user
                 // to run.
                 let is_restricted = !self.could_read_directly(view, owners)?;
                 let is_barrier =
                     ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
+                // Such a view may choose its rows by a name in a string, as that of a table in
+                // `has_table_privilege`.
+                let guarded = (is_barrier || is_restricted) && !relation.is_temporary();
+                let own = guarded.then(|| self.within_view(view, Some(&relation.schema)));
+                let own = own.transpose()?;
+                let (mut plan, columns) =
+                    own.as_ref().unwrap_or(self).bind_view(&relation.name, view, &within, as_of)?;
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
                     if !self.could_read_directly(view, &[])? {
@@ -51,6 +62,7 @@ impl Scope {
                         } else {
                             Concealment::Execution
                         };
+                        self.hidden_rows.mark();
                         let concealment = &mut self.notes.lock().dependencies.concealment;
                         *concealment = needed.max(*concealment);
                     }
@@ -80,6 +92,36 @@ impl Scope {
         }
     }
 
+    /// A scope in which the session has no say in what a bare name means. It is sought in the
+    /// schemas of the view's functions, in those of what the view reads, in `own`, and in `public`.
+    fn within_view(&self, view: &ViewDefinition, own: Option<&str>) -> Result<Scope> {
+        let (calls, others): (Vec<_>, Vec<_>) =
+            view.bindings.iter().partition(|binding| called_name(binding).is_some());
+        let (mut path, mut seen) = (Vec::new(), HashSet::default());
+        for binding in calls.into_iter().chain(others).filter(|it| seen.insert(it.oid)) {
+            let schema = self.find_oid(binding.oid)?.map(|relation| relation.schema);
+            path.extend(schema.filter(|schema| !path.contains(schema)));
+        }
+        path.extend(own.into_iter().chain(["public"]).map(str::to_owned));
+        Ok(self.with_view_path(Some(path.into())))
+    }
+
+    /// Calls `bind` with a binder for the view's query.
+    pub(super) fn in_view<T>(
+        &self,
+        view: &ViewDefinition,
+        owners: &[RoleId],
+        as_of: Option<Timestamp>,
+        bind: impl FnOnce(Binder) -> Result<T>,
+    ) -> Result<T> {
+        let bindings = &view.bindings;
+        let has_calls = bindings.iter().any(|binding| called_name(binding).is_some());
+        let own = has_calls.then(|| self.within_view(view, None)).transpose()?;
+        let bodies = BodyScope { scope: own.as_ref().unwrap_or(self), bindings, owners, as_of };
+        let names = ViewScope { scope: self, bindings, owners, as_of, bodies };
+        bind(Binder::new(&names, self.context, &[]))
+    }
+
     /// Fails unless the view still gives the columns that it was made with.
     pub fn bind_view(
         &self,
@@ -92,15 +134,14 @@ impl Scope {
             return Err(SqlState::new("42P17")
                 .error(format!("view \"{name}\" is recursive, or nested too deeply")));
         }
-        let bindings = &view.bindings;
-        let bodies = BodyScope { scope: self, bindings, owners, as_of };
-        let names = ViewScope { scope: self, bindings, owners, as_of, bodies };
-        let mut binder = Binder::new(&names, self.context, &[]);
-        if self.notes.lock().leaves_now_open {
-            binder = binder.leaving_now_open();
-        }
-        let planned = binder.query(&*view.query.query()?)?;
-        self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
+        let planned = self.in_view(view, owners, as_of, |mut binder| {
+            if self.notes.lock().leaves_now_open {
+                binder = binder.leaving_now_open();
+            }
+            let planned = binder.query(&*view.query.query()?)?;
+            self.notes.lock().dependencies.is_single_use |= binder.is_momentary();
+            Ok(planned)
+        })?;
         if !planned
             .columns
             .iter()
@@ -123,9 +164,21 @@ impl Scope {
     }
 }
 
-/// No optimizer moves an expression beneath a `LIMIT`, and an aggregate hides none of its keys.
+/// True unless each of its nodes is known to keep every row. An aggregate hides none of its keys.
 fn may_drop_rows(plan: &LogicalPlan) -> Result<bool> {
-    Ok(plan.exists(|node| Ok(matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_))))?)
+    let keeps_rows = |node: &LogicalPlan| match node {
+        LogicalPlan::TableScan(scan) => scan.source.get_logical_plan().is_none(),
+        LogicalPlan::Sort(sort) => sort.fetch.is_none(),
+        LogicalPlan::Projection(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Union(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::Aggregate(_)
+        | LogicalPlan::Values(_)
+        | LogicalPlan::EmptyRelation(_) => true,
+        _ => false,
+    };
+    Ok(plan.exists(|node| Ok(!keeps_rows(node)))?)
 }
 
 /// What names mean inside one view.
@@ -159,9 +212,21 @@ impl dialect::Catalog for ViewScope<'_> {
         self.read(name, self.as_of)
     }
 
+    fn dropped_columns(&self, name: &[String]) -> Result<Vec<(usize, String)>> {
+        let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
+            return Ok(Vec::new());
+        };
+        let present = self.scope.relation_of(binding.oid)?.column_names();
+        let present = HashSet::from_iter(present.into_iter().map(|(id, _)| id));
+        let visible = binding.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
+        let dropped = visible.enumerate().filter(|(_, (id, _))| !present.contains(id));
+        Ok(dropped.map(|(place, (_, name))| (place, name.clone())).collect())
+    }
+
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
         let found = self.read(name, Some(self.scope.timestamp_at(time)?))?;
-        if let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) {
+        let binding = self.bindings.iter().find(|binding| binding.written == name);
+        if let Some(binding) = binding.filter(|_| !self.scope.is_outlining()) {
             // It is the view's owner who chose the time.
             let owner = self.owners.last().unwrap_or(&self.scope.identity.role);
             let (owner, read) = (Actor::of(self.scope, owner)?, self.scope.find_oid(binding.oid)?);

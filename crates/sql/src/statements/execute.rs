@@ -101,6 +101,7 @@ pub async fn run_plan_repeatedly(
             None => None,
         },
         ExecutionPath::Bulk(write) => {
+            context.scope().note_access_to(write.table().oid);
             Box::pin(lock_for_checks(context, table_change(write.table(), None))).await?;
             let written = Box::pin(run_bulk_write(context, write)).await?;
             let change = table_change(write.table(), None).filter(|_| written.count > 0);

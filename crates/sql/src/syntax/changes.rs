@@ -186,11 +186,13 @@ impl Reader<'_> {
         self.take("ROW");
         if self.sees_ahead(1, "SELECT") {
             let query = self.parenthesized(Self::query)?;
-            let one = |(nth, column): (usize, &String)| Assignment {
-                column: column.clone(),
-                value: understudy_dialect::subquery_result(&query, nth, columns.len()),
+            let one = |(nth, column): (usize, &String)| {
+                // Each column gets a copy of the query.
+                understudy_dialect::checkpoint()?;
+                let value = understudy_dialect::subquery_result(&query, nth, columns.len());
+                Ok(Assignment { column: column.clone(), value })
             };
-            return Ok(columns.iter().enumerate().map(one).collect());
+            return columns.iter().enumerate().map(one).collect();
         }
         let values = self.parenthesized(|reader| reader.list(Self::expression))?;
         if values.len() != columns.len() {

@@ -1,5 +1,7 @@
 //! Ways in which a user might read or change what is not theirs.
 
+use std::time::Duration;
+
 use tokio_postgres::Client;
 
 use crate::roles::url_for;
@@ -336,4 +338,200 @@ async fn a_circle_of_a_view_and_a_function_is_noticed() {
         CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT x FROM v'";
     rows(&ann, circle).await;
     error_text(&ann, "SELECT * FROM v", "42P17").await;
+}
+
+#[tokio::test]
+async fn a_circle_through_a_replaced_function_is_walked_once() {
+    let (_system, root, ann) = start().await;
+    let circle = "SET search_path = lab; CREATE VIEW second AS SELECT 1 AS x;
+        CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT x FROM lab.second';
+        CREATE VIEW first AS SELECT f() AS x;
+        CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 1;
+        CREATE OR REPLACE VIEW second AS SELECT x FROM first";
+    rows(&ann, circle).await;
+    assert_eq!(rows(&ann, "SELECT * FROM second").await, ["1"]);
+    assert_eq!(rows(&root, "SELECT * FROM lab.second FOR SYSTEM_TIME AS OF now()").await, ["1"]);
+}
+
+#[tokio::test]
+async fn privileges_are_not_checked_for_every_path_through_nested_views() {
+    let (_system, _root, ann) = start().await;
+    for level in 0..13 {
+        rows(&ann, &format!("CREATE TEMP VIEW v{level} AS SELECT 1 AS x")).await;
+    }
+    for level in 0..12 {
+        let mention = |nth| format!("m{nth} AS (SELECT * FROM v{})", level + 1);
+        let mentions = Vec::from_iter((0..10).map(mention)).join(", ");
+        rows(&ann, &format!("CREATE OR REPLACE TEMP VIEW v{level} AS WITH {mentions} SELECT 1 x"))
+            .await;
+    }
+    // There are 10^12 paths, so the limit decides only how soon a failure is reported.
+    for statement in ["CREATE TEMP TABLE t (LIKE v0)", "TRUNCATE v0"] {
+        let refused = tokio::time::timeout(Duration::from_secs(60), refusal(&ann, statement));
+        assert_eq!(refused.await.expect(statement).0, "42809");
+    }
+}
+
+#[tokio::test]
+async fn binding_a_view_has_no_effect() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE TABLE sale (id int PRIMARY KEY, a int, b int); CREATE SEQUENCE invoice;
+        GRANT SELECT ON sale TO ann";
+    rows(&root, setup).await;
+    let as_of = |test: &str| {
+        format!(
+            "SELECT id FROM sale FOR SYSTEM_TIME AS OF CASE WHEN current_user = 'ann' THEN now()
+            WHEN {test} THEN now() END"
+        )
+    };
+    for effect in ["set_config('search_path', 'lab', false) > ''", "setval('invoice', 9) > 0"] {
+        error_text(&ann, &format!("CREATE TEMP VIEW trap AS {}", as_of(effect)), "0A000").await;
+    }
+    // That a view does not bind for the administrator does not mean that it uses the column.
+    let views = format!(
+        "CREATE VIEW lab.only_hers AS {}; CREATE TEMP VIEW inner_view AS SELECT 1 AS id;
+        CREATE TEMP VIEW outer_view AS SELECT id FROM sale JOIN inner_view USING (id)",
+        as_of("false")
+    );
+    rows(&ann, &views).await;
+    rows(&root, "ALTER TABLE sale DROP a CASCADE; ALTER TABLE sale ALTER b TYPE bigint").await;
+    assert!(rows(&ann, "SELECT * FROM lab.only_hers, outer_view").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_view_hides_rows_by_whatever_means_it_drops_them() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE TABLE card (id int PRIMARY KEY, code text, readers text[]);
+        INSERT INTO card VALUES (1, '1', '{ann}'), (2, 'hunter2', '{}');
+        CREATE TABLE kept_back AS SELECT * FROM card WHERE id = 2;
+        CREATE TABLE given_out AS SELECT * FROM card WHERE id = 1";
+    rows(&root, setup).await;
+    for query in [
+        "SELECT code FROM card EXCEPT ALL SELECT code FROM kept_back",
+        "SELECT code FROM card INTERSECT ALL SELECT code FROM given_out",
+        "SELECT code FROM card, unnest(readers)",
+        "SELECT code FROM (SELECT code, unnest(readers) FROM card) s",
+        "SELECT code FROM card ORDER BY id LIMIT 1",
+    ] {
+        rows(&root, &format!("CREATE OR REPLACE VIEW shown AS {query}")).await;
+        rows(&root, "GRANT SELECT ON shown TO ann").await;
+        assert_eq!(rows(&ann, "SELECT * FROM shown WHERE code::int > 0").await, ["1"], "{query}");
+        assert!(rows(&ann, "EXPLAIN ANALYZE TABLE shown").await[0].contains("not shown"));
+    }
+}
+
+#[tokio::test]
+async fn the_history_shows_no_plan_that_met_hidden_rows() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE VIEW first WITH (security_barrier) AS SELECT id FROM secret WHERE id = 1;
+        CREATE TABLE pin (code int PRIMARY KEY, word text UNIQUE); INSERT INTO pin VALUES (1, 'a');
+        GRANT SELECT ON first TO ann; GRANT INSERT, REFERENCES ON pin TO ann";
+    rows(&root, setup).await;
+    let plan_of = async |statement: &str| {
+        rows(&ann, statement).await;
+        let search = "SELECT coalesce(plan, '') FROM understudy.query_history WHERE query =";
+        rows(&ann, &format!("{search} '{statement}'")).await.concat()
+    };
+    assert!(plan_of("CREATE TABLE lab.own AS SELECT 1 AS id").await.len() > 1);
+    for statement in [
+        "CREATE TEMP TABLE mine AS SELECT * FROM first",
+        "CREATE MATERIALIZED VIEW lab.kept AS SELECT * FROM first",
+        "REFRESH MATERIALIZED VIEW lab.kept",
+        "ALTER TABLE lab.own ADD FOREIGN KEY (id) REFERENCES pin",
+        "INSERT INTO pin VALUES (2, 2)",
+    ] {
+        let plan = plan_of(statement).await;
+        assert!(!plan.contains("Scan"), "{statement}: {plan}");
+    }
+    assert!(plan_of("CREATE TABLE lab.copy AS SELECT * FROM lab.own").await.contains("Scan"));
+}
+
+#[tokio::test]
+async fn a_views_reader_cannot_redirect_a_system_table_or_a_name_in_a_string() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE TABLE workers AS SELECT 'hunter2' AS state; GRANT SELECT ON workers TO ann";
+    rows(&root, setup).await;
+    let conditions = [
+        "NOT EXISTS (SELECT FROM workers WHERE state = word)",
+        "has_table_privilege('secret'::regclass::oid, 'SELECT')",
+        "has_table_privilege(to_regclass('secret')::oid, 'SELECT')",
+        "has_table_privilege('secret', 'SELECT')",
+    ];
+    rows(&ann, "SET search_path = understudy, lab, public; CREATE TEMP TABLE secret (n int)").await;
+    for (nth, condition) in conditions.into_iter().enumerate() {
+        let views = format!(
+            "CREATE FUNCTION f{nth}(word text) RETURNS bool LANGUAGE sql AS $$SELECT {condition}$$;
+            CREATE VIEW called{nth} AS SELECT word FROM secret WHERE f{nth}(word);
+            CREATE VIEW direct{nth} AS SELECT word FROM secret WHERE {condition};
+            GRANT SELECT ON called{nth}, direct{nth} TO ann"
+        );
+        rows(&root, &views).await;
+        let both = format!("SELECT * FROM called{nth} UNION ALL SELECT * FROM direct{nth}");
+        assert!(rows(&ann, &both).await.is_empty(), "{condition}");
+    }
+}
+
+#[tokio::test]
+async fn a_runtime_filter_makes_no_row_that_a_view_hides() {
+    let (_system, root, ann) = start().await;
+    // A filter is switched off after 32,768 rows, of which most have passed.
+    let setup = "CREATE TABLE document (id int PRIMARY KEY, body text);
+        INSERT INTO document SELECT n, CASE WHEN n % 3 = 0 THEN 'hunter2' ELSE '1' END
+            FROM generate_series(1, 750000) n;
+        CREATE TABLE classified (id int PRIMARY KEY);
+        INSERT INTO classified SELECT generate_series(3, 750000, 3);
+        CREATE VIEW published WITH (security_barrier) AS SELECT * FROM document d
+            WHERE NOT EXISTS (SELECT FROM classified c WHERE c.id = d.id);
+        GRANT SELECT ON published TO ann";
+    rows(&root, setup).await;
+    rows(&root, "ANALYZE").await;
+    let probe = "SELECT sum(p.n) FROM published m
+        JOIN (SELECT id, body::int AS n FROM published) p ON p.id = m.id";
+    assert_eq!(rows(&ann, probe).await, ["500000"]);
+}
+
+#[tokio::test]
+async fn a_runtime_filter_drops_all_of_a_group_or_none() {
+    let (_system, root, _ann) = start().await;
+    // Each account has two payments, and the second of each comes after all the first ones.
+    let setup = "CREATE TABLE payment (account int, nth int, PRIMARY KEY (nth, account))
+            DISTRIBUTED BY (account);
+        INSERT INTO payment SELECT n, nth
+            FROM generate_series(1, 300000) n, generate_series(1, 2) nth;
+        CREATE TABLE active (account int PRIMARY KEY);
+        INSERT INTO active SELECT n FROM generate_series(1, 300000) n WHERE n % 5 <> 0";
+    rows(&root, setup).await;
+    rows(&root, "ANALYZE").await;
+    rows(&root, "SET forbid_result_reuse = on").await;
+    let probe = "SELECT sum(one) FROM active JOIN (SELECT account, 1 / (count(*) - 1) AS one
+        FROM payment GROUP BY account) p USING (account)";
+    assert_eq!(rows(&root, probe).await, ["240000"]);
+}
+
+#[tokio::test]
+async fn a_short_statement_that_repeats_a_long_part_keeps_to_its_memory() {
+    let system = System::start(&["--workers", "2", "--set", "gateway_memory=256MiB"]);
+    let columns = Vec::from_iter((0..1000).map(|nth| format!("c{nth}"))).join(", ");
+    let update = format!("UPDATE nothing SET ({columns}) = (SELECT {})", ["1"; 1000].join(", "));
+    let client = system.connect().await;
+    error_text(&client, &update, "53200").await;
+    let status = format!("/proc/{}/status", system.node("gateway-0")["pid"]);
+    let status = std::fs::read_to_string(status).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    assert!(peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() < 320 << 10, "{peak}");
+}
+
+#[tokio::test]
+async fn lists_that_cost_more_than_their_length_are_bounded() {
+    let (_system, _root, ann) = start().await;
+    let listed = |count: usize, item: &str| {
+        Vec::from_iter((0..count).map(|nth| item.replace('#', &nth.to_string()))).join(", ")
+    };
+    error_text(&ann, &format!("SET search_path = {}", listed(1001, "s#")), "54000").await;
+    let distinct =
+        format!("SELECT DISTINCT ON ({}) 1 FROM generate_series(1, 2) g", listed(401, "g + #"));
+    error_text(&ann, &distinct, "54000").await;
+    let grouping =
+        format!("SELECT grouping({}) FROM generate_series(1, 2) g GROUP BY g", listed(32, "g"));
+    error_text(&ann, &grouping, "54023").await;
 }

@@ -28,6 +28,21 @@ async fn definition(client: &Client, sql: &str) -> String {
 }
 
 #[tokio::test]
+async fn the_text_of_a_view_keeps_the_place_of_a_dropped_column() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let setup = "CREATE TABLE t (k int, a int, b int, c int); INSERT INTO t VALUES (1, 2, 3, 4);
+        CREATE VIEW own AS SELECT y FROM t AS z (k, x, y);
+        CREATE VIEW joined AS SELECT y FROM (t CROSS JOIN (SELECT 1) s) AS z (k, x, y);
+        ALTER TABLE t DROP a";
+    rows(&client, setup).await;
+    for view in ["own", "joined"] {
+        let shown = definition(&client, &format!("SELECT pg_get_viewdef('{view}')")).await;
+        assert_eq!(rows(&client, &shown).await, ["3"], "{shown}");
+    }
+}
+
+#[tokio::test]
 async fn definitions_survive_a_dump_and_a_backup() {
     let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
     let client = old.connect().await;

@@ -183,7 +183,7 @@ fn is_reusable(node: &Plan, bound: &BoundPlan) -> bool {
         return origin.read.is_some_and(is_explained);
     }
     let has_no_keys = |RuntimeFilter(filters): &RuntimeFilter| {
-        filters.iter().all(|filter| matches!(filter.keys, Keys::Collected(_)))
+        filters.iter().all(|filter| matches!(filter.keys, Keys::Collected { .. }))
     };
     node.is::<ProjectionExec>()
         || node.is::<FilterExec>()

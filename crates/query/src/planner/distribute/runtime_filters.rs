@@ -16,6 +16,9 @@
 //! which `routes` decides. And keys are read apart from the join only from a plan that gives the
 //! same rows each time.
 //!
+//! Nor may a filter make a row that the query would not have made, even one that the join then
+//! drops: an expression in between could fail on it, and quote what a view hides.
+//!
 //! A filter tests a single column, of integers, dates or text. It skips no storage:
 //! `scan_conditions` does that, for keys that make a short list or a tight range.
 
@@ -263,7 +266,7 @@ impl Distributor<'_> {
                 let id = self.context.next_fragment();
                 let key_filter = KeyFilter {
                     column: theirs,
-                    keys: Keys::Collected(id),
+                    keys: Keys::Collected { id, is_optional: true },
                     share: 1.0,
                     source: None,
                 };
@@ -355,6 +358,14 @@ impl Distributor<'_> {
             return Ok(RuntimeFilter(vec![key_filter]).plan(plan.schema(), vec![plan.clone()]));
         }
         let own_side = origin(plan, key_filter.column).map(|(input, _)| input);
+        if let Keys::Collected { is_optional, .. } = &mut key_filter.keys {
+            // A group that had lost only some of its rows would have false results.
+            *is_optional &= !plan.is::<AggregateExec>();
+            // Each copy of the filter works alone, so a row could outlive its matches.
+            if Join::of(plan).is_some_and(|it| !it.drops_unmatched(0) || !it.drops_unmatched(1)) {
+                branches.retain(|&(input, _)| Some(input) == own_side);
+            }
+        }
         for (input, column) in branches {
             if own_side.is_none_or(|own| own == input)
                 || !self.large_scans(&inputs[input], column).is_empty()

@@ -50,6 +50,7 @@ pub async fn run_modifying_with(
         }
         match plan_part(context, &scope, part, types, values).await?.path {
             ExecutionPath::Bulk(write) => {
+                scope.note_access_to(write.table().oid);
                 context.may_write(
                     part.change().map_or("WITH", |change| change.verb()),
                     Some(write.table()),

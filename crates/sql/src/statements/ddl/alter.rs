@@ -31,7 +31,7 @@ use super::sequences::{
 };
 use super::{ensure_free, new_table_id, store_relation};
 use crate::bulk::checked;
-use crate::catalog::{self, Body, Relation, Table, TableDefinition, ViewOptions};
+use crate::catalog::{self, Body, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler};
 use crate::syntax::{
@@ -200,6 +200,8 @@ async fn alter_table(
             Err(missing) => context.client.fail_or_skip(missing, *if_exists)?,
             Ok(&mut catalog::ColumnDefinition { id, .. }) => {
                 drop_column(table, id, name)?;
+                // The catalog still has the table with the column.
+                let mut views = views_using(context, oid, id).await?;
                 drop_broken_references(
                     context,
                     relation,
@@ -207,7 +209,13 @@ async fn alter_table(
                     *cascade,
                 )?;
                 drop_relations(context, sequences_of(context, oid, Some(id))?, *cascade).await?;
-                drop_broken_views(context, relation, name, *cascade).await?;
+                if let Some(view) = views.first().filter(|_| !cascade) {
+                    let column = format!("column {name} of table {}", relation.name);
+                    return Err(super::drop::still_needed(&column, view));
+                }
+                // Some may have gone with the column's sequence.
+                views.retain(|view| context.scope().relation_of(view.oid).is_ok());
+                drop_relations(context, views, true).await?;
             }
         },
         Alteration::RenameColumn { from, to } => {
@@ -445,7 +453,9 @@ async fn set_types(
             column.default = Some(compile_default(&scope, name, sql_type, &default)?.0);
         }
         (column.sql_type, column.precision, column.missing) = (sql_type, *precision, Value::Null);
-        refuse_if_a_view_uses(context, relation, position).await?;
+        if !views_using(context, relation.oid, column.id).await?.is_empty() {
+            return Err(SqlError::unsupported("altering the type of a column that a view uses"));
+        }
 
         let mut written = using.as_deref().cloned().unwrap_or(build::column("altered", name));
         build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
@@ -495,22 +505,6 @@ fn with_type_of_literal(default: SqlText, old: SqlType, new: SqlType) -> Result<
     Ok(if is_quoted && could_differ { default.cast(old.unconstrained()) } else { default })
 }
 
-async fn refuse_if_a_view_uses(
-    context: &mut StatementContext<'_>,
-    relation: &Relation,
-    position: usize,
-) -> Result<()> {
-    // A view uses the column if it would not bind without it.
-    let mut without = relation.clone();
-    let table = without.table_mut()?;
-    table.columns[position].id = table.next_column;
-    let name = table.columns[position].name.clone();
-    store_relation(context, &without);
-    let outcome = drop_broken_views(context, relation, &name, false).await;
-    store_relation(context, relation);
-    outcome.map_err(|_| SqlError::unsupported("altering the type of a column that a view uses"))
-}
-
 /// Fails unless every row meets the table's constraints. The rows are tested where they are.
 async fn validate_row_constraints(
     context: &mut StatementContext<'_>,
@@ -528,29 +522,15 @@ async fn validate_row_constraints(
     context.stream(&query).await?.try_for_each(|_| async { Ok(()) }).await
 }
 
-/// A view needed the column if it no longer binds without it.
-async fn drop_broken_views(
+/// The views that use a column of the table, as the catalog now has it.
+async fn views_using(
     context: &mut StatementContext<'_>,
-    table: &Relation,
-    column: &str,
-    cascade: bool,
-) -> Result<()> {
+    table: Oid,
+    column: ColumnId,
+) -> Result<Vec<Relation>> {
     let scope = context.scope();
-    catalog::rely_on_views_of(&scope.catalog, table.oid);
-    let is_broken = |relation: &Relation| {
-        relation
-            .view()
-            .is_some_and(|view| scope.bind_view(&relation.name, view, &[], None).is_err())
-    };
-    let broken: Vec<_> =
-        catalog::views_of(&scope.catalog, table.oid)?.into_iter().filter(is_broken).collect();
-    match broken.first() {
-        Some(view) if !cascade => Err(super::drop::still_needed(
-            &format!("column {column} of table {}", table.name),
-            view,
-        )),
-        _ => drop_relations(context, broken, true).await,
-    }
+    catalog::rely_on_views_of(&scope.catalog, table);
+    context.services.on_planning_thread(move || scope.views_using(table, column)).await
 }
 
 fn no_constraint(name: &str, table: &str) -> SqlError {

@@ -19,7 +19,7 @@ use crate::catalog::{
 use crate::context::StatementContext;
 use crate::error::no_parameter;
 use crate::expression::Compiler;
-use crate::scope::{Scope, oid_literals};
+use crate::scope::{Purpose, Scope, oid_literals};
 use crate::statements::bulk::run_bulk_write;
 use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use crate::targets::RowPattern;
@@ -207,7 +207,9 @@ pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewVie
         give_to_user(context, &relation);
     }
     // A replacement may have closed a circle of views.
-    context.scope().bind_view(&name, &view, &[], None).map(drop)
+    let scope = context.scope().with_purpose(Purpose::Checking);
+    let checking = move || scope.bind_view(&name, &view, &[], None).map(drop);
+    context.services.on_planning_thread(checking).await
 }
 
 pub(super) async fn create_schema(

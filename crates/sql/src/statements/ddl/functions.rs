@@ -6,6 +6,7 @@ use understudy_dialect::{Binder, Result, SqlError, SqlState};
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::catalog::{Body, Relation, TEMPORARY_PREFIX};
 use crate::context::StatementContext;
+use crate::scope::Purpose;
 use crate::syntax::{FunctionDefinition, Name};
 
 pub(super) async fn create_function(
@@ -21,7 +22,11 @@ pub(super) async fn create_function(
     }
     // A dump turns this off, since it makes functions before the tables that they read.
     if scope.variables.get("check_function_bodies")?.1 == "on" {
-        Binder::new(&scope, scope.context, &[]).check_function(&scope.for_binder(function)?)?;
+        let (scope, function) = (scope.fork().with_purpose(Purpose::Checking), function.clone());
+        let checking = move || {
+            Binder::new(&scope, scope.context, &[]).check_function(&scope.for_binder(&function)?)
+        };
+        context.services.on_planning_thread(checking).await?;
     }
     let old = scope.function_in(&schema, &function.name, function.parameters.len())?;
     let oid = match &old {

@@ -7,6 +7,7 @@ use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::new_oid;
 use super::sequences::sequences_of;
+use crate::access::MAX_PASSWORD_BYTES;
 use crate::access::{
     ADMINISTRATOR, Object, Rights, Role, RoleId, RoleSettings, all_roles, denied, put,
 };
@@ -17,9 +18,6 @@ use crate::syntax::{
     AccessChange, Kind, Name, Password, Privileges, RoleOption, Target, VariableChange,
 };
 use crate::variables::{join_values, validate_default};
-
-/// Normalizing a password can take time quadratic in its length, and cannot be interrupted.
-const MAX_PASSWORD_BYTES: usize = 1024;
 
 pub async fn change_access(
     context: &mut StatementContext<'_>,

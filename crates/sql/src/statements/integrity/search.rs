@@ -249,6 +249,8 @@ async fn plan_internal(
     } = statement;
     context.next_statement().await?;
     let scope = context.scope();
+    let changed = transition.iter().map(|(_, changed)| changed.oid);
+    privileges.iter().map(|(oid, _)| *oid).chain(changed).for_each(|oid| scope.note_access_to(oid));
     let scope = scope.as_owner_of(&scope.relation_of(table)?)?.confined_to(privileges);
     if let Some((transition, changed)) = transition {
         transition.provide(&scope, &changed);

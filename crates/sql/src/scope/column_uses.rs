@@ -1,0 +1,80 @@
+//! Which views use a column, so that it cannot be dropped or given another type.
+//!
+//! That a view still binds without the column proves nothing, since the name may then find another
+//! column. So the view is bound as it stands, and the binder says what each name meant. Nothing is
+//! stored for this, so it holds for a view of any age.
+//!
+//! The views may be anybody's, and whoever alters the table did not ask to run them. They are bound
+//! [in outline](Purpose::Outlining), which evaluates nothing of the session's and needs no
+//! privilege.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Fields, Schema};
+use datafusion::logical_expr::LogicalTableSource;
+use understudy_dialect::{self as dialect, RelationColumn, Result, SqlState, SqlType, checkpoint};
+use understudy_rows::ColumnId;
+
+use super::{Purpose, Scope};
+use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known};
+
+impl Scope {
+    /// The views, materialized or not, that use a column of a table, themselves or in a function.
+    pub fn views_using(&self, table: Oid, column: ColumnId) -> Result<Vec<Relation>> {
+        let (field, mut found) = (field_name(table, column), Vec::new());
+        for relation in catalog::views_of(&self.catalog, table)? {
+            if relation.view().map_or(Ok(false), |view| self.uses_field(view, &field))? {
+                found.push(relation);
+            }
+        }
+        Ok(found)
+    }
+
+    fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {
+        // A function may have been replaced by one that does not bind. That must hide none of the
+        // view's own uses, and is no reason to drop the view.
+        for binds_bodies in [true, false] {
+            let scope = self.fork().with_purpose(Purpose::Outlining { binds_bodies });
+            let (used, outcome) = scope
+                .in_view(view, &[], None, |binder| Ok(binder.fields_used(&*view.query.query()?)))?;
+            checkpoint()?;
+            match outcome {
+                _ if used.contains(field) => return Ok(true),
+                Ok(()) => break,
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn field_name(relation: Oid, column: ColumnId) -> String {
+    format!("{} {}", relation.0, column.0)
+}
+
+/// A table or a view with no rows behind it, whose fields are named by their ids.
+pub(super) fn outline(
+    relation: Relation,
+    known: &[(ColumnId, String)],
+) -> Result<dialect::Relation> {
+    let oid = relation.oid;
+    let ids = Vec::from_iter(relation.column_names().into_iter().map(|(id, _)| id));
+    let (columns, primary_key) = if let Body::View(view) = relation.body {
+        let column =
+            |(name, sql_type): (String, SqlType)| RelationColumn { name, sql_type, hidden: false };
+        (view.columns.into_iter().map(column).collect(), Vec::new())
+    } else {
+        let table = Table::new(relation)?;
+        (table.columns.clone(), table.row_id().map_or(table.shape.key.clone(), |_| Vec::new()))
+    };
+    let field = |(column, &id): (&RelationColumn, &ColumnId)| {
+        Field::new(field_name(oid, id), column.sql_type.arrow(), true)
+    };
+    let schema = Schema::new(columns.iter().zip(&ids).map(field).collect::<Fields>());
+    Ok(dialect::Relation::Table {
+        source: Arc::new(LogicalTableSource::new(Arc::new(schema))),
+        columns: as_known(columns, ids.into_iter(), known),
+        primary_key,
+    })
+}
