@@ -29,6 +29,7 @@ use crate::protocol::{Advice, Blocker, GatewayRequest, Waiter};
 
 const MAX_TRANSACTIONS_FOLLOWED: usize = 10_000;
 const GATEWAY_TIMEOUT: Duration = Duration::from_millis(250);
+const KNOWN_SILENT_AFTER: Duration = Duration::from_secs(1);
 
 type Graph = BTreeMap<TransactionId, Waiter>;
 
@@ -102,6 +103,11 @@ impl Coordinator {
     async fn waiters_at(&self, gateway: GatewayId, ids: &[TransactionId]) -> Vec<Option<Waiter>> {
         if self.host().node == gateway.into() {
             return self.registry().waiters(ids);
+        }
+        // The waiter is not listening for its lock meanwhile, so it must not sit through a timeout
+        // at each step of each search.
+        if self.host().silence_of(gateway.into()) >= KNOWN_SILENT_AFTER {
+            return Vec::new();
         }
         let reply = self.host().call(
             gateway.into(),
