@@ -90,6 +90,9 @@ pub enum NetworkError {
     Congested(NodeId),
     #[error("a message to or from {0} could not be understood")]
     Garbled(NodeId),
+    /// The request or its reply fits in no frame, so it is of no use to send it again.
+    #[error("a message to or from {0} is larger than 1 GiB")]
+    TooLarge(NodeId),
 }
 
 /// Is called in order of arrival, on the connection's task, and so must not block. The future that

@@ -53,6 +53,21 @@ async fn calls_arrive_in_order_and_strangers_are_turned_away() {
 }
 
 #[tokio::test]
+async fn a_message_that_fits_no_frame_has_an_error_of_its_own() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    // Pages that are never touched take no memory.
+    let huge = || bytes::Bytes::from(vec![0; (1 << 30) + 1]);
+    worker
+        .network
+        .serve(Service::Admin, Arc::new(move |_, _| Box::pin(async move { Some(huge()) })));
+    for request in [huge(), bytes::Bytes::new()] {
+        let reply = worker.network.call(WORKER, Service::Admin, request).await;
+        assert_eq!(reply.err(), Some(NetworkError::TooLarge(WORKER)));
+    }
+}
+
+#[tokio::test]
 async fn heartbeats_go_on_while_a_workers_tasks_cannot_run() {
     let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
     let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();

@@ -181,3 +181,23 @@ impl<'v, I: Iterator<Item = &'v Value>> Builder<I> {
         Ok(Arc::new(natives.into_iter().collect::<PrimitiveArray<T>>().with_data_type(data_type)))
     }
 }
+
+/// Cuts a batch into consecutive pieces that `bytes_of` finds no larger than `max_bytes`. A row that
+/// is larger by itself becomes a piece of its own. The pieces share the batch's buffers.
+pub fn split_batch(
+    batch: RecordBatch,
+    max_bytes: usize,
+    bytes_of: impl Fn(&ArrayRef) -> usize,
+) -> Vec<RecordBatch> {
+    let (mut pieces, mut uncut) = (Vec::new(), vec![batch]);
+    while let Some(batch) = uncut.pop() {
+        let (rows, bytes) =
+            (batch.num_rows(), batch.columns().iter().map(&bytes_of).sum::<usize>());
+        if rows <= 1 || bytes <= max_bytes {
+            pieces.push(batch);
+        } else {
+            uncut.extend([batch.slice(rows / 2, rows - rows / 2), batch.slice(0, rows / 2)]);
+        }
+    }
+    pieces
+}

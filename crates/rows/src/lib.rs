@@ -12,7 +12,7 @@ mod filter;
 mod shape;
 mod value;
 
-pub use arrays::{ValueError, array_of, batch_of, rows_of, value_at};
+pub use arrays::{ValueError, array_of, batch_of, rows_of, split_batch, value_at};
 pub use fetch_limit::{FetchTooLarge, FetchedBytes, MAX_FETCHED_BYTES};
 pub use filter::{Condition, Filter, Test};
 pub use shape::{Column, ColumnId, ColumnType, Spread, TableId, TableShape};

@@ -7,6 +7,8 @@ use arrow::datatypes::{
 };
 use understudy_rows::{Column, ColumnType, Value, ValueError, array_of, value_at};
 
+const VIEW_BYTES: usize = size_of::<u128>();
+
 /// The values of an array as a plain slice, for loops that cannot afford to build a [`Value`] for
 /// each row.
 #[derive(Clone, Copy)]
@@ -57,10 +59,25 @@ pub(crate) fn missing_values(column: &Column, rows: usize) -> crate::Result<Arra
     Ok(take(&one, &UInt32Array::from_value(0, rows)))
 }
 
+/// What each of those values adds to [`decoded_bytes`].
+pub(crate) fn missing_value_bytes(column: &Column) -> usize {
+    let fixed = column.column_type.arrow().primitive_width().unwrap_or(VIEW_BYTES);
+    fixed + column.missing.heap_bytes()
+}
+
+/// The same as [`decoded_bytes`], or more if a few views keep the texts of a whole block in memory.
+pub(crate) fn pinned_bytes(array: &dyn Array) -> usize {
+    let buffers = match Native::of(array) {
+        Native::Text(texts) => texts.data_buffers(),
+        Native::Bytes(values) => values.data_buffers(),
+        _ => return decoded_bytes(array),
+    };
+    decoded_bytes(array).max(buffers.iter().map(|buffer| buffer.len()).sum())
+}
+
 /// The size of the array's own values. Arrow's measure would count all of any buffer that the array
 /// shares with others.
 pub(crate) fn decoded_bytes(array: &dyn Array) -> usize {
-    const VIEW_BYTES: usize = size_of::<u128>();
     match array.data_type() {
         DataType::Utf8View => {
             array.len() * VIEW_BYTES + array.as_string_view().total_buffer_bytes_used()

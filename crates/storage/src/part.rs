@@ -11,7 +11,7 @@
 //! A hidden version is therefore one of three things: an uncommitted version, a before-image that
 //! some snapshot may still read, or garbage.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::journal::Effect;
 use crate::recent::Run;
 use crate::retired::Retired;
-use crate::segment::{CREATED, REPLACED, Segment};
+use crate::segment::Segment;
 use crate::settings::weight;
 
 /// Where a part's versions are stored.
@@ -169,11 +169,19 @@ impl Part {
     pub fn columns(&self) -> Vec<&Column> {
         match &self.body {
             Body::Recent(run) => run.columns().collect(),
-            Body::Segment(segment) => segment
-                .columns
-                .iter()
-                .filter(|column| ![CREATED, REPLACED].contains(column))
-                .collect(),
+            Body::Segment(segment) => segment.table_columns().iter().collect(),
+        }
+    }
+
+    /// Its positions, in ranges whose rows were all written with the same columns.
+    pub fn spans(&self) -> Vec<(Range<u32>, &[Column])> {
+        match &self.body {
+            Body::Recent(run) => {
+                let chunks = run.chunks.iter();
+                let chunks = chunks.map(|it| (it.start..it.start + it.rows as u32, &*it.columns));
+                chunks.chain([(run.tail_start()..run.rows, &*run.tail_columns)]).collect()
+            }
+            Body::Segment(segment) => vec![(0..segment.rows, segment.table_columns())],
         }
     }
 

@@ -68,9 +68,10 @@ impl Settings {
     }
 }
 
+pub(crate) const ORDINARY_ROW_BYTES: usize = 128;
+
 /// The size of some rows for the purpose of [`Settings`]: their number, or if they are wide, the
 /// number of ordinary rows that would take as much memory.
 pub(crate) fn weight(rows: usize, decoded_bytes: usize) -> usize {
-    const ORDINARY_ROW_BYTES: usize = 128;
     rows.max(decoded_bytes / ORDINARY_ROW_BYTES)
 }

@@ -69,7 +69,7 @@ impl StateSnapshot {
     pub fn digests(&self, at: Timestamp) -> Result<BTreeMap<TableId, Digest>> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (table, tablet) in &self.state.tablets {
-            let shape = Arc::new(tablet.shape_covering(tablet.parts.values()));
+            let shape = Arc::new(tablet.widest_shape());
             let mut view = TableView::committed(&self.store, &self.state, shape.clone(), at)?;
             view.add_amounts(&[Filter::default()])?;
             for batch in view.scan(&Vec::from_iter(0..shape.columns.len()), &Filter::default()) {
@@ -86,6 +86,9 @@ impl Digest {
     fn add(&mut self, shape: &TableShape, batch: &RecordBatch) {
         let (mut row_hashes, mut bytes) = (vec![0_u64; batch.num_rows()], Vec::new());
         for (column, array) in shape.columns.iter().zip(batch.columns()) {
+            if column.missing.is_null() && array.null_count() == array.len() {
+                continue;
+            }
             for (row, hash) in row_hashes.iter_mut().enumerate() {
                 let value = stored_value(array, row);
                 if value != column.missing {

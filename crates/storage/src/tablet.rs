@@ -15,9 +15,10 @@
 //! - A commit replaces only versions that are not hidden.
 //! - A rewrite leaves the number of committed rows unchanged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
@@ -314,16 +315,13 @@ impl Tablet {
             .filter_map(move |(transaction, journal)| Some((*transaction, journal.parts.get(&id)?)))
     }
 
-    /// The latest shape, widened to every column that any of `parts` stores. A rewrite must keep
-    /// them all, because a worker is never told that a column was dropped, and an old snapshot may
-    /// still read it.
-    pub fn shape_covering<'p>(&self, parts: impl IntoIterator<Item = &'p Arc<Part>>) -> TableShape {
+    /// The latest shape, widened to every column that any part stores. A worker is never told that
+    /// a column was dropped, and an old snapshot may still read it.
+    pub fn widest_shape(&self) -> TableShape {
         let mut shape = TableShape::clone(&self.shape);
-        for column in parts.into_iter().flat_map(|part| part.columns()) {
-            if !shape.columns.contains(column) {
-                shape.columns.push(column.clone());
-            }
-        }
+        let mut known = HashSet::<_, FixedState>::from_iter(&self.shape.columns);
+        let stored = self.parts.values().flat_map(|part| part.columns());
+        shape.columns.extend(stored.filter(|column| known.insert(column)).cloned());
         shape
     }
 

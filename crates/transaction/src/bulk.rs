@@ -28,7 +28,7 @@ use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{
     Hashing, MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId,
 };
-use understudy_rows::TableShape;
+use understudy_rows::{TableShape, split_batch};
 use understudy_storage::BulkAction;
 
 use crate::protocol::{
@@ -44,6 +44,8 @@ const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
 /// A cap that applies however much memory is allowed, so that no message comes near the network's
 /// size limit.
 const MAX_PENDING_BYTES: usize = 256 << 20;
+/// A larger batch is gathered in pieces, so that it cannot take a message far past that cap.
+const MAX_PIECE_BYTES: usize = 4 << 20;
 const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// One statement's permission to write one table in bulk. It is sent to the nodes that produce the
@@ -150,8 +152,20 @@ impl BulkWriter {
     /// columns must have the table's Arrow types; their names do not matter. Between two flushes,
     /// actions keep no order.
     pub async fn write(&mut self, action: BulkAction, batch: RecordBatch) -> Result<()> {
+        for piece in split_batch(batch, MAX_PIECE_BYTES, bytes_of) {
+            self.gather(action, piece).await?;
+        }
+        Ok(())
+    }
+
+    async fn gather(&mut self, action: BulkAction, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() == 0 {
             return Ok(());
+        }
+        let bytes: usize = batch.columns().iter().map(bytes_of).sum();
+        // A row that would just fit in a message must not share one.
+        if bytes > MAX_PENDING_BYTES {
+            self.dispatch().await?;
         }
         let table = &self.batch_sender.grant.table;
         let positions = columns_of(table, action);
@@ -191,8 +205,7 @@ impl BulkWriter {
                 }
             }
         }
-        self.gathering.bytes += batch.columns().iter().map(bytes_of).sum::<usize>();
-        self.gathering.bytes += batch.num_rows() * size_of::<(u32, u32)>();
+        self.gathering.bytes += bytes + batch.num_rows() * size_of::<(u32, u32)>();
         gathered.batches.push(batch);
         if self.gathering.bytes >= self.max_pending_bytes {
             self.dispatch().await?;

@@ -106,6 +106,9 @@ pub enum TransactionError {
     /// The call has had no effect beyond taking locks, so the statement may go on in bulk instead.
     #[error("{FetchTooLarge}")]
     FetchTooLarge,
+    /// A request or its answer is more than the network carries at once.
+    #[error("the rows are too large: one message between nodes holds at most 1 GiB")]
+    MessageTooLarge,
     /// The request belongs to a statement that has already ended.
     #[error("the statement was cancelled")]
     Cancelled,
@@ -143,7 +146,9 @@ impl TransactionError {
                 | CouncilError::Overtaken,
             ) => "40001",
             Self::Council(CouncilError::SnapshotTooOld { .. }) => "72000",
-            Self::FetchTooLarge | Self::Council(CouncilError::EntryTooLarge { .. }) => "54000",
+            Self::FetchTooLarge
+            | Self::MessageTooLarge
+            | Self::Council(CouncilError::EntryTooLarge { .. }) => "54000",
             Self::Council(CouncilError::UserQuota | CouncilError::CatalogFull) => "53400",
             Self::Council(_) => "58000",
             Self::Misuse(_) => "XX000",

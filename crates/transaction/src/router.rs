@@ -19,7 +19,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
-use understudy_host::{HUNG_AFTER, Host, codec, probe};
+use understudy_host::{HUNG_AFTER, Host, NetworkError, codec, probe};
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
@@ -169,7 +169,12 @@ impl Router {
             requests[0].1.service(),
             codec::encode(&envelope),
         );
-        reply.map(|reply| reply.ok().and_then(|it| codec::decode(&it).ok()).unwrap_or_default())
+        let count = requests.len();
+        reply.map(move |reply| match reply {
+            Ok(answers) => codec::decode(&answers).unwrap_or_default(),
+            Err(NetworkError::TooLarge(_)) => vec![Err(TransactionError::MessageTooLarge); count],
+            Err(_) => Vec::new(),
+        })
     }
 
     /// Sends a worker its requests. Nearly always they are all answered promptly, so until that has

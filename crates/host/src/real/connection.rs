@@ -127,7 +127,7 @@ impl Shared {
         body: Bytes,
     ) -> Result<(u64, oneshot::Receiver<Reply>), NetworkError> {
         if body.len() > MAX_BODY_BYTES {
-            return Err(NetworkError::Garbled(self.to));
+            return Err(NetworkError::TooLarge(self.to));
         }
         let ((caller, reply), mut calls) = (oneshot::channel(), self.calls.lock());
         if let Some(failure) = &calls.failure {
@@ -237,6 +237,7 @@ impl Shared {
                 Status::Ok => Ok(body),
                 Status::Starting => Err(NetworkError::Starting(self.to)),
                 Status::Garbled => Err(NetworkError::Garbled(self.to)),
+                Status::TooLarge => Err(NetworkError::TooLarge(self.to)),
                 Status::Unwelcome => {
                     let reason = String::from_utf8_lossy(&body);
                     tracing::warn!("{} refuses this process: {reason}", self.to);

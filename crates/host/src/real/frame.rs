@@ -64,6 +64,8 @@ pub enum Status {
     /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as
     /// it is in every format.
     Unwelcome = 3,
+    /// Stands in for a reply that fits in no frame.
+    TooLarge = 4,
 }
 
 pub struct Frame {
@@ -140,6 +142,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             1 if length == 0 => Status::Starting,
             2 if length == 0 => Status::Garbled,
             3 if length <= limit => Status::Unwelcome,
+            4 if length == 0 => Status::TooLarge,
             _ => {
                 return Err(io::Error::new(
                     io::ErrorKind::InvalidData,

@@ -131,7 +131,8 @@ async fn dispatch(
         let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
             let (status, body) = match reply.unwrap_or_else(|_| panicked()) {
                 Some(body) if body.len() <= MAX_BODY_BYTES => (Status::Ok, body),
-                _ => (Status::Garbled, Bytes::new()),
+                Some(_) => (Status::TooLarge, Bytes::new()),
+                None => (Status::Garbled, Bytes::new()),
             };
             // The connection's task is on this runtime, and one sync often completes many replies.
             replies.queue(room, Frame { call, status, body });

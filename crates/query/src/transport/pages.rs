@@ -8,10 +8,12 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::Result;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
 use understudy_budget::Budget;
+use understudy_dialect::held_bytes;
 use understudy_placement::WorkerId;
+use understudy_rows::split_batch;
 
 use super::{Count, FragmentId, Page, RowCounts};
 use crate::batches::{Batches, compact, in_safe_batches};
@@ -19,6 +21,9 @@ use crate::failure::Failure;
 use crate::pools::take_processor_time;
 
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
+/// A page holds whole batches. However much memory a worker has, a larger one than this is cut, so
+/// that no page comes near the network's size limit.
+const MAX_PIECE_BYTES: usize = 64 << 20;
 
 /// How long rows wait for a page to fill. A result that fits one page can be retried alone, so not
 /// too briefly.
@@ -31,6 +36,11 @@ pub(crate) fn paginate(
     row_counts: Arc<RowCounts>,
     sender: (FragmentId, WorkerId),
 ) -> impl Stream<Item = Result<Page, Failure>> + Send {
+    let in_pieces = |batch| {
+        let pieces = split_batch(batch, MAX_PIECE_BYTES, |column| held_bytes(column));
+        futures::stream::iter(pieces.into_iter().map(Ok))
+    };
+    let batches: Batches = batches.map_ok(in_pieces).try_flatten().boxed();
     futures::stream::try_unfold(Some(in_safe_batches(batches).boxed()), move |batches| {
         let row_counts = row_counts.clone();
         async move {

@@ -6,6 +6,7 @@
 //! copies have the same parts. The files of a [tablet index](crate::tablet_index) are made in the
 //! same way.
 
+mod column_union;
 mod indexing;
 mod job;
 mod policy;

@@ -24,12 +24,14 @@ use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use super::Job;
+use super::column_union::mergeable_sets;
 use super::indexing::{self, IndexJob, Need};
 use super::job::Kind;
 use super::rewrite::Rewrite;
 use crate::key::Keys;
 use crate::part::Part;
 use crate::part_id::PartId;
+use crate::segment::Segment;
 use crate::slice::State;
 use crate::tablet::Tablet;
 use crate::{Settings, SliceRows, StateSnapshot};
@@ -143,7 +145,7 @@ struct Candidate<'a> {
     /// The weight that it would have without its garbage.
     weight: usize,
     dirty: bool,
-    quantiles: &'a Keys,
+    segment: &'a Segment,
 }
 
 impl<'a> TabletPolicy<'a> {
@@ -181,12 +183,12 @@ impl<'a> TabletPolicy<'a> {
                     id,
                     weight: (part.weight() as u64 * (rows - garbage) / rows) as usize,
                     dirty: garbage * 4 >= rows || long_history,
-                    quantiles: &segment.quantiles,
+                    segment,
                 });
             }
         }
         for class in &mut classes {
-            class.sort_by_key(|candidate| candidate.quantiles.get(candidate.quantiles.len() / 2));
+            class.sort_by_key(|it| it.segment.quantiles.get(it.segment.quantiles.len() / 2));
         }
         classes
     }
@@ -202,9 +204,11 @@ impl<'a> TabletPolicy<'a> {
     }
 
     fn merge(&self) -> Option<Vec<PartId>> {
-        self.classes.iter().find_map(|class| {
-            let small: Vec<&Candidate<'_>> =
-                class.iter().filter(|candidate| self.is_small(candidate)).collect();
+        let mut sets = self.classes.iter().flat_map(|class| {
+            let small = class.iter().filter(|candidate| self.is_small(candidate));
+            self.mergeable(small.map(|candidate| (candidate, candidate.segment)))
+        });
+        sets.find_map(|small| {
             let mut tiers = BTreeMap::<u32, Vec<&Candidate<'_>>>::new();
             for candidate in &small {
                 // The boundaries fall midway between the sizes that flushes and merges produce.
@@ -236,7 +240,8 @@ impl<'a> TabletPolicy<'a> {
                 class.iter().filter(|candidate| !self.is_small(candidate)).collect();
             for group in (2..=FAN_IN).flat_map(|size| grown.windows(size)) {
                 let depth = depth(group);
-                if depth > best.0 {
+                let segments = group.iter().map(|candidate| ((), candidate.segment));
+                if depth > best.0 && self.mergeable(segments).count() == 1 {
                     best = (depth, Some(group.iter().map(|candidate| candidate.id).collect()));
                 }
             }
@@ -249,8 +254,19 @@ impl<'a> TabletPolicy<'a> {
     fn small_archived(&self) -> Option<Vec<(PartId, Arc<Part>)>> {
         let latest = self.tablet.archive.parts.iter().rev().take(FAN_IN * ARCHIVE_FAN_IN);
         let small = latest.filter(|(_, part)| part.weight() < self.settings.segment_rows / FAN_IN);
-        let small = Vec::from_iter(small.take(ARCHIVE_FAN_IN).cloned());
-        (small.len() == ARCHIVE_FAN_IN).then_some(small)
+        let small = small.filter_map(|archived| Some((archived, &**archived.1.segment()?)));
+        let set = self.mergeable(small).find(|set| set.len() >= ARCHIVE_FAN_IN)?;
+        Some(set.into_iter().take(ARCHIVE_FAN_IN).cloned().collect())
+    }
+
+    /// Sorts segments into sets whose columns are [alike enough](super::column_union) for a merge.
+    /// A job would leave any others apart, and so be chosen again for ever.
+    fn mergeable<Item>(
+        &self,
+        segments: impl Iterator<Item = (Item, &'a Segment)>,
+    ) -> impl Iterator<Item = Vec<Item>> {
+        let items = segments.map(|(item, it)| (item, it.rows as usize, it.table_columns()));
+        mergeable_sets(items, self.settings).into_iter().map(|(_, set)| set)
     }
 
     fn is_small(&self, candidate: &Candidate<'_>) -> bool {
@@ -298,8 +314,8 @@ fn depth(group: &[&Candidate<'_>]) -> f64 {
     let mut overlap = 0.0;
     for (index, one) in group.iter().enumerate() {
         for other in &group[..index] {
-            overlap += share_within(one.quantiles, other.quantiles)
-                .min(share_within(other.quantiles, one.quantiles));
+            let (one, other) = (&one.segment.quantiles, &other.segment.quantiles);
+            overlap += share_within(one, other).min(share_within(other, one));
         }
     }
     1.0 + 2.0 * overlap / group.len() as f64

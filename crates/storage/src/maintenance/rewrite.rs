@@ -23,13 +23,14 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::Int64Type;
 use roaring::RoaringBitmap;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 
+use super::column_union::mergeable_sets;
 use crate::archive::{Archive, write_late};
 use crate::change::paths;
 use crate::journal::Effect;
@@ -53,7 +54,8 @@ pub(super) struct Rewrite {
     store: Arc<Store>,
     slice: SliceId,
     instance: Arc<()>,
-    shape: TableShape,
+    /// The table's latest shape. An output has only the columns that its own rows had.
+    shape: Arc<TableShape>,
     horizon: Timestamp,
     archive: Archive,
     inputs: Vec<Input>,
@@ -101,7 +103,7 @@ impl Rewrite {
             store: rows.store.clone(),
             slice: rows.slice,
             instance: tablet.instance.clone(),
-            shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
+            shape: tablet.shape.clone(),
             horizon: rows.state.horizon,
             archive: tablet.archive.clone(),
             inputs: ids.iter().map(input).collect(),
@@ -115,10 +117,9 @@ impl Rewrite {
         tablet: &Tablet,
         parts: Vec<(PartId, Arc<Part>)>,
     ) -> Rewrite {
-        let shape = tablet.shape_covering(parts.iter().map(|(_, part)| part));
         let input = |(id, part)| Input { id, part, uncommitted: RoaringBitmap::new() };
         let inputs = parts.into_iter().map(input).collect();
-        Rewrite { shape, inputs, is_of_archive: true, ..Rewrite::new(rows, tablet, &[]) }
+        Rewrite { inputs, is_of_archive: true, ..Rewrite::new(rows, tablet, &[]) }
     }
 
     /// Whether the inputs are runs, so that the job will free memory.
@@ -129,44 +130,50 @@ impl Rewrite {
     /// Reads the inputs and writes new segments, which are not yet synced. Call it without the
     /// slice's lock.
     pub fn run(self) -> Result<FinishedRewrite> {
-        let everything = self.query(&self.shape);
-        let (mut batches, mut stamps, mut moves) = (Vec::new(), Vec::new(), Vec::new());
-        for Input { id, part, uncommitted } in &self.inputs {
-            let all_stamps = self.stamps_of(part)?;
+        let (mut versions, mut moves, mut spans) = (Vec::new(), Vec::new(), Vec::new());
+        for (input, Input { id, part, uncommitted }) in self.inputs.iter().enumerate() {
+            let stamps = self.stamps_of(part)?;
             let mut garbage = &*part.hidden - uncommitted;
-            garbage.retain(|position| all_stamps[position as usize].replaced == Timestamp(0));
-
-            let mut offsets = vec![0; all_stamps.len()];
-            garbage.iter().for_each(|position| offsets[position as usize] = DROPPED);
-            for (offset, kept) in
-                offsets.iter_mut().zip(all_stamps).filter(|(offset, _)| **offset != DROPPED)
-            {
-                *offset = stamps.len() as u32;
-                stamps.push(kept);
+            garbage.retain(|position| stamps[position as usize].replaced == Timestamp(0));
+            for (positions, columns) in part.spans() {
+                let mut kept = RoaringBitmap::new();
+                kept.insert_range(positions);
+                kept -= &garbage;
+                let rows = kept.len() as usize;
+                spans.extend((rows > 0).then_some(((input, kept), rows, columns)));
             }
+            let offsets = vec![DROPPED; stamps.len()];
             moves.push(Relocation { id: *id, arrivals: part.history.arrivals, offsets });
-            batches.extend(everything.read(part, Visible::AllBut(Arc::new(garbage)))?);
+            versions.push(stamps);
         }
-        let joined = concat_batches(&self.shape.schema(), &batches)?;
-        drop(batches);
-        assert_eq!(
-            joined.num_rows(),
-            stamps.len(),
-            "a job reads exactly the versions that it keeps"
-        );
 
-        let (built, archived) = self.write(joined.columns(), &stamps)?;
-        for offset in moves
-            .iter_mut()
-            .flat_map(|moves| &mut moves.offsets)
-            .filter(|offset| **offset != DROPPED)
-        {
-            *offset = built.offsets[*offset as usize];
+        // There are several sets only if a run has rows from before and after many added columns.
+        let (mut segments, mut archived) = (Vec::<Arc<Segment>>::new(), Vec::new());
+        for (columns, spans) in mergeable_sets(spans, &self.store.settings) {
+            let shape = columns.shape(&self.shape);
+            let kept = || {
+                let spans = spans.iter();
+                spans.flat_map(|(input, kept)| kept.iter().map(|at| (*input, at as usize)))
+            };
+            let stamps = Vec::from_iter(kept().map(|(input, at)| versions[input][at]));
+            let joined = self.read(&shape, &spans)?;
+            assert_eq!(
+                joined.num_rows(),
+                stamps.len(),
+                "a job reads exactly the versions that it keeps"
+            );
+            let (built, past) = self.write(&shape, joined.columns(), &stamps)?;
+            let start: u32 = segments.iter().map(|segment| segment.rows).sum();
+            for ((input, at), offset) in kept().zip(built.offsets).filter(|it| it.1 != DROPPED) {
+                moves[input].offsets[at] = start + offset;
+            }
+            segments.extend(built.segments);
+            archived.extend(past);
         }
         let mut merged = Vec::new();
         if self.is_of_archive {
             understudy_host::probe!("storage: small files of the archive are merged");
-            assert!(built.segments.is_empty(), "the horizon has passed every archived version");
+            assert!(segments.is_empty(), "the horizon has passed every archived version");
             merged.extend(moves.drain(..).map(|moves| moves.id));
         }
         let Archive { late, late_removed, .. } = &self.archive;
@@ -182,18 +189,29 @@ impl Rewrite {
             table: self.shape.id,
             instance: self.instance,
             moves,
-            segments: built.segments,
+            segments,
         })
+    }
+
+    /// The versions at some positions of some inputs, which are given by their indexes, in order.
+    fn read(&self, shape: &TableShape, spans: &[(usize, RoaringBitmap)]) -> Result<RecordBatch> {
+        let (everything, mut batches) = (self.query(shape), Vec::new());
+        for (input, positions) in spans {
+            let (part, mut others) = (&self.inputs[*input].part, RoaringBitmap::new());
+            others.insert_range(0..part.rows());
+            batches.extend(everything.read(part, Visible::AllBut(Arc::new(others - positions)))?);
+        }
+        Ok(concat_batches(&shape.schema(), &batches)?)
     }
 
     /// Gives the new parts' files, and the archive's. An archived version has no offset.
     fn write(
         &self,
+        shape: &TableShape,
         arrays: &[ArrayRef],
         stamps: &[Stamps],
     ) -> Result<(segment::Built, Vec<Arc<Segment>>)> {
-        let key_arrays =
-            key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
+        let key_arrays = key::index_columns(shape).into_iter().map(|position| &arrays[position]);
         let keys = Keys::of_columns(key_arrays, stamps.len());
         let mut by_key = keys.sort(0..stamps.len() as u32);
         for versions in
@@ -208,7 +226,7 @@ impl Rewrite {
         }
         let is_past = |row: &u32| (1..=self.horizon.0).contains(&stamps[*row as usize].replaced.0);
         let past = by_key.iter().filter(|row| is_past(row)).count();
-        let (shape, keys, horizon) = (&self.shape, &keys, self.horizon);
+        let (keys, horizon) = (&keys, self.horizon);
         let build = |by_key: &[u32]| {
             let rows = Unsorted { shape, arrays, keys, by_key, stamps, horizon };
             segment::build(&self.store, self.slice, &rows)

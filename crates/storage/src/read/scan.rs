@@ -25,7 +25,7 @@ use understudy_rows::{Column, ColumnId, Filter, TableShape, Test};
 use super::block::{Block, Blocks};
 use super::visible::{Chosen, Visible};
 use super::{PartView, select};
-use crate::column::{missing_values, take};
+use crate::column::{missing_value_bytes, missing_values, pinned_bytes, take};
 use crate::key::{self, Keys};
 use crate::part::Part;
 use crate::part_id::PartId;
@@ -40,6 +40,8 @@ use crate::{Result, StorageError, Store};
 const MAX_PREFIXES: usize = 1024;
 /// Smaller batches are concatenated, because the query engine has a fixed cost for each batch.
 const SMALL_BATCH_ROWS: usize = 2048;
+/// Concatenation stops at this size too, since wide rows lie few to a segment.
+const BATCH_BYTES: usize = 8 << 20;
 
 /// Tests, each with the index of the block's array that it applies to.
 pub(super) type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
@@ -406,13 +408,29 @@ pub struct Scan {
     query: ScanPlan,
     parts: std::vec::IntoIter<PartView>,
     cursor: Option<Cursor>,
+    /// A block is small for the columns that it stores, but any number may have been added since.
+    /// So a wide projection takes only this many of its rows at a time.
+    max_rows: usize,
+    /// The start of a block, and those of its rows that are still to be projected.
+    rest_of_block: Option<(u32, Chosen)>,
     small: Vec<RecordBatch>,
     small_rows: usize,
+    small_bytes: usize,
 }
 
 impl Scan {
     pub(super) fn new(query: ScanPlan, parts: Vec<PartView>) -> Scan {
-        Scan { query, parts: parts.into_iter(), cursor: None, small: Vec::new(), small_rows: 0 }
+        let row_bytes: usize = query.projection.iter().map(missing_value_bytes).sum();
+        Scan {
+            query,
+            parts: parts.into_iter(),
+            cursor: None,
+            max_rows: (2 * BATCH_BYTES / row_bytes.max(1)).max(1),
+            rest_of_block: None,
+            small: Vec::new(),
+            small_rows: 0,
+            small_bytes: 0,
+        }
     }
 
     /// Uses secondary indexes on these columns, where the filter lists values for them. This
@@ -425,8 +443,13 @@ impl Scan {
     fn next_of_one_block(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             if let Some(cursor) = &mut self.cursor
-                && let Some((block, chosen)) = cursor.advance(&self.query)?
+                && let Some((block, chosen)) = match self.rest_of_block.take() {
+                    Some((start, rest)) => cursor.blocks.containing(start).map(|it| (it, rest)),
+                    None => cursor.advance(&self.query)?,
+                }
             {
+                let (chosen, rest) = chosen.split_at(self.max_rows);
+                self.rest_of_block = rest.map(|rest| (block.positions().start, rest));
                 return self.query.project(block, &chosen).map(Some);
             }
             let Some(part) = self.parts.next() else { return Ok(None) };
@@ -436,15 +459,17 @@ impl Scan {
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         while self.small_rows < 2 * SMALL_BATCH_ROWS
+            && self.small_bytes < BATCH_BYTES
             && let Some(batch) = self.next_of_one_block()?
         {
             if batch.num_rows() >= SMALL_BATCH_ROWS {
                 return Ok(Some(batch));
             }
             self.small_rows += batch.num_rows();
+            self.small_bytes += batch.columns().iter().map(|it| pinned_bytes(it)).sum::<usize>();
             self.small.push(batch);
         }
-        self.small_rows = 0;
+        (self.small_rows, self.small_bytes) = (0, 0);
         let mut small = std::mem::take(&mut self.small);
         Ok(if small.len() <= 1 {
             small.pop()

@@ -26,6 +26,20 @@ impl Chosen {
             Chosen::Listed(rows) => rows.len(),
         }
     }
+
+    /// The first `count` rows, and the others if there are any.
+    pub fn split_at(self, count: usize) -> (Chosen, Option<Chosen>) {
+        match self {
+            all if all.len() <= count => (all, None),
+            Chosen::Range(Range { start, end }) => {
+                (Chosen::Range(start..start + count), Some(Chosen::Range(start + count..end)))
+            }
+            Chosen::Listed(rows) => {
+                let others = rows.slice(count, rows.len() - count);
+                (Chosen::Listed(rows.slice(0, count)), Some(Chosen::Listed(others)))
+            }
+        }
+    }
 }
 
 impl Visible {

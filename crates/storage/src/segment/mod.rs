@@ -137,6 +137,11 @@ impl Segment {
         OpenSegment { store, segment: self, directory }
     }
 
+    /// Its columns, without the stamps.
+    pub fn table_columns(&self) -> &[Column] {
+        self.columns.strip_suffix(&[CREATED, REPLACED]).unwrap_or(&self.columns)
+    }
+
     pub fn zone_map_of(&self, column: &Column) -> Option<&ZoneMap> {
         self.zone_maps.get(self.columns.iter().position(|stored| stored == column)?)
     }

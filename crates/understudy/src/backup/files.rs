@@ -11,9 +11,13 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
@@ -32,6 +36,8 @@ use super::{At, BackupError, Result, aside, database_error};
 const FILES_AT_ONCE: usize = 2;
 const BUFFER_BYTES: usize = 64 << 20;
 const BATCH_ROWS: usize = 8192;
+/// Wide rows are read in shorter batches.
+const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct FileTask {
@@ -173,14 +179,45 @@ fn read(
     }
     file.read_ahead(columns.saved.len(), BUFFER_BYTES / 2);
     let options = ArrowReaderOptions::new().with_schema(columns.schema());
-    let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options);
-    for batch in reader.at(path)?.with_batch_size(BATCH_ROWS).build().at(path)? {
-        let whole = batch.and_then(|batch| columns.whole_rows(&batch)).at(path)?;
-        if rows.blocking_send(whole).is_err() {
-            break;
+    let footer = ArrowReaderMetadata::load(&file, options).at(path)?;
+    // The library is not given the index, with which it would fetch each page by itself.
+    let indexed = ParquetMetaDataReader::new().with_offset_index_policy(PageIndexPolicy::Optional);
+    let indexed = indexed.parse_and_finish(&file).at(path)?;
+    for (number, group) in indexed.row_groups().iter().enumerate() {
+        let index = indexed.offset_index().and_then(|groups| groups.get(number));
+        let batch_rows = batch_rows(group, index.map_or(&[], Vec::as_slice));
+        let reader =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), footer.clone());
+        let reader = reader.with_row_groups(vec![number]).with_batch_size(batch_rows);
+        for batch in reader.build().at(path)? {
+            let whole = batch.and_then(|batch| columns.whole_rows(&batch)).at(path)?;
+            if rows.blocking_send(whole).is_err() {
+                return Ok(());
+            }
         }
     }
     Ok(())
+}
+
+/// How many rows of a row group to decode at once. Its size says little, since it is compressed and
+/// its wide rows may all lie together. The offset index has the decoded size of each page of texts.
+fn batch_rows(group: &RowGroupMetaData, index: &[OffsetIndexMetaData]) -> usize {
+    const VALUE_BYTES: usize = 16;
+    let mut widths = vec![group.num_columns() * VALUE_BYTES; group.num_rows() as usize];
+    for column in index {
+        let starts = column.page_locations().iter().map(|page| page.first_row_index as usize);
+        let ends = starts.clone().skip(1).chain([widths.len()]);
+        let sizes = column.unencoded_byte_array_data_bytes().into_iter().flatten();
+        for ((start, end), &bytes) in starts.zip(ends).zip(sizes) {
+            let page = widths.get_mut(start..end).unwrap_or_default();
+            let each = bytes as usize / page.len().max(1);
+            page.iter_mut().for_each(|width| *width += each);
+        }
+    }
+    // One huge row has to be decoded anyway, and should not slow down all the others.
+    let limit = BATCH_BYTES + widths.iter().max().unwrap_or(&0);
+    let fits = |rows: &usize| widths.chunks(*rows).all(|it| it.iter().sum::<usize>() <= limit);
+    (0..=BATCH_ROWS.ilog2()).map(|halvings| BATCH_ROWS >> halvings).find(fits).unwrap_or(1)
 }
 
 impl Columns {

@@ -37,4 +37,5 @@ mod stored_sql;
 mod support;
 mod third_copy;
 mod upkeep;
+mod wide_rows;
 mod workloads;

@@ -14,7 +14,7 @@ use crate::support::{System, refusal, rows, succeed};
 
 const SETTING_MIB: u64 = 256;
 
-async fn start() -> (System, Client) {
+pub async fn start() -> (System, Client) {
     let [workers, gateways] =
         ["worker", "gateway"].map(|role| format!("{role}_memory={SETTING_MIB}MiB"));
     let system = System::start(&["--workers", "2", "--set", &workers, "--set", &gateways]);
@@ -33,7 +33,7 @@ async fn start() -> (System, Client) {
 impl System {
     /// Goes by the kernel's high-water mark, which misses no moment. That includes the program's
     /// own pages, which all nodes share, so those are taken off.
-    fn assert_within_memory(&self, after: &str) {
+    pub fn assert_within_memory(&self, after: &str) {
         for name in ["gateway-0", "worker-0", "worker-1"] {
             let status =
                 std::fs::read_to_string(format!("/proc/{}/status", self.node(name)["pid"]));
@@ -48,7 +48,7 @@ impl System {
     }
 }
 
-fn list(count: usize, item: impl Fn(usize) -> String) -> String {
+pub fn list(count: usize, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..count).map(item)).join(", ")
 }
 

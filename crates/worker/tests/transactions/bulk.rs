@@ -1,10 +1,13 @@
 //! Bulk statements, among small ones and among failures.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use understudy_placement::WorkerId;
-use understudy_rows::{Filter, Row};
+use understudy_rows::{ColumnType, Filter, Row, TableShape, Value, batch_of};
 use understudy_transaction::{BulkAction, BulkGrant, LockMode, Transaction, TransactionError};
 
 use crate::system::*;
@@ -141,5 +144,30 @@ fn a_statement_can_start_over() {
         system.write_bulk(&second, BulkAction::Insert, many(0..300, 1)).await.unwrap();
         loader.commit().await.unwrap();
         assert_eq!(system.total().await, 300);
+    });
+}
+
+#[test]
+fn one_large_batch_is_sent_in_messages_that_fit_the_writers_memory() {
+    transcript(async |system| {
+        let mut notes = TableShape::clone(&accounts());
+        notes.columns[2].column_type = ColumnType::Text;
+        let note =
+            |id| vec![Value::Integer(id), Value::Integer(0), Value::Text("x".repeat(1 << 20))];
+        let batch = batch_of(&notes, &Vec::from_iter((0..48).map(note))).unwrap();
+        let largest = Arc::new(AtomicUsize::new(0));
+        let seen = largest.clone();
+        system.world.eavesdrop(move |_, message| _ = seen.fetch_max(message.len(), Relaxed));
+
+        let mut loader = system.begin(0).await;
+        let grant = loader.bulk_grant(&Arc::new(notes)).await.unwrap();
+        let worker = system.workers().remove(0);
+        let mut writer = worker.bulk_writer(grant, 1 << 20);
+        let writing = async move {
+            writer.write(BulkAction::Insert, batch).await?;
+            writer.finish().await
+        };
+        assert_eq!(on(worker.host(), writing).join().await, Ok(48));
+        assert!(largest.load(Relaxed) < 5 << 20, "{largest:?}");
     });
 }

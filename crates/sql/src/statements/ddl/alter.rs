@@ -38,8 +38,8 @@ use crate::syntax::{
     Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name, build,
 };
 
-/// For all of a table's `missing` values together. Workers size their merges by the bytes that are
-/// stored, and a merge writes these values out for every row, outside any budget or quota.
+/// For all of a table's `missing` values together. They travel with every request for the table,
+/// and merges write them out for old rows, outside any quota.
 const MAX_MISSING_BYTES: usize = 4 << 10;
 
 pub(super) async fn alter(

@@ -1,5 +1,7 @@
 //! What the model test cannot see: costs, layout, and damage.
 
+mod added_columns;
+#[path = "../support/mod.rs"]
 mod support;
 
 use std::fs;
