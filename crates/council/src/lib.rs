@@ -45,5 +45,5 @@ pub use member::{Config, fuzzing, serve, serve_with_history};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
     Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Outcomes,
-    Positions, Proposal, Refusal, Resource, Settled, Stamp, TooEarly, When,
+    Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable, When,
 };

@@ -77,9 +77,9 @@ pub(crate) enum Question {
     GatewaysActiveSince(Timestamp),
     /// Gives whether the transaction could be backdated to this snapshot just now.
     CanBackdate(TransactionId, Timestamp),
-    /// Gives a `Result<Timestamp, TooEarly>` for a time of day.
+    /// Gives a `Result<Timestamp, Unreadable>` for a time of day.
     TimestampAt(i64),
-    /// Gives a `Result<Option<CatalogEntry>, CouncilError>`.
+    /// Gives a `Result<(Option<CatalogEntry>, Timestamp), CouncilError>`.
     TableEntryAt(String, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),

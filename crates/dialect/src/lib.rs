@@ -42,7 +42,7 @@ pub use lifting::{Lifter, parameter_number};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;
 pub use orderings::check_orderings;
-pub use packing::{pack_column, packed, rounded, unpacked};
+pub use packing::{pack_column, packed, rounded, unknown_value, unpacked};
 pub use parameters::{
     Parameters, fixed_parameters, has_parameter, parameter_of, plan_with_values, with_any_values,
     with_values,

@@ -38,6 +38,15 @@ pub fn unpacked(value: Expr, sql_type: SqlType) -> Expr {
     call("value_of_text", [with_type_and_zone(value, sql_type), vec![lit(false), witness]].concat())
 }
 
+/// Stands for a value that the table does not have, and fails with `0A000` only if a row needs it.
+/// `any_column` keeps it from being taken for a constant.
+pub fn unknown_value(what: &str, any_column: Expr, sql_type: SqlType) -> Expr {
+    let witness =
+        lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"));
+    let what = lit(ScalarValue::Utf8View(Some(format!("reading {what}"))));
+    call("unknown_value", vec![what, any_column, witness])
+}
+
 pub fn pack_column(values: &ArrayRef, sql_type: SqlType) -> Result<ArrayRef> {
     if sql_type.packed() == sql_type {
         return Ok(values.clone());

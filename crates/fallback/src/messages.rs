@@ -228,4 +228,5 @@ pub enum DiskSpace {
 pub struct DiskReport {
     pub space: DiskSpace,
     pub was_lately_full: bool,
+    pub free_bytes: u64,
 }

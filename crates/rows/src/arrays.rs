@@ -182,8 +182,8 @@ impl<'v, I: Iterator<Item = &'v Value>> Builder<I> {
     }
 }
 
-/// Cuts a batch into consecutive pieces that `bytes_of` finds no larger than `max_bytes`. A row that
-/// is larger by itself becomes a piece of its own. The pieces share the batch's buffers.
+/// Cuts a batch into consecutive pieces that `bytes_of` finds no larger than `max_bytes`. A row
+/// that is larger by itself becomes a piece of its own. The pieces share the batch's buffers.
 pub fn split_batch(
     batch: RecordBatch,
     max_bytes: usize,

@@ -8,17 +8,20 @@
 //!
 //! The history that `AS OF` reads has only what is left of the budget, and of the disk. A worker
 //! that has too much asks the council to advance the history horizon, which is one for the whole
-//! system. That history is never counted against a transaction.
+//! system. That history is never counted against a transaction. Since the step cannot be undone,
+//! only current copies ask for it, and never for one disk's passing trouble.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::Instant;
+use understudy_fallback::{Role, SliceCopy, room_on_other_copy};
 use understudy_host::probe;
 use understudy_placement::{Epoch, Timestamp};
 use understudy_storage::{Change, Store};
-use understudy_transaction::Entry;
+use understudy_transaction::{Entry, SliceState};
 
 use crate::Worker;
 
@@ -27,6 +30,9 @@ const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 const MAX_SAMPLES: usize = 64;
 /// Each file of history takes memory too, so it is charged at least this fraction of the budget.
 const MAX_HISTORY_FILES: u64 = 16_384;
+/// How long a disk must be short of room, while its peers' are not, before history is given up for
+/// it. If it fills meanwhile, the worker is left behind and the peers keep the history.
+const LONE_SHORTAGE_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Timestamps that were issued while history was piling up, oldest first, and when each was noted.
 #[derive(Default)]
@@ -53,6 +59,7 @@ impl TimestampSamples {
 impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, undo_budget: u64, disk_reserve: u64) {
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
+        let mut short_since = None;
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
             horizon = horizon.max(self.council.horizon());
@@ -62,7 +69,7 @@ impl Worker {
                 self.host.compute(move || store.evict_dropped_files()).await;
             }
             let used = self.participant.undo_usage().total_bytes;
-            self.limit_history(undo_budget, used, disk_reserve).await;
+            self.limit_history(undo_budget, disk_reserve, &mut short_since).await;
             if used > undo_budget
                 && self.participant.enforce_undo_budget().is_none()
                 && let Some(forced) = samples.take_after(horizon)
@@ -78,31 +85,64 @@ impl Worker {
         }
     }
 
-    /// The size of each piece of history on this worker, after the history horizon that frees it.
-    pub(crate) fn history(&self) -> Vec<(Timestamp, u64)> {
-        let mut pieces = Vec::new();
-        for copy in self.fallback.copies() {
-            let state = copy.inspect();
-            pieces.extend(state.rows().archived_files());
-            let former =
-                |table| Some((self.council.replaced_at(table)?, state.rows().size(table).bytes));
-            pieces.extend(state.rows().tables().into_iter().filter_map(former));
+    /// The size of each piece of a copy's history, after the history horizon that frees it.
+    pub(crate) fn history(&self, copy: &SliceCopy<SliceState>) -> Vec<(Timestamp, u64)> {
+        let state = copy.inspect();
+        let former =
+            |table| Some((self.council.replaced_at(table)?, state.rows().size(table).bytes));
+        let former_tables = state.rows().tables().into_iter().filter_map(former);
+        state.rows().archived_files().chain(former_tables).collect()
+    }
+
+    /// A stale copy applies no horizon, so giving up history would free nothing of it.
+    fn copies_in_service(&self) -> impl Iterator<Item = &Arc<SliceCopy<SliceState>>> {
+        self.fallback.copies().filter(|copy| *copy.role().borrow() != Role::Stale)
+    }
+
+    /// How many of its `bytes` of history the worker may keep for the sake of its disk.
+    async fn disk_allowance(
+        &self,
+        bytes: u64,
+        reserve: u64,
+        short_since: &mut Option<Instant>,
+    ) -> u64 {
+        // Files are deleted a little later, so a writer that is filling the disk needs a head
+        // start.
+        let allowance = |free: u64| free.saturating_add(bytes).saturating_sub(4 * reserve) / 2;
+        let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
+        let would_make_room = allowance(free) > 0
+            || [reserve, 2 * reserve].iter().any(|level| (free..free + bytes).contains(level));
+        if allowance(free) >= bytes || !would_make_room {
+            *short_since = None;
+            return u64::MAX;
         }
-        pieces
+        if short_since.get_or_insert_with(Instant::now).elapsed() >= LONE_SHORTAGE_PATIENCE {
+            return allowance(free);
+        }
+        // A slice needs only one of its two disks to have room.
+        let rooms = join_all(self.copies_in_service().map(|copy| room_on_other_copy(copy))).await;
+        rooms.into_iter().flatten().min().map_or(u64::MAX, |room| allowance(room.max(free)))
     }
 
     /// Gives up the oldest history, if there is more than may be kept.
-    async fn limit_history(&self, undo_budget: u64, used: u64, disk_reserve: u64) {
-        let (mut pieces, horizon) = (self.history(), self.council.history_horizon());
+    async fn limit_history(
+        &self,
+        undo_budget: u64,
+        disk_reserve: u64,
+        short_since: &mut Option<Instant>,
+    ) {
+        let mut pieces =
+            Vec::from_iter(self.copies_in_service().flat_map(|copy| self.history(copy)));
         let bytes: u64 = pieces.iter().map(|(_, bytes)| bytes).sum();
+        let horizon = self.council.history_horizon();
         pieces.retain(|(until, _)| *until > horizon);
         if pieces.is_empty() {
+            *short_since = None;
             return;
         }
-        // Files are deleted a little later, so a writer that is filling the disk needs a head
-        // start.
-        let free = self.host.disk.free_bytes().unwrap_or(u64::MAX);
-        let on_disk = free.saturating_add(bytes).saturating_sub(4 * disk_reserve) / 2;
+        let used: u64 =
+            self.copies_in_service().map(|copy| copy.inspect().rows().undo_bytes()).sum();
+        let on_disk = self.disk_allowance(bytes, disk_reserve, short_since).await;
         let (mut in_budget, mut on_disk) = (Some(undo_budget.saturating_sub(used)), Some(on_disk));
         pieces.sort_unstable();
         let first_excess = pieces.iter().rev().find(|&&(_, bytes)| {

@@ -5,7 +5,7 @@ use understudy_rows::TableId;
 
 use super::Client;
 use crate::protocol::Question;
-use crate::state::{Command, TooEarly};
+use crate::state::{Command, Unreadable};
 use crate::{CatalogEntry, CouncilError};
 
 impl Client {
@@ -13,17 +13,18 @@ impl Client {
     pub async fn timestamp_at(
         &self,
         time: i64,
-    ) -> Result<Result<Timestamp, TooEarly>, CouncilError> {
+    ) -> Result<Result<Timestamp, Unreadable>, CouncilError> {
         self.ask(Question::TimestampAt(time)).await
     }
 
     /// An entry for `key` that owns the rows which the key had at `timestamp`. If the key had none
-    /// then, it is the first that it had later.
+    /// then, it is the first that it had later. It comes with the timestamp at which to read those
+    /// rows, which is an earlier one if a commit to them has since been backdated past `timestamp`.
     pub async fn table_entry_at(
         &self,
         key: String,
         timestamp: Timestamp,
-    ) -> Result<Option<CatalogEntry>, CouncilError> {
+    ) -> Result<(Option<CatalogEntry>, Timestamp), CouncilError> {
         self.ask(Question::TableEntryAt(key, timestamp)).await?
     }
 

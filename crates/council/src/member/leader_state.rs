@@ -20,7 +20,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +59,8 @@ pub(super) struct LeaderState {
     pub vote: Vote,
     last_issued: AtomicU64,
     running_low: Notify,
+    /// This member's uptime when it last put the time in the log, or else when it began to lead.
+    noted_at: Arc<AtomicI64>,
     /// The last timestamp that each incarnation of a gateway may have been issued, by this leader
     /// or another.
     issued_to: Mutex<BTreeMap<GatewayProcess, Timestamp>>,
@@ -105,12 +107,12 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
 
 impl LeaderState {
     async fn begin(context: &Arc<MemberContext>, raft: &Raft, vote: Vote) -> Option<LeaderState> {
+        let noted_at = Arc::new(AtomicI64::new(context.clock.uptime()));
         let proposals = Batcher::start(&context.host, {
-            let (host, raft) = (context.host.clone(), raft.clone());
-            let keeps_history = !context.retention.is_zero();
+            let (context, raft, noted_at) = (context.clone(), raft.clone(), noted_at.clone());
             move |commands| {
-                let now = keeps_history.then(|| host.time_of_day());
-                on_host(&host, append(raft.clone(), vote, commands, now))
+                let entry = append(context.clone(), raft.clone(), vote, commands, noted_at.clone());
+                on_host(&context.host, entry)
             }
         });
         let confirmations = Batcher::start(&context.host, {
@@ -137,6 +139,7 @@ impl LeaderState {
             vote,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
+            noted_at,
             confirmations,
             proposals,
             detector,
@@ -186,7 +189,7 @@ impl LeaderState {
             }
             Question::TimestampAt(time) => {
                 self.confirmations.call(()).await?;
-                let now = self.context.host.time_of_day();
+                let now = self.context.time_of_day().await;
                 Some(encode(&machine.state().history.timestamp_at(time, now)))
             }
             Question::TableEntryAt(ref key, timestamp) => {
@@ -322,8 +325,10 @@ impl LeaderState {
             let state = self.context.machine.state();
             let mut review = self.gateways.lock().review(&state, self.last_issued(&state));
             // An idle system has no other entry that would let its history expire.
-            let expired = state.history.expired(self.context.host.time_of_day());
-            review.commands.extend(expired.map(Command::ForgetHistory));
+            let unnoted = self.context.clock.uptime() - self.noted_at.load(Ordering::SeqCst);
+            if state.history.should_age(unnoted) {
+                review.commands.push(Command::ForgetHistory(state.history.horizon));
+            }
             review
         };
         for (gateway, incarnation) in review.missing {
@@ -345,13 +350,18 @@ impl LeaderState {
 
 /// Gives no answers unless the entry was committed under `vote`.
 async fn append(
+    context: Arc<MemberContext>,
     raft: Raft,
     vote: Vote,
     mut commands: Vec<Command>,
-    now: Option<i64>,
+    noted_at: Arc<AtomicI64>,
 ) -> Vec<Bytes> {
     let count = commands.len();
-    commands.extend(now.map(Command::NoteTime));
+    if !context.retention.is_zero() {
+        let (now, uptime) = (context.time_of_day().await, context.clock.uptime());
+        let elapsed = uptime - noted_at.swap(uptime, Ordering::SeqCst);
+        commands.push(Command::NoteTime { now, elapsed });
+    }
     match raft.client_write(Commands(commands)).await {
         Ok(mut written) if written.log_id.leader_id == vote.leader_id => {
             written.data.truncate(count);

@@ -5,6 +5,7 @@
 //! to the member that does. Timeouts decide only how soon a leader is replaced, and safety never
 //! depends on them.
 
+mod clock;
 mod detector;
 pub mod fuzzing;
 mod gateways;
@@ -31,6 +32,7 @@ use understudy_host::codec::DecodeError;
 use understudy_host::{Host, Service, probe};
 use understudy_placement::{CouncilId, Layout, NodeId};
 
+use self::clock::Clock;
 use self::image::Image;
 use self::leader_state::LeaderState;
 use self::machine::{Raft, StateMachine};
@@ -107,6 +109,7 @@ struct MemberContext {
     id: CouncilId,
     members: u32,
     retention: Duration,
+    clock: Clock,
     store: Store,
     machine: StateMachine,
     fences: Fences,
@@ -141,6 +144,7 @@ async fn run(
         id,
         members,
         retention,
+        clock: Clock::new(),
         machine: StateMachine::new(State::initial(layout.clone()), store.clone()),
         store,
         fences: Fences::default(),
@@ -150,6 +154,9 @@ async fn run(
     });
     context.listen();
     recovery::recover(&context).await?;
+    if !retention.is_zero() {
+        host.spawn(context.clone().keep_time());
+    }
     host.spawn({
         let context = context.clone();
         async move { context.fences.learn_terms(&context.host).await }

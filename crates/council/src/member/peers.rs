@@ -48,6 +48,8 @@ pub(super) enum Message {
     /// Gives whether the member has a steady link to some other, and so would make a good leader.
     HasSteadyLink,
     TransferLeader(TransferLeaderRequest<Types>),
+    /// Gives the member's own clock, in microseconds since 1970.
+    TimeOfDay,
 }
 
 /// An [`AppendResult`] on the wire.
@@ -104,6 +106,7 @@ pub(super) async fn answer(
         Message::Inspect { absent } => {
             encode(&context.fences.summarize(&context.host, &context.store, &absent))
         }
+        Message::TimeOfDay => encode(&context.host.time_of_day()),
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
             let members = Vec::from_iter(context.remote_members().map(NodeId::from));

@@ -1,39 +1,34 @@
 //! What the council keeps for `FOR SYSTEM_TIME AS OF`: a clock beside the timestamps, the *history
 //! horizon*, and the tables that have been replaced since that.
 //!
-//! The leader puts its time of day in each log entry, and an entry that issues timestamps leaves a
-//! *reading* of both. The clock only chooses which timestamp a user means. So a wrong clock can
-//! pick a wrong moment, but the rows are always those of one point in the serial order.
+//! The [readings](super::readings) of the clock only choose which timestamp a user means, so the
+//! rows are always those of one point in the serial order. History expires by the leaders'
+//! monotonic clocks, so that no wrong time of day can discard any. It does not age while the
+//! council is down.
 //!
 //! The invariants are these:
 //!
-//! 1. The readings rise in time and in timestamp, and none is below the history horizon.
+//! 1. No reading is below the history horizon.
 //! 2. The history horizon never falls.
 //! 3. A former table is dropped only once the history horizon has passed its replacement, or its
 //!    successor has been dropped.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
+use super::readings::{AGE_PER_GAP, Readings, Unreadable};
 use crate::CatalogEntry;
 
-/// The newest readings are all kept.
-const EXACT_READINGS: usize = 8192;
-/// Older ones are thinned until they are apart by their age divided by this. The whole state is
-/// written out every thousand entries, so it must stay small.
-const AGE_PER_GAP: i64 = 1024;
 /// The history horizon moves this many times in the period of retention. Each move costs a log
 /// entry on every slice.
 const MOVES_PER_RETENTION: i64 = 32;
 /// The catalog entries of former tables. Past this, the oldest history is given up.
 const MAX_FORMER_BYTES: usize = 4 << 20;
-
-/// A time in microseconds since 1970, and the last timestamp that the log had issued by then.
-type Reading = (i64, Timestamp);
 
 /// The rows that a catalog entry owned until a statement such as `TRUNCATE` gave it others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,55 +46,75 @@ pub(crate) struct History {
     pub retention: Duration,
     /// `AS OF` reads no timestamp below this.
     pub horizon: Timestamp,
-    #[serde(with = "as_differences")]
-    readings: VecDeque<Reading>,
-    /// How many readings have been added since they were last thinned.
-    added: usize,
+    readings: Readings,
+    /// The microseconds for which the council has had a leader, by their monotonic clocks.
+    age: i64,
+    /// Where the horizon will move to, each with the `age` at which it was the last timestamp.
+    stops: VecDeque<(i64, Timestamp)>,
+    /// Tables that backdated commits wrote, from each commit's timestamp to that of its decision.
+    backdated: Vec<(TableId, Range<Timestamp>)>,
     /// In order of replacement, each with its number in that order.
     former: VecDeque<(u64, FormerTable)>,
     /// How many former tables there have ever been.
     pub replacements: u64,
 }
 
-/// A time is before the history that is kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TooEarly {
-    /// The earliest that can be read, in microseconds since 1970, if any history is kept.
-    pub earliest: Option<i64>,
-}
-
 impl History {
-    /// Notes that `issued` is the last timestamp at the time `now`, and lets old history go. Gives
-    /// the tables that may be dropped.
-    pub fn note_time(&mut self, now: i64, issued: Timestamp) -> Vec<TableId> {
-        if self.retention.is_zero() {
+    /// Notes that `issued` is the last timestamp at the time `now`, `elapsed` after the leader's
+    /// last note, and lets old history go. Gives the tables that may be dropped.
+    pub fn note_time(&mut self, now: i64, elapsed: i64, issued: Timestamp) -> Vec<TableId> {
+        if self.retention.is_zero() || issued < self.horizon {
             return Vec::new();
         }
-        // If the clock has gone back, what seemed to happen later has still happened by now.
-        while self.readings.pop_back_if(|(time, _)| *time >= now).is_some() {}
-        if self.readings.back().is_none_or(|(_, last)| *last < issued) && issued >= self.horizon {
-            self.readings.push_back((now, issued));
-            self.added += 1;
+        if self.readings.note(now, elapsed, issued) {
+            self.backdated.retain(|(_, undecided)| self.readings.has_any(undecided));
         }
-        if self.added >= EXACT_READINGS / 2 {
-            self.thin(now);
+        self.age += elapsed;
+        let (age, retention) = (self.age, self.retention.as_micros() as i64);
+        let is_due = |&(at, stop): &(i64, Timestamp)| {
+            stop < issued && age - at >= retention / MOVES_PER_RETENTION
+        };
+        if self.stops.back().is_none_or(is_due) {
+            self.stops.push_back((age, issued));
         }
-        self.expired(now).map_or(Vec::new(), |horizon| self.forget_before(horizon))
+        // The earliest time that can be read needs a reading before it, which has been thinned.
+        let oldest = age - retention - 2 * retention / AGE_PER_GAP;
+        let passed = std::iter::from_fn(|| self.stops.pop_front_if(|(at, _)| *at <= oldest)).last();
+        passed.map_or(Vec::new(), |(_, horizon)| self.forget_before(horizon))
     }
 
-    /// Where the horizon should move to, if it is time for that.
-    pub fn expired(&self, now: i64) -> Option<Timestamp> {
-        let retention = self.retention.as_micros() as i64;
-        let &(second, _) = self.readings.get(1)?;
-        (second <= now - retention - retention / MOVES_PER_RETENTION)
-            .then(|| self.reading_at(now - retention))?
+    /// Whether it is worth a log entry to note that this many microseconds have passed.
+    pub fn should_age(&self, elapsed: i64) -> bool {
+        self.readings.newest() > Some(self.horizon)
+            && elapsed > self.retention.as_micros() as i64 / MOVES_PER_RETENTION
+    }
+
+    /// Notes a commit that took the first of these timestamps, and was decided at their end.
+    pub fn note_backdated(
+        &mut self,
+        tables: impl Iterator<Item = TableId>,
+        undecided: Range<Timestamp>,
+    ) {
+        if !self.retention.is_zero() {
+            let lasting = tables.filter(|table| table.temporary_owner().is_none());
+            self.backdated.extend(lasting.map(|table| (table, undecided.clone())));
+        }
+    }
+
+    /// The last timestamp before a commit to `table` that `timestamp` would show, although it had
+    /// not been decided by then. Nobody else used the table in between, so that is its true state.
+    pub fn before_backdated(&self, table: TableId, timestamp: Timestamp) -> Option<Timestamp> {
+        let mut all = self.backdated.iter();
+        all.find(|(written, undecided)| *written == table && undecided.contains(&timestamp))
+            .map(|(_, undecided)| Timestamp(undecided.start.0.saturating_sub(1)))
     }
 
     /// Gives the tables that may be dropped.
     pub fn forget_before(&mut self, horizon: Timestamp) -> Vec<TableId> {
         self.horizon = self.horizon.max(horizon);
         let horizon = self.horizon;
-        while self.readings.pop_front_if(|(_, timestamp)| *timestamp < horizon).is_some() {}
+        self.readings.forget_before(horizon);
+        self.backdated.retain(|(_, undecided)| undecided.end > horizon);
         self.release(|former| former.until <= horizon)
     }
 
@@ -128,11 +143,13 @@ impl History {
     }
 
     /// The timestamp that shows what had been committed by `time`.
-    pub fn timestamp_at(&self, time: i64, now: i64) -> Result<Timestamp, TooEarly> {
-        let first = self.readings.front().map(|(first, _)| *first);
+    pub fn timestamp_at(&self, time: i64, now: i64) -> Result<Timestamp, Unreadable> {
+        let first = self.readings.earliest();
         let earliest = first.map(|first| first.max(now - self.retention.as_micros() as i64));
-        let found = self.reading_at(time).filter(|_| Some(time) >= earliest);
-        found.ok_or(TooEarly { earliest })
+        if earliest.is_none_or(|earliest| time < earliest) {
+            return Err(Unreadable::TooEarly { earliest });
+        }
+        self.readings.at(time, now).ok_or(Unreadable::Ambiguous)
     }
 
     /// The entry that `key` had at `timestamp`, if its table has been replaced since.
@@ -145,49 +162,6 @@ impl History {
     pub fn replaced_since(&self, known: u64) -> Vec<(TableId, Timestamp)> {
         let unknown = self.former.iter().rev().take_while(|(number, _)| *number >= known);
         unknown.map(|(_, former)| (former.table, former.until)).collect()
-    }
-
-    fn reading_at(&self, time: i64) -> Option<Timestamp> {
-        let later = self.readings.partition_point(|(taken, _)| *taken <= time);
-        Some(self.readings[later.checked_sub(1)?].1)
-    }
-
-    /// Drops a reading only if the next is close to the last that is kept. So a time is never taken
-    /// for a later one, nor for one that is earlier by more than a small part of its age.
-    fn thin(&mut self, now: i64) {
-        let all = std::mem::take(&mut self.readings);
-        for (index, &reading) in all.iter().enumerate() {
-            let kept = self.readings.back().filter(|_| index + EXACT_READINGS < all.len());
-            let next = || all[index + 1].0;
-            if kept.is_none_or(|(kept, _)| next() - kept > (now - next()) / AGE_PER_GAP) {
-                self.readings.push_back(reading);
-            }
-        }
-        self.added = 0;
-    }
-}
-
-/// Each reading is stored as its difference from the one before, which takes a third of the bytes.
-mod as_differences {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(all: &VecDeque<Reading>, to: S) -> Result<S::Ok, S::Error> {
-        let mut last = (0, 0);
-        to.collect_seq(all.iter().map(|&(time, Timestamp(issued))| {
-            let before = std::mem::replace(&mut last, (time, issued));
-            (time.wrapping_sub(before.0), issued.wrapping_sub(before.1))
-        }))
-    }
-
-    pub fn deserialize<'d, D: Deserializer<'d>>(from: D) -> Result<VecDeque<Reading>, D::Error> {
-        let mut last = (0_i64, 0_u64);
-        let add = |(time, issued): (i64, u64)| {
-            last = (last.0.wrapping_add(time), last.1.wrapping_add(issued));
-            (last.0, Timestamp(last.1))
-        };
-        Ok(Vec::deserialize(from)?.into_iter().map(add).collect())
     }
 }
 
@@ -209,7 +183,7 @@ mod tests {
         let (mut history, now) = (keeping_an_hour(), 2 * HOUR);
         (0..=now)
             .step_by(1000)
-            .for_each(|time| drop(history.note_time(time, Timestamp(time as u64))));
+            .for_each(|time| drop(history.note_time(time, 1000, Timestamp(time as u64))));
         let encoded = codec::encode(&history);
         assert!(encoded.len() < 128 << 10, "{}", encoded.len());
         let history: History = codec::decode(&encoded).unwrap();
@@ -220,17 +194,41 @@ mod tests {
                     .contains(&early)
             );
         }
-        assert_eq!(history.timestamp_at(HOUR - 1, now), Err(TooEarly { earliest: Some(HOUR) }));
+        assert_eq!(
+            history.timestamp_at(HOUR - 1, now),
+            Err(Unreadable::TooEarly { earliest: Some(HOUR) })
+        );
         assert!((HOUR - HOUR / 30..=HOUR).contains(&(history.horizon.0 as i64)));
+    }
+
+    /// Each note has the time of day and the true time, in seconds, and a timestamp.
+    fn read(notes: &[(i64, i64, u64)], times: &[i64]) -> Vec<Option<u64>> {
+        let (mut history, mut last) = (keeping_an_hour(), 0);
+        for &(shown, truly, issued) in notes {
+            let elapsed = truly - std::mem::replace(&mut last, truly);
+            history.note_time(shown * 1_000_000, elapsed * 1_000_000, Timestamp(issued));
+        }
+        let at = |time: &i64| history.timestamp_at(time * 1_000_000, last * 1_000_000);
+        times.iter().map(|time| at(time).ok().map(|timestamp| timestamp.0)).collect()
     }
 
     #[test]
     fn a_clock_that_goes_back_hides_no_commit() {
-        let mut history = keeping_an_hour();
-        for (time, issued) in [(10, 1), (1000, 2), (20, 2), (30, 3)] {
-            history.note_time(time, Timestamp(issued));
+        let notes = [(10, 10, 1), (1000, 18, 2), (20, 20, 2), (30, 30, 3)];
+        assert_eq!(read(&notes, &[15, 25, 35]), [1, 2, 3].map(Some));
+    }
+
+    #[test]
+    fn a_clock_that_is_wrong_for_a_moment_spoils_only_the_times_of_that_moment() {
+        for error in [-60, 48 * 3600] {
+            let wrong = [(100 + error, 100, 4), (102 + error, 102, 5)];
+            let notes = [(10, 10, 1), (50, 50, 2), (90, 90, 3), wrong[0], wrong[1], (104, 104, 6)];
+            let twice = (error > 0).then_some(1);
+            assert_eq!(
+                read(&notes, &[20, 41, 60, 95, 105]),
+                [Some(1), twice, Some(2), Some(3), Some(6)]
+            );
+            assert_eq!(read(&notes, &[103]), [None]);
         }
-        let read = [15, 25, 35].map(|time| history.timestamp_at(time, 40).unwrap().0);
-        assert_eq!(read, [1, 2, 3]);
     }
 }

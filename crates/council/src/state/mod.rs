@@ -11,6 +11,7 @@ mod history;
 mod nodes;
 mod positions;
 mod proposals;
+mod readings;
 mod slices;
 mod timestamps;
 mod unsettled;
@@ -34,7 +35,6 @@ pub use self::counters::Counter;
 use self::counters::Counters;
 use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
-pub use self::history::TooEarly;
 use self::history::{FormerTable, History};
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
@@ -42,6 +42,7 @@ pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
     Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
 };
+pub use self::readings::Unreadable;
 use self::slices::Slices;
 pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
 use self::timestamps::TimestampRange;
@@ -103,8 +104,12 @@ pub(crate) enum Command {
         expired: bool,
     },
     AdvanceHorizon(Timestamp),
-    /// The leader's time of day, which ends each entry while history is kept.
-    NoteTime(i64),
+    /// Ends each entry while history is kept. It has the council's time of day, and the
+    /// microseconds since this leader's last entry by its monotonic clock.
+    NoteTime {
+        now: i64,
+        elapsed: i64,
+    },
     SetRetention(Duration),
     /// Advances the history horizon.
     ForgetHistory(Timestamp),
@@ -218,8 +223,9 @@ impl State {
                 self.counters.forget_before(&self.catalog, self.horizon);
                 self.fold_catalog();
             }
-            Command::NoteTime(now) => {
-                self.dropped.extend(self.history.note_time(now, Timestamp(self.timestamps.floor)))
+            Command::NoteTime { now, elapsed } => {
+                let issued = Timestamp(self.timestamps.floor);
+                self.dropped.extend(self.history.note_time(now, elapsed, issued))
             }
             Command::SetRetention(retention) => {
                 let now = self.timestamps.stamp();
@@ -258,15 +264,21 @@ impl State {
     pub fn table_entry_at(
         &self,
         key: &str,
-        snapshot: Timestamp,
-    ) -> Result<Option<CatalogEntry>, CouncilError> {
-        if snapshot < self.history.horizon {
-            return Err(CouncilError::SnapshotTooOld { snapshot, horizon: self.history.horizon });
+        mut snapshot: Timestamp,
+    ) -> Result<(Option<CatalogEntry>, Timestamp), CouncilError> {
+        let horizon = self.history.horizon;
+        while snapshot >= horizon {
+            let is_later = |it: &Replacement| it.key == key && it.until > snapshot;
+            let entry = (self.history.former_entry(key, snapshot).cloned())
+                .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
+                .or_else(|| self.catalog.latest().get(key).cloned());
+            let table = entry.as_ref().and_then(|entry| entry.table);
+            match table.and_then(|table| self.history.before_backdated(table, snapshot)) {
+                Some(earlier) => snapshot = earlier,
+                None => return Ok((entry, snapshot)),
+            }
         }
-        let recent = || self.catalog.replacements().find(|it| it.key == key && it.until > snapshot);
-        Ok((self.history.former_entry(key, snapshot).cloned())
-            .or_else(|| recent().map(|replacement| replacement.entry))
-            .or_else(|| self.catalog.latest().get(key).cloned()))
+        Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }
 
     pub fn cursor(&self) -> Cursor {
@@ -431,6 +443,12 @@ impl State {
             When::AtSnapshot { snapshot, written, catalog_changes, author, .. } => {
                 let now = self.timestamps.stamp();
                 self.changes.note(&written, now);
+                let latest = self.catalog.latest();
+                let made = catalog_changes.iter().filter_map(|change| {
+                    let before = latest.get(&change.key).and_then(|entry| entry.table);
+                    change.entry.as_ref()?.table.filter(|table| Some(*table) != before)
+                });
+                self.history.note_backdated(made.chain(written), snapshot..now);
                 self.catalog.commit(now, snapshot, catalog_changes, author);
                 self.usage.note_backdated(transaction, now);
                 snapshot

@@ -38,6 +38,13 @@ async fn listed(client: &Client, transaction: TransactionId) -> Option<Stamp> {
     client.outcomes(None, snapshot).of(transaction)
 }
 
+pub async fn commit_nothing(client: &Client, transaction: TransactionId) -> Timestamp {
+    match propose(client, transaction, changing(now(client).await, Vec::new())).await {
+        CommitDecision::Committed(timestamp) => timestamp,
+        decision => panic!("{decision:?}"),
+    }
+}
+
 pub async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
     let decision = propose(client, transaction, changing(now(client).await, changes)).await;
     assert!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");

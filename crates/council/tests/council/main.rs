@@ -1,6 +1,7 @@
 //! The council and its clients on simulated hosts.
 
 mod catalog;
+mod clocks;
 mod counters;
 mod faults;
 mod lossy;

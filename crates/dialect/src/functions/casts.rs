@@ -58,6 +58,10 @@ pub(super) fn declare(library: &mut Library) {
     let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
     library
         .add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
+    library.internal("unknown_value", Returns::LikeLast, |call| match call.length {
+        0 => Ok(arrow::array::new_empty_array(call.result)),
+        _ => Err(crate::SqlError::unsupported(call.argument::<&str>(0)?(0))),
+    });
     library.internal("first_present", Returns::LikeFirst, |call| {
         let first = call.column(0)?;
         Ok(arrow::compute::kernels::zip::zip(

@@ -3,15 +3,16 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use understudy_host::probe;
 
 use crate::copy::SliceCopy;
 use crate::error::DiskFull;
 use crate::machine::Machine;
-use crate::messages::{DiskSpace, Request};
+use crate::messages::{DiskReport, DiskSpace, Request};
 
 const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For a write of the machine's own that this worker's disk has just refused. The disk may have
 /// room again by the time of [`fail_over_from`], which must know that it was full.
@@ -46,4 +47,14 @@ pub async fn fail_over_from<M: Machine>(
         }
         sleep(FAILOVER_POLL_PERIOD).await;
     }
+}
+
+/// The free bytes that the slice would have if this copy were left behind: those of the peer's
+/// disk, or none if the peer has no current copy. `None` if the peer does not say.
+pub async fn room_on_other_copy<M: Machine>(copy: &SliceCopy<M>) -> Option<u64> {
+    if copy.state.lock().roles.standby.is_none() {
+        return Some(0);
+    }
+    let report = copy.node.ask::<DiskReport>(copy.peer, copy.slice.id, Request::DiskSpace);
+    Some(timeout(REPORT_TIMEOUT, report).await.ok()?.ok()?.free_bytes)
 }

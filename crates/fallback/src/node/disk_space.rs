@@ -51,7 +51,8 @@ impl Node {
         let space = self.measure_disk();
         let was_lately_full =
             self.disk_space.lock().full_at.is_some_and(|at| at.elapsed() < FULL_DISK_MEMORY);
-        DiskReport { space, was_lately_full }
+        let free_bytes = self.host.disk.free_bytes().unwrap_or(u64::MAX);
+        DiskReport { space, was_lately_full, free_bytes }
     }
 
     /// As of the last measurement, which is at most a tick old.

@@ -172,6 +172,11 @@ impl World {
         self.process(node.into()).inspect(|process| process.resume());
     }
 
+    /// Puts the running process's time of day this far ahead of the true time.
+    pub fn set_clock_error(&self, node: impl Into<NodeId>, seconds: i64) {
+        self.process(node.into()).inspect(|process| process.set_clock_error(seconds));
+    }
+
     /// False once the node has been killed or has halted itself.
     pub fn is_running(&self, node: impl Into<NodeId>) -> bool {
         self.process(node.into()).is_some()

@@ -70,6 +70,7 @@ pub fn reporting(panics: Panics, task: impl Future<Output = ()>) -> impl Future<
 struct State {
     dead: bool,
     paused: bool,
+    clock_error_seconds: i64,
     frozen: Vec<Waker>,
     tasks: Vec<AbortHandle>,
     handlers: BTreeMap<Service, Handler>,
@@ -91,6 +92,10 @@ impl Process {
         let result = code();
         RUNNING.set(outer);
         result
+    }
+
+    pub fn set_clock_error(&self, seconds: i64) {
+        self.state.lock().clock_error_seconds = seconds;
     }
 
     pub fn is_alive(&self) -> bool {
@@ -148,7 +153,7 @@ impl Process {
 
 impl Tasks for Arc<Process> {
     fn time_of_day(&self) -> i64 {
-        self.epoch.elapsed().as_micros() as i64
+        self.epoch.elapsed().as_micros() as i64 + self.state.lock().clock_error_seconds * 1_000_000
     }
 
     fn spawn(&self, mut task: BoxFuture<'static, ()>) -> AbortHandle {

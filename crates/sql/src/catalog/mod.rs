@@ -32,8 +32,8 @@ use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
 pub use objects::{
-    Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition,
-    rename_columns,
+    AddedWith, Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition,
+    ViewDefinition, rename_columns,
 };
 pub use packing::stored_value;
 pub use table::{Table, as_known};

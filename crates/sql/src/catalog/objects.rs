@@ -70,11 +70,25 @@ pub struct TableDefinition {
     pub is_populated: bool,
     #[serde(deserialize_with = "absent_from_old_backups")]
     pub spread: Option<Spread>,
+    /// For the columns whose `missing` no longer says what they were added with.
+    #[serde(deserialize_with = "absent_from_old_backups")]
+    pub added_with: Vec<(ColumnId, AddedWith)>,
 }
 
-/// A table's entry in a backup from before tables had spreads ends where the spread would begin.
-fn absent_from_old_backups<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Spread>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or(None))
+/// What `AS OF` shows in a column for the time before it was added.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AddedWith {
+    /// As a column of this type stores it.
+    Value(Value, SqlType),
+    /// The default was volatile, or too long to keep.
+    Unknown,
+}
+
+/// A table's entry in an old backup ends where the fields that are newer than it would begin.
+fn absent_from_old_backups<'de, D: Deserializer<'de>, Field: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<Field, D::Error> {
+    Ok(Field::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,16 +10,16 @@ use arrow::datatypes::Schema;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
-use understudy_council::TooEarly;
+use understudy_council::Unreadable;
 use understudy_dialect::{
     self as dialect, RelationColumn, Result, SqlError, SqlState, SqlType, display_value,
-    explicit_cast, unpacked,
+    explicit_cast, unknown_value, unpacked,
 };
 use understudy_placement::Timestamp;
 use understudy_rows::{Value, array_of};
 
 use super::{Purpose, Scope, computed};
-use crate::catalog::{self, ColumnDefinition, Relation, Table};
+use crate::catalog::{self, AddedWith, ColumnDefinition, Relation, Table};
 use crate::error::failed;
 use crate::services::wait_for;
 
@@ -58,15 +58,19 @@ impl Scope {
         let Some(answer) = wait_for(self.services.council().timestamp_at(time)) else {
             return Ok(UNKNOWN);
         };
-        let too_early = |TooEarly { earliest }| {
-            let limit = earliest.map_or("no history is kept".to_owned(), |earliest| {
-                format!("the earliest time that can be read is {}", show(earliest))
-            });
+        let unreadable = |reason| {
+            let limit = match reason {
+                Unreadable::TooEarly { earliest: None } => "no history is kept".to_owned(),
+                Unreadable::TooEarly { earliest: Some(earliest) } => {
+                    format!("the earliest time that can be read is {}", show(earliest))
+                }
+                Unreadable::Ambiguous => "the council's clock has jumped over that time".to_owned(),
+            };
             SqlState::SNAPSHOT_TOO_OLD
                 .error(format!("cannot read as of {}: {limit}", show(time)))
                 .with_hint("History is kept for history_retention, while it fits in undo_budget.")
         };
-        let timestamp = answer.map_err(failed)?.map_err(too_early)?;
+        let timestamp = answer.map_err(failed)?.map_err(unreadable)?;
         Ok(*self.moments.as_of.lock().entry(time).or_insert(timestamp))
     }
 
@@ -83,7 +87,7 @@ impl Scope {
         let asking =
             self.services.council().table_entry_at(catalog::relation_key(table.oid), timestamp);
         let entry = (timestamp != UNKNOWN).then(|| wait_for(asking)).flatten();
-        let entry = entry.transpose().map_err(failed)?.flatten();
+        let (entry, timestamp) = entry.transpose().map_err(failed)?.unwrap_or((None, timestamp));
         let Some(entry) = entry.filter(|entry| entry.table != Some(table.shape.id)) else {
             let primary_key = table.row_id().map_or(table.shape.key.clone(), |_| Vec::new());
             let source = table.as_of(timestamp).source();
@@ -100,15 +104,28 @@ impl Scope {
                     explicit_cast(value, was, column.sql_type, self.context)?
                 }
                 None => {
-                    let missing =
-                        array_of(column.sql_type.packed().column_type()?, [&column.missing])?;
-                    unpacked(lit(ScalarValue::try_from_array(&missing, 0)?), column.sql_type)
+                    let noted = table.definition.added_with.iter().find(|it| it.0 == column.id);
+                    let missing = AddedWith::Value(column.missing.clone(), column.sql_type);
+                    let value = self.first_value(noted.map_or(&missing, |it| &it.1), column)?;
+                    value.unwrap_or_else(|| {
+                        let what =
+                            format!("column \"{}\" as of a time before it was added", column.name);
+                        unknown_value(&what, stored[0].clone().into(), column.sql_type)
+                    })
                 }
             };
             Ok(value.alias(&column.name))
         };
         let values = table.definition.columns.iter().map(value).collect::<Result<Vec<_>>>()?;
         Ok(computed(LogicalPlanBuilder::new(rows).project(values)?.build()?, columns))
+    }
+
+    /// What a column was added with, as a value of today's type, if that can be had.
+    fn first_value(&self, added: &AddedWith, column: &ColumnDefinition) -> Result<Option<Expr>> {
+        let AddedWith::Value(value, was) = added else { return Ok(None) };
+        let array = array_of(was.packed().column_type()?, [value])?;
+        let value = unpacked(lit(ScalarValue::try_from_array(&array, 0)?), *was);
+        Ok(explicit_cast(value, *was, column.sql_type, self.context).ok())
     }
 }
 

@@ -111,6 +111,58 @@ async fn history_is_read_with_todays_columns_and_privileges() {
 }
 
 #[tokio::test]
+async fn a_later_column_has_the_default_that_it_was_added_with() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let then = as_of_now(&client).await;
+    for change in [
+        "ADD list int[] NOT NULL DEFAULT '{1,2}'",
+        "ADD long text DEFAULT repeat('x', 5000)",
+        "ADD wider smallint NOT NULL DEFAULT 5, ALTER wider TYPE int",
+        "ALTER wider SET DEFAULT 6",
+        "ALTER wider TYPE bigint, ALTER list TYPE bigint[]",
+        "ALTER wider TYPE numeric(4, 1)",
+        "ADD word text DEFAULT 'none'",
+        "ALTER word DROP DEFAULT, ALTER word TYPE int USING length(word)",
+        "ADD number serial",
+    ] {
+        rows(&client, &format!("ALTER TABLE t {change}")).await;
+    }
+    let known = format!("SELECT k, list, length(long), wider FROM t {then} WHERE k > 0");
+    assert_eq!(rows(&client, &known).await, ["1 {1,2} 5000 5.0"]);
+    assert_eq!(refusal(&client, &format!("SELECT word FROM t {then}")).await.0, "22P02");
+    assert_eq!(refusal(&client, &format!("SELECT number FROM t {then}")).await.0, "0A000");
+}
+
+#[tokio::test]
+async fn a_backdated_fill_is_not_seen_before_it_committed() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, batch) = (system.connect().await, system.connect().await);
+    let url = url_for(&system, "ann");
+    let setup = "CREATE TABLE feed (k int PRIMARY KEY, v int); INSERT INTO feed VALUES (1, 1);
+        CREATE TABLE totals (k int, v int); CREATE USER ann;
+        GRANT SELECT ON feed TO ann; GRANT ALL ON totals TO ann";
+    rows(&client, setup).await;
+    // She may not lock what she reads, so her commit has to be backdated.
+    let ann = connect(&url).await;
+    for (session, fill) in [
+        (&ann, "INSERT INTO totals SELECT * FROM feed"),
+        (&batch, "CREATE TABLE made AS SELECT * FROM feed"),
+    ] {
+        rows(session, "BEGIN; SELECT count(*) FROM feed").await;
+        rows(&client, "UPDATE feed SET v = v * 2").await;
+        let before = as_of_now(&client).await;
+        rows(session, &format!("{fill}; COMMIT")).await;
+        let table = fill.split(' ').nth(2).unwrap();
+        for (as_of, count) in [(before, "0"), (as_of_now(&client).await, "1")] {
+            let query = format!("SELECT count(*) FROM {table} {as_of}");
+            assert_eq!(rows(&client, &query).await, [count], "{query}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn history_survives_compaction_a_failover_an_empty_disk_and_a_restart() {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;

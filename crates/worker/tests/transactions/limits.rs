@@ -11,7 +11,12 @@ use understudy_transaction::BulkAction;
 use crate::bulk::{load, lock_all, many};
 use crate::system::*;
 
-const SMALL_BUDGET: Options = Options { undo_budget: Some(48 << 10), scrub_rest: None, bug: None };
+const SMALL_BUDGET: Options = Options {
+    undo_budget: Some(48 << 10),
+    scrub_rest: None,
+    bug: None,
+    history_retention: Duration::ZERO,
+};
 
 #[test]
 fn a_full_undo_budget_fails_the_transaction_that_fills_it() {
@@ -100,6 +105,43 @@ fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
         system.world.disk(full).set_faults(DiskFaults::default());
         system.await_serving().await;
         assert_eq!(system.total().await, 1_060);
+    });
+}
+
+#[test]
+fn history_is_given_up_for_room_only_when_no_copy_has_any() {
+    let options = Options { history_retention: Duration::from_secs(3600), ..Options::default() };
+    transcript_with(options, async |system| {
+        load(&system, 300).await;
+        let mut batch = system.begin(0).await;
+        let grant = lock_all(&mut batch).await;
+        system.write_bulk(&grant, BulkAction::Replace, many(0..300, 1)).await.unwrap();
+        batch.commit().await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let workers = system.workers();
+        let kept = workers[3].council().history_horizon();
+
+        // Another program leaves only so much room on some disks, for a while.
+        let squeeze = async |disks: usize, free: u64| {
+            let set = |nth: usize, capacity_bytes| {
+                let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
+                system.world.disk(workers[nth].id()).set_faults(faults);
+            };
+            let whole = DiskFaults::default().capacity_bytes;
+            for (nth, worker) in workers.iter().enumerate().take(disks) {
+                set(nth, whole - worker.host().disk.free_bytes().unwrap() + free);
+            }
+            sleep(Duration::from_secs(20)).await;
+            (0..disks).for_each(|nth| set(nth, whole));
+            sleep(Duration::from_secs(5)).await;
+            system.await_serving().await;
+            workers[3].council().history_horizon()
+        };
+        let (full, four_reserves) = (30 << 20, 256 << 20);
+        assert_eq!(squeeze(1, full).await, kept);
+        assert_eq!(squeeze(1, four_reserves).await, kept);
+        assert_eq!(squeeze(4, full).await, kept, "all of it would make no room");
+        assert!(squeeze(4, four_reserves).await > kept);
     });
 }
 

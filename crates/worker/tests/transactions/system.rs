@@ -34,6 +34,7 @@ pub struct Options {
     pub undo_budget: Option<u64>,
     pub scrub_rest: Option<Duration>,
     pub bug: Option<Bug>,
+    pub history_retention: Duration,
 }
 
 /// Runs a transcript under several seeds, and checks that each run leaves nothing behind.
@@ -84,7 +85,8 @@ impl System {
         let layout = Layout::even(WORKERS as usize, 4).unwrap();
         let council = Config { members: 3, layout: Arc::new(layout) };
         for member in 0..council.members {
-            understudy_council::serve(&world.boot(CouncilId(member)), council.clone());
+            let (host, retention) = (world.boot(CouncilId(member)), options.history_retention);
+            understudy_council::serve_with_history(&host, council.clone(), retention);
         }
         let mut settings = Settings::new(council);
         settings.storage = understudy_storage::Settings::tiny();

@@ -14,9 +14,10 @@ use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
 use understudy_dialect::{
-    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, round_microseconds,
+    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, pack_column,
+    round_microseconds,
 };
-use understudy_rows::{ColumnId, Value};
+use understudy_rows::{ColumnId, Value, value_at};
 use understudy_transaction::LockMode;
 
 use super::columns::compile_default;
@@ -33,7 +34,7 @@ use super::{ensure_free, new_table_id, store_relation};
 use crate::bulk::checked;
 use crate::catalog::{self, Body, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
-use crate::expression::{Arguments, Compiler};
+use crate::expression::{Arguments, Compiler, Inputs};
 use crate::syntax::{
     Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name, build,
 };
@@ -70,6 +71,17 @@ pub(super) async fn alter(
         context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
     }
     let (before, mut pending) = (relation.clone(), Vec::from_iter(alterations.iter().cloned()));
+    // PostgreSQL refuses to change the type of a column that the same statement adds. Here that is
+    // done once the column is there.
+    let is_new = |name: &String| {
+        let adds =
+            |part: &_| matches!(part, Alteration::AddColumn { column, .. } if column.name == *name);
+        let has = |table: &TableDefinition| table.columns.iter().any(|it| it.name == *name);
+        alterations.iter().any(adds) && !before.table().is_some_and(has)
+    };
+    let retypes_new =
+        |part: &mut _| matches!(part, Alteration::SetType { column, .. } if is_new(column));
+    let of_new_columns = Vec::from_iter(pending.extract_if(.., retypes_new));
     for pass in Pass::ALL {
         let parts: Vec<_> = pending.extract_if(.., |part| Pass::of(part) == pass).collect();
         if pass == Pass::Types && !parts.is_empty() {
@@ -78,6 +90,9 @@ pub(super) async fn alter(
         }
         for part in &parts {
             pending.extend(apply(context, &mut relation, part).await?);
+        }
+        if pass == Pass::Columns && !of_new_columns.is_empty() {
+            set_types(context, &relation.clone(), &mut relation, &of_new_columns).await?;
         }
     }
     Ok(())
@@ -333,27 +348,34 @@ async fn add_column(
         .transpose()?
         .map(|(_, compiled)| compiled);
     let (column, table) = (ColumnSpec { default, ..column.clone() }, relation.table_mut()?);
-    let missing = match compiled {
-        Some(compiled) if compiled.is_volatile() || column.sql_type.element().is_some() => None,
-        Some(compiled) => Some(compiled.value(Arguments::none(context.evaluation))?),
+    let arguments = Arguments::none(context.evaluation);
+    let is_array = column.sql_type.element().is_some() && compiled.is_some();
+    let value = match compiled {
+        Some(compiled) if compiled.is_volatile() => None,
+        Some(compiled) if is_array => {
+            let array = compiled.array(Inputs::Arrays(&[], 1), arguments)?;
+            Some(value_at(&pack_column(&array, column.sql_type)?, 0)?)
+        }
+        Some(compiled) => Some(match (compiled.value(arguments)?, column.precision) {
+            (Value::Integer(microseconds), Some(precision)) => {
+                Value::Integer(round_microseconds(microseconds, column.sql_type, precision))
+            }
+            (value, _) => value,
+        }),
         None => Some(Value::Null),
     };
     let in_use: usize = table.columns.iter().map(|column| column.missing.heap_bytes()).sum();
     let room = MAX_MISSING_BYTES.saturating_sub(in_use);
-    let Some(missing) = missing.filter(|value| value.heap_bytes() <= room) else {
-        table.add_column(&column, Value::Null)?;
-        return rewrite(context, relation, &old).await;
+    let missing = match value {
+        Some(value) if !is_array && value.heap_bytes() <= room => value,
+        value => {
+            table.add_column(&column, Value::Null)?;
+            table.note_added_with(old.definition.next_column, value, column.sql_type);
+            return rewrite(context, relation, &old).await;
+        }
     };
     let may_break = column.not_null && missing.is_null();
-    table.add_column(
-        &column,
-        match (missing, column.precision) {
-            (Value::Integer(microseconds), Some(precision)) => {
-                Value::Integer(round_microseconds(microseconds, column.sql_type, precision))
-            }
-            (missing, _) => missing,
-        },
-    )?;
+    table.add_column(&column, missing)?;
     if may_break { validate_row_constraints(context, relation).await } else { Ok(()) }
 }
 
@@ -439,6 +461,9 @@ async fn set_types(
         {
             return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
         }
+        let before_change = &old.definition.columns[position];
+        let missing = Some(before_change.missing.clone());
+        table.note_added_with(before_change.id, missing, before_change.sql_type);
         let column = &mut table.columns[position];
         if converted.contains_key(&position) && column.sql_type != old.columns[position].sql_type {
             return Err(SqlError::unsupported(format!("altering the type of \"{name}\" twice")));

@@ -6,7 +6,7 @@ use understudy_dialect::{
 };
 use understudy_rows::{ColumnId, Spread, TableId, Value};
 
-use crate::catalog::{Check, ColumnDefinition, TableDefinition};
+use crate::catalog::{AddedWith, Check, ColumnDefinition, TableDefinition};
 use crate::expression::{CompiledExpression, Compiler, Tables};
 use crate::scope::Scope;
 use crate::syntax::{ColumnSpec, Distribution};
@@ -14,6 +14,8 @@ use crate::syntax::{ColumnSpec, Distribution};
 pub(super) const MAX_COLUMNS: usize = 1600;
 /// `pg_class` counts them in a `smallint`.
 const MAX_CHECKS: usize = i16::MAX as usize;
+/// For all of a table's `added_with` together, which are part of its entry in the catalog.
+const MAX_ADDED_WITH_BYTES: usize = 256 << 10;
 
 impl TableDefinition {
     pub(super) fn empty(id: TableId) -> TableDefinition {
@@ -32,6 +34,7 @@ impl TableDefinition {
             query: None,
             is_populated: true,
             spread: None,
+            added_with: Vec::new(),
         }
     }
 
@@ -61,6 +64,23 @@ impl TableDefinition {
         }
         self.push(spec, missing);
         Ok(())
+    }
+
+    /// Keeps what a column was added with, unless that is already known. It is `None` if each row
+    /// got a value of its own.
+    pub(super) fn note_added_with(&mut self, id: ColumnId, value: Option<Value>, of_type: SqlType) {
+        self.added_with.retain(|(known, _)| self.columns.iter().any(|it| it.id == *known));
+        if value == Some(Value::Null) || self.added_with.iter().any(|(known, _)| *known == id) {
+            return;
+        }
+        let bytes = self.added_with.iter().map(|(_, kept)| match kept {
+            AddedWith::Value(value, _) => value.heap_bytes(),
+            AddedWith::Unknown => 0,
+        });
+        let room = MAX_ADDED_WITH_BYTES.saturating_sub(bytes.sum());
+        let value = value.filter(|value| value.heap_bytes() <= room);
+        self.added_with
+            .push((id, value.map_or(AddedWith::Unknown, |it| AddedWith::Value(it, of_type))));
     }
 
     fn push(&mut self, spec: &ColumnSpec, missing: Value) -> ColumnId {

@@ -1,0 +1,95 @@
+//! The council's time of day, by which `AS OF` finds a timestamp.
+//!
+//! It is the median of the members' clocks, so that one wrong clock changes nothing. Each member
+//! keeps that median as an offset from its monotonic clock. The offset moves only when a majority
+//! shows it to be wrong, so it also holds while the right clocks are too few to outvote a wrong
+//! one. Followers keep it too, since they are elected just when another member has gone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use understudy_host::Host;
+
+use super::MemberContext;
+use super::peers::{Message, send};
+
+const COMPARE_PERIOD: Duration = Duration::from_secs(1);
+const COMPARE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A member's own clock is used while it is within this many microseconds of the median, because it
+/// is more exact than a time that came over the network.
+const TOLERANCE: i64 = 50_000;
+
+pub(super) struct Clock {
+    started: Instant,
+    /// `None` until the clocks have been compared.
+    offsets: Mutex<Option<Offsets>>,
+}
+
+/// What must be added to the microseconds since `started` to give a time of day.
+#[derive(Clone, Copy)]
+struct Offsets {
+    own: i64,
+    agreed: i64,
+}
+
+impl Clock {
+    pub fn new() -> Clock {
+        Clock { started: Instant::now(), offsets: Mutex::default() }
+    }
+
+    /// In microseconds, by the monotonic clock.
+    pub fn uptime(&self) -> i64 {
+        self.started.elapsed().as_micros() as i64
+    }
+
+    /// The least and the greatest that this member's own offset can be.
+    fn own_offset(&self, host: &Host) -> (i64, i64) {
+        let (before, time) = (self.uptime(), host.time_of_day());
+        (time - self.uptime(), time - before)
+    }
+}
+
+impl MemberContext {
+    /// In microseconds since 1970. It waits only if this member's clock has just been set.
+    pub(super) async fn time_of_day(&self) -> i64 {
+        let (least, greatest) = self.clock.own_offset(&self.host);
+        let is_own = |offset| (least - TOLERANCE..=greatest + TOLERANCE).contains(&offset);
+        let known = self.clock.offsets.lock().filter(|it| is_own(it.own));
+        let agreed = match known {
+            Some(offsets) => offsets.agreed,
+            None => self.compare_clocks().await,
+        };
+        if is_own(agreed) { self.host.time_of_day() } else { self.clock.uptime() + agreed }
+    }
+
+    pub(super) async fn keep_time(self: Arc<MemberContext>) {
+        loop {
+            self.compare_clocks().await;
+            sleep(COMPARE_PERIOD).await;
+        }
+    }
+
+    /// Gives the new offset. Each answer bounds one member's offset, and so they bound the median.
+    async fn compare_clocks(&self) -> i64 {
+        let (host, clock) = (&self.host, &self.clock);
+        let ask = async |member| {
+            let asked = clock.uptime();
+            match send::<i64>(host, member, &Message::TimeOfDay, COMPARE_TIMEOUT).await {
+                Some(time) => (time.saturating_sub(clock.uptime()), time.saturating_sub(asked)),
+                None => (i64::MIN, i64::MAX),
+            }
+        };
+        let (others, own) = (join_all(self.others().map(ask)).await, clock.own_offset(host));
+        let (mut least, mut greatest): (Vec<_>, Vec<_>) = others.into_iter().chain([own]).unzip();
+        least.sort_unstable();
+        greatest.sort_unstable();
+        let middle = least.len() / 2;
+        let mut offsets = clock.offsets.lock();
+        let agreed = offsets.map_or(own.1, |it| it.agreed).clamp(least[middle], greatest[middle]);
+        *offsets = Some(Offsets { own: own.1, agreed });
+        agreed
+    }
+}

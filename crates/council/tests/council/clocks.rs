@@ -1,0 +1,95 @@
+//! Wrong clocks, and the history that `AS OF` reads.
+
+use understudy_council::serve_with_history;
+use understudy_host::Host;
+use understudy_placement::Timestamp;
+
+use super::*;
+
+const TWO_DAYS: i64 = 48 * 3600;
+
+/// Times that have been noted, each with the timestamp that it had just afterwards.
+struct Past {
+    system: System,
+    right_clock: Host,
+    moments: Vec<(i64, Timestamp)>,
+}
+
+impl Past {
+    async fn begin(system: &System) -> Past {
+        for member in system.members() {
+            serve_with_history(&system.world.boot(member), system.config.clone(), seconds(3600));
+        }
+        sleep(seconds(100)).await;
+        let right_clock = system.world.boot(WorkerId(0));
+        let mut past = Past { system: system.clone(), right_clock, moments: Vec::new() };
+        past.go_on(3).await;
+        past
+    }
+
+    /// Makes some commits, a second apart, and gives the time after each.
+    async fn commit(&self, count: usize) -> Vec<(i64, Timestamp)> {
+        let ((client, id), mut commits) = (self.system.gateway(0).await, Vec::new());
+        for sequence in 1..=count as u64 {
+            let committed = crate::catalog::commit_nothing(&client, id(sequence)).await;
+            sleep(Duration::from_millis(500)).await;
+            commits.push((self.right_clock.time_of_day(), committed));
+            sleep(Duration::from_millis(500)).await;
+        }
+        commits
+    }
+
+    async fn go_on(&mut self, count: usize) {
+        let commits = self.commit(count).await;
+        self.moments.extend(commits);
+    }
+
+    /// Each time must show the commit before it, and not the next.
+    async fn verify(&self) {
+        for (nth, &(time, committed)) in self.moments.iter().enumerate() {
+            let found = self.system.operator.timestamp_at(time).await.unwrap().unwrap();
+            let next = self.moments.get(nth + 1).map_or(Timestamp(u64::MAX), |it| it.1);
+            assert!((committed..next).contains(&found), "moment {nth}");
+        }
+    }
+}
+
+#[test]
+fn one_wrong_clock_changes_no_answer_even_while_it_leads() {
+    for error in [-60, TWO_DAYS] {
+        simulate(1, 3, async |system| {
+            let mut past = Past::begin(&system).await;
+            let [leader, second, third] = system.ranks().await;
+            system.world.set_clock_error(leader, error);
+            past.go_on(3).await;
+            past.verify().await;
+
+            // Whichever member leads next, only one other is left to compare its clock with.
+            system.world.set_clock_error(leader, 0);
+            sleep(seconds(2)).await;
+            system.world.set_clock_error(second, error);
+            sleep(seconds(2)).await;
+            system.world.kill(leader);
+            past.go_on(3).await;
+            system.world.set_clock_error(second, 0);
+            sleep(seconds(2)).await;
+            system.world.set_clock_error(third, error);
+            past.go_on(3).await;
+            past.verify().await;
+        });
+    }
+}
+
+#[test]
+fn a_moment_in_which_every_clock_is_wrong_leaves_the_past_as_it_was() {
+    for error in [-60, TWO_DAYS] {
+        simulate(1, 3, async |system| {
+            let mut past = Past::begin(&system).await;
+            system.members().for_each(|member| system.world.set_clock_error(member, error));
+            past.commit(3).await;
+            system.members().for_each(|member| system.world.set_clock_error(member, 0));
+            past.go_on(3).await;
+            past.verify().await;
+        });
+    }
+}

@@ -1,0 +1,16 @@
+# `AS OF` gave null for some added columns
+
+**How it showed.** A column that was added with an array or a long default, or whose type was
+changed later, was null at earlier times, even if it was `NOT NULL`.
+
+**Cause.** The value came from the column's `missing`, which belongs to storage, and is null
+whenever the table has been copied.
+
+**Fix.** The table's definition keeps the value and its first type apart, and `AS OF` casts it. A
+volatile default has no such value, so reading that column before it existed gets `0A000`. So does a
+default past 256 KiB for the table. The other columns can still be read.
+
+**Test.** `a_later_column_has_the_default_that_it_was_added_with`. The earlier test added only
+columns that need no copy.
+
+**Cost.** A table's entry in the catalog has a new last field, which older backups may lack.
