@@ -16,8 +16,9 @@ slice then both write alone.
 
 We chose the third. The log is small, so copying it whole is cheap. Members answer from their disks
 while they are themselves recovering, so a restart, a power cut and the first start are one path,
-which runs in every test. Damage needs no handling of its own either: reading stops at the first bad
-checksum, and what is left is an old disk.
+which runs in every test. Damage needs little handling of its own: reading stops at the first bad
+checksum, and what is left is an old disk. That is [not enough](bugs/council-that-has-gone-back.md)
+for a council of one, or when most disks are bad.
 
 The price is that with three members both of the others must answer. `Client::start_with_fewer` lets
 an operator declare that a bare majority may go on.

@@ -71,6 +71,25 @@ pub enum CouncilError {
     /// The node's layout of workers and clusters differs from the council's, so it must not join.
     #[error("{0} was started with another topology than the council's")]
     WrongTopology(NodeId),
+    /// The node's directory and the council have different identities.
+    #[error(
+        "the directory of {0} belongs to another system than the council's. Put the right one in \
+         its place, or an empty one"
+    )]
+    OtherSystem(NodeId),
+    /// The council lacks some of what it had told this node (58000).
+    #[error(
+        "the council has gone back: it has lost changes that {0} has seen, and answers nothing. \
+         Start its members on their latest directories, or restore a backup into a new system"
+    )]
+    WentBack(NodeId),
+    /// The council has another identity than this worker, and half of them all (58000).
+    #[error(
+        "the council belongs to another system than {0} and at least half of the workers, and \
+         answers nothing. Start its members on their latest directories, or restore a backup into \
+         a new system"
+    )]
+    FoundedAgain(NodeId),
 }
 
 fn describe(down: &[CouncilId]) -> String {

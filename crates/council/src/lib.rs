@@ -17,6 +17,7 @@
 //! - the record of commit decisions, in `state/decisions.rs`;
 //! - the list of unsettled transactions that snapshots carry, in `state/unsettled.rs`;
 //! - the positions by which an old disk is refused, in `state/positions.rs`;
+//! - the marks by which a foreign directory or an old council is refused, in `state/lineage.rs`;
 //! - Raft's recovery from an untrusted disk, in `member/recovery.rs`;
 //! - the failure detector, in `member/detector.rs`.
 //!
@@ -44,6 +45,6 @@ pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve, serve_with_history};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{
-    Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Outcomes,
+    Change, ChangeResult, Claim, CommitDecision, Counter, Decision, GatewayProcess, Mark, Outcomes,
     Positions, Proposal, Refusal, Resource, Settled, Stamp, Unreadable, When,
 };

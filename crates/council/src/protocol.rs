@@ -14,10 +14,10 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
-use crate::CatalogVersion;
 use crate::raft::Vote;
 use crate::state::updates::{Cursor, Subscription, Update};
-use crate::state::{Change, Command, GatewayProcess};
+use crate::state::{Change, Command, GatewayProcess, Mark, Witness};
+use crate::{CatalogVersion, CouncilError};
 
 /// How long the leader keeps a [`Question::Watch`] for which it has no update.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
@@ -31,16 +31,17 @@ pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// For the leader. Any other member passes it on, so a client need only reach one of them.
-    Ask(Question),
+    Ask(Question, Witness),
     /// A question that a follower has forwarded. It is not forwarded again.
-    Forwarded(Question),
+    Forwarded(Question, Witness),
     /// For the leader under this vote, which answers as to [`Question::Timestamps`] but without
     /// confirming that it leads. The client does that, with `ConfirmLeader`.
     Timestamps {
         under: Vote,
         wanted: TimestampRequest,
+        witness: Witness,
     },
-    /// Gives an empty answer if the member has voted for nobody later.
+    /// Is confirmed if the member has voted for nobody later.
     ConfirmLeader(Vote),
     Status,
     StartWithFewer,
@@ -48,8 +49,12 @@ pub(crate) enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
-    /// The encoding of the type that the question names.
-    Answer { leader: CouncilId, answer: Bytes },
+    /// The encoding of the type that the question names, and a mark from after it was worked out.
+    Answer { leader: CouncilId, answer: Bytes, mark: Mark },
+    /// The asker and the council do not have the same history.
+    Refused(CouncilError),
+    /// To `ConfirmLeader`.
+    Confirmed,
     /// To a question: no leader was found in time.
     Status(MemberStatus),
 }
@@ -85,6 +90,8 @@ pub(crate) enum Question {
     Propose(Command),
     /// Gives the encoding of what the command gives, and an `Update` from after it was applied.
     ProposeAndUpdate { command: Command, known: Cursor },
+    /// The first question of a node that is starting. Gives `()`.
+    Join,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

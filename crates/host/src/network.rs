@@ -104,6 +104,25 @@ pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Option<Bytes>
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MachineId(pub u64);
 
+/// A random number that a council draws when it is founded. Unlike the topology's name, it tells a
+/// system from one that was made again in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SystemId(pub u64);
+
+impl std::fmt::Display for SystemId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl Channel {
+    /// Whether a node must not take these calls from that caller. Questions for the council are let
+    /// through, since it compares identities itself and can tell the caller what is wrong.
+    pub(crate) fn is_foreign(self, caller: Option<SystemId>, callee: Option<SystemId>) -> bool {
+        self != Channel::Council && caller.zip(callee).is_some_and(|(theirs, ours)| theirs != ours)
+    }
+}
+
 pub trait Network: Send + Sync {
     /// Queues the request before returning: it is sent whether or not the reply is awaited.
     fn call(
@@ -114,6 +133,10 @@ pub trait Network: Send + Sync {
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
     fn serve(&self, service: Service, handler: Handler);
+
+    /// From now on this node greets others as part of `system`, and refuses those that greet it as
+    /// part of another. Only the first call counts.
+    fn join(&self, system: SystemId);
 
     /// The system's council members, gateways and workers, in order.
     fn nodes(&self) -> Vec<NodeId>;

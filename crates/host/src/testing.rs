@@ -47,6 +47,8 @@ pub enum Bug {
     ClaimWithoutFiles,
     /// No third worker is asked for a file that is damaged on the only current copy.
     RepairFromPeerOnly,
+    /// The council answers a node whatever that has seen, and whichever system it belongs to.
+    TrustAnyCouncil,
     /// A commit does not name the positions of its writes.
     CommitWithoutPositions,
     /// A report of settled commits does not name the positions of the settlements.
@@ -54,7 +56,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 25] = [
+    pub const ALL: [Bug; 26] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -78,6 +80,7 @@ impl Bug {
         Bug::TrustAnyDisk,
         Bug::ClaimWithoutFiles,
         Bug::RepairFromPeerOnly,
+        Bug::TrustAnyCouncil,
         Bug::CommitWithoutPositions,
         Bug::SettleWithoutPositions,
     ];

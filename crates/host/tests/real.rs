@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use understudy_host::real::{self, AddressBook, OpenError, Peers};
-use understudy_host::{Host, NetworkError, Service};
+use understudy_host::{Host, NetworkError, Service, SystemId};
 use understudy_placement::{NodeId, WorkerId};
 
 const WORKER: NodeId = NodeId::Worker(WorkerId(0));
@@ -151,4 +151,21 @@ async fn a_node_that_has_been_replaced_is_no_longer_heard() {
     assert!(is_heard(&before).await && !is_heard(&after).await);
     book.replace(peers(&new));
     assert!(is_heard(&after).await && !is_heard(&before).await);
+}
+
+#[tokio::test]
+async fn a_node_of_another_system_of_the_same_name_is_no_longer_heard() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    worker.serve(Service::Replication, |_, ()| async {});
+    let [ours, theirs] =
+        [(); 2].map(|()| real::operator(directory.path(), peers(1, &address)).unwrap());
+    let is_heard =
+        async |host: &Host| host.call::<_, ()>(WORKER, Service::Replication, &()).await.is_ok();
+    assert!(is_heard(&theirs).await);
+    ours.network.join(SystemId(7));
+    theirs.network.join(SystemId(8));
+    assert!(is_heard(&theirs).await);
+    worker.network.join(SystemId(7));
+    assert!(is_heard(&ours).await && !is_heard(&theirs).await && !is_heard(&theirs).await);
 }

@@ -75,7 +75,7 @@ pub const FIRST_LOSSY_SEED: u64 = 10_000_000_000;
 /// And those from this one up have wrong evictions, for which a cluster needs a third worker.
 pub const FIRST_WRONG_EVICTION_SEED: u64 = 20_000_000_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     pub regime: Regime,
     pub workers: usize,

@@ -152,6 +152,11 @@ fn catches_trusting_any_disk() {
 }
 
 #[test]
+fn catches_trusting_any_council() {
+    catches(Bug::TrustAnyCouncil);
+}
+
+#[test]
 fn catches_a_commit_that_names_no_positions() {
     catches(Bug::CommitWithoutPositions);
 }

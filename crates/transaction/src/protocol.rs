@@ -99,7 +99,8 @@ pub enum Request {
         /// The `Operate` request that is being withdrawn, and so is to leave no lock behind.
         withdraws: Option<RequestNumber>,
     },
-    Settle(Settlement),
+    /// With the mark of a council that has decided these outcomes.
+    Settle(Settlement, Option<understudy_council::Mark>),
     Get {
         view: ReadView,
         table: Arc<TableShape>,

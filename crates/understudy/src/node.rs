@@ -173,7 +173,10 @@ async fn start_gateway(
     let database = loop {
         match Database::start(host, council.clone(), settings.clone()).await {
             Ok(database) => break database,
-            Err(error) => tracing::warn!(%error, "the gateway cannot start yet"),
+            Err(error) => match council.refusal() {
+                Some(refusal) => return Err(refusal.into()),
+                None => tracing::warn!(%error, "the gateway cannot start yet"),
+            },
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };

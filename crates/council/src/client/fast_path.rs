@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 use understudy_host::{Host, Service, codec, probe};
 use understudy_placement::CouncilId;
 
+use super::seen::Seen;
 use crate::protocol::{Reply, Request, TimestampReply, TimestampRequest};
 use crate::raft::Vote;
 
@@ -48,18 +49,25 @@ impl FastPath {
     }
 
     /// What `Question::Timestamps` gives, or `None` if that must be asked after all.
-    pub async fn timestamps(&self, wanted: TimestampRequest) -> Option<TimestampReply> {
+    pub async fn timestamps(
+        &self,
+        wanted: TimestampRequest,
+        seen: &Seen,
+    ) -> Option<TimestampReply> {
         let (vote, rotation) = {
             let state = self.state.lock();
             (state.vote.filter(|_| Instant::now() >= state.disabled_until)?, state.rotation)
         };
         let leader = vote.leader_id.node_id;
         let follower = |nth| (leader + 1 + (rotation + nth) % (self.members - 1)) % self.members;
-        let stamps = self.ask(leader, &Request::Timestamps { under: vote, wanted });
+        let witness = seen.witness();
+        let stamps = self.ask(leader, &Request::Timestamps { under: vote, wanted, witness });
         let confirms =
             (0..self.members / 2).map(|nth| self.ask(follower(nth), &Request::ConfirmLeader(vote)));
         let asking = futures::future::try_join(stamps, try_join_all(confirms));
-        if let Ok(Ok((answer, _))) = timeout(TIMEOUT, asking).await {
+        if let Ok(Ok((Reply::Answer { answer, mark, .. }, _))) = timeout(TIMEOUT, asking).await
+            && seen.accept(witness, mark)
+        {
             return codec::decode(&answer).ok();
         }
         probe!("council: the fast path to timestamps fails");
@@ -72,10 +80,11 @@ impl FastPath {
         &self,
         member: u32,
         request: &Request,
-    ) -> impl Future<Output = Result<bytes::Bytes, ()>> + use<> {
+    ) -> impl Future<Output = Result<Reply, ()>> + use<> {
         let reply = self.host.call(CouncilId(member).into(), Service::Council, request);
         async move {
-            if let Ok(Reply::Answer { answer, .. }) = reply.await { Ok(answer) } else { Err(()) }
+            let is_yes = |reply: &Reply| matches!(reply, Reply::Answer { .. } | Reply::Confirmed);
+            reply.await.ok().filter(is_yes).ok_or(())
         }
     }
 }

@@ -11,18 +11,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, codec, probe};
 use understudy_placement::{CouncilId, WorkerId};
 
+use super::seen::Seen;
 use crate::protocol::{Question, Reply, Request};
+use crate::state::Witness;
 use crate::{Config, CouncilError, MemberStatus};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
@@ -41,6 +44,12 @@ pub(super) struct Link {
     pub members: u32,
     /// For a worker, the others of its cluster.
     pub peers: Vec<WorkerId>,
+    pub seen: Seen,
+    /// Set once the node has registered. It then holds state that another history would contradict,
+    /// so a refusal halts it.
+    pub has_registered: AtomicBool,
+    /// The latest [`Reply::Refused`].
+    pub refusal: watch::Sender<Option<CouncilError>>,
     route: Mutex<Route>,
 }
 
@@ -63,39 +72,60 @@ impl Link {
             .find(|cluster| cluster.iter().any(|&it| host.node == it.into()));
         let peers =
             cluster.into_iter().flatten().copied().filter(|&it| host.node != it.into()).collect();
-        Link { host: host.clone(), members, peers, route: Mutex::new(route) }
+        Link {
+            host: host.clone(),
+            members,
+            peers,
+            seen: Seen::new(host),
+            has_registered: AtomicBool::new(false),
+            refusal: watch::Sender::new(None),
+            route: Mutex::new(route),
+        }
     }
 
     /// Keeps asking until it gets an answer. See [`Link::bounded`].
     pub async fn ask<Answer: DeserializeOwned>(&self, question: Question) -> Answer {
         loop {
-            let answer = tokio::select! {
+            let (witness, reply) = tokio::select! {
                 biased;
-                answer = self.ask_members(question.clone()) => answer,
-                answer = self.ask_through_peers(&question), if !self.peers.is_empty() => answer,
+                replied = self.ask_members(&question, || self.seen.witness()) => replied,
+                replied = self.ask_through_peers(&question), if !self.peers.is_empty() => replied,
             };
-            match codec::decode(&answer) {
-                Ok(answer) => return answer,
-                Err(_) => sleep(MAX_PAUSE).await,
+            match reply {
+                Reply::Answer { mark, .. } if !self.seen.accept(witness, mark) => continue,
+                Reply::Answer { answer, .. } => {
+                    if let Ok(answer) = codec::decode(&answer) {
+                        return answer;
+                    }
+                }
+                Reply::Refused(refusal) if self.has_registered.load(Ordering::Relaxed) => {
+                    // With an older mark, its next start would withdraw its evidence.
+                    _ = timeout(ATTEMPT_TIMEOUT, self.seen.save()).await;
+                    return self.host.halt(refusal).await;
+                }
+                Reply::Refused(refusal) => _ = self.refusal.send_replace(Some(refusal)),
+                Reply::Confirmed | Reply::Status(_) => {}
             }
+            sleep(MAX_PAUSE).await;
         }
     }
 
     /// One peer at a time, so that a council which is really down gets no more than twice the
     /// questions.
-    async fn ask_through_peers(&self, question: &Question) -> Bytes {
+    async fn ask_through_peers(&self, question: &Question) -> (Witness, Reply) {
         let is_cut_off = Instant::now() < self.route.lock().through_peers_until;
         if !is_cut_off {
             sleep(question.delay() + ASK_PEERS_AFTER).await;
         }
         loop {
             for &peer in &self.peers {
-                let reply = self.host.call(peer.into(), Service::Council, question);
-                if let Ok(Ok(Some(answer))) = timeout(question.delay() + PEER_TIMEOUT, reply).await
-                {
+                let witness = self.seen.witness();
+                let request = (question, witness);
+                let reply = self.host.call(peer.into(), Service::Council, &request);
+                if let Ok(Ok(Some(reply))) = timeout(question.delay() + PEER_TIMEOUT, reply).await {
                     probe!("council: a worker asked through a peer");
                     self.route.lock().through_peers_until = Instant::now() + REROUTE_PERIOD;
-                    return answer;
+                    return (witness, reply);
                 }
             }
             sleep(MAX_PAUSE).await;
@@ -105,46 +135,55 @@ impl Link {
     pub fn forward_for_peers(self: &Arc<Link>) {
         crate::indirect::serve(&self.host);
         let link = self.clone();
-        self.host.serve(Service::Council, move |_, question: Question| {
+        self.host.serve(Service::Council, move |_, (question, witness): (Question, Witness)| {
             let link = link.clone();
             async move {
-                timeout(question.delay() + PEER_TIMEOUT, link.ask_members(question)).await.ok()
+                let asking = link.ask_members(&question, || witness);
+                timeout(question.delay() + PEER_TIMEOUT, asking).await.ok().map(|(_, reply)| reply)
             }
         });
     }
 
-    async fn ask_members(&self, question: Question) -> Bytes {
+    /// Gives the leader's answer or refusal, and the witness that it was shown.
+    async fn ask_members(
+        &self,
+        question: &Question,
+        witness: impl Fn() -> Witness,
+    ) -> (Witness, Reply) {
         let (began, delay) = (Instant::now(), question.delay());
         // The leader has often failed together with the worker that is suspected, so a second
         // member is asked without allowing for the leader's own check.
         let is_urgent = matches!(question, Question::Reconfigure { .. });
-        let request = Request::Ask(question);
         let mut attempts = FuturesUnordered::new();
         let (mut unheard, mut waiting_for) = (BTreeSet::new(), BTreeSet::new());
         let mut next = self.route.lock().first;
         loop {
             if waiting_for.insert(next) {
                 unheard.insert(next);
+                let witness = witness();
+                let request = Request::Ask(question.clone(), witness);
                 let (member, reply) =
                     (next, self.host.call::<_, Reply>(next.into(), Service::Council, &request));
-                attempts
-                    .push(async move { (member, timeout(ATTEMPT_TIMEOUT + delay, reply).await) });
+                attempts.push(async move {
+                    (member, witness, timeout(ATTEMPT_TIMEOUT + delay, reply).await)
+                });
             }
             next = CouncilId((next.0 + 1) % self.members);
             let due = if is_urgent && unheard.len() < 2 { began } else { began + delay };
             let mut next_attempt = Instant::now().max(due) + ASK_ANOTHER_AFTER;
             loop {
-                let (member, reply) = tokio::select! {
+                let (member, witness, reply) = tokio::select! {
                     biased;
                     Some(finished) = attempts.next() => finished,
                     () = sleep_until(next_attempt) => break,
                 };
                 waiting_for.remove(&member);
                 match reply {
-                    Ok(Ok(Reply::Answer { leader, answer })) => {
+                    Ok(Ok(reply @ Reply::Answer { leader, .. })) => {
                         self.note_answer(member, leader, unheard.contains(&leader));
-                        return answer;
+                        return (witness, reply);
                     }
+                    Ok(Ok(reply @ Reply::Refused(_))) => return (witness, reply),
                     Ok(Ok(Reply::Status(_))) => _ = unheard.remove(&member),
                     _ => {}
                 }
@@ -168,14 +207,20 @@ impl Link {
         }
     }
 
-    /// Gives up on `waiting` if the council is down. One that is only slow is waited for.
+    /// Gives up on `waiting` if the council is down or refuses. A slow one is waited for.
     pub async fn bounded<T>(
         &self,
         waiting: impl Future<Output = Option<T>>,
     ) -> Result<T, CouncilError> {
+        let mut refusals = self.refusal.subscribe();
+        let refused = async {
+            refusals.changed().await.ok()?;
+            refusals.borrow().clone()
+        };
         tokio::select! {
             biased;
             outcome = waiting => outcome.ok_or(CouncilError::Unavailable { down: Vec::new() }),
+            Some(refusal) = refused => Err(refusal),
             outage = self.until_down() => Err(outage),
         }
     }

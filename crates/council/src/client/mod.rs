@@ -10,9 +10,11 @@ mod history;
 mod holds;
 mod link;
 mod reservations;
+mod seen;
 mod watched;
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -43,7 +45,7 @@ use crate::state::updates::Subscription;
 use crate::state::{Command, GatewayProcess, Registration, fingerprint};
 use crate::{
     CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Counter, Decision,
-    IssuedTimestamp, MemberStatus, Positions, Suspicion,
+    IssuedTimestamp, Mark, MemberStatus, Positions, Suspicion,
 };
 
 /// A node's connection to the council. Clones share everything.
@@ -97,8 +99,12 @@ impl Client {
     /// Gets this process its incarnation. Call it once, at each start. From then on the client
     /// follows the council's updates: a gateway all of them, and a worker those for the slices that
     /// it holds. Those parts of the cache are fresh when this returns.
+    ///
+    /// It fails, and changes nothing in the node's directory, if that is of another system or has
+    /// seen more than the council. If the council goes back later, the node halts.
     pub async fn register(&self) -> Result<Incarnation, CouncilError> {
         let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
+        self.join().await?;
         let mut previous = Incarnation::default();
         let incarnation = loop {
             match self
@@ -116,6 +122,11 @@ impl Client {
             }
         };
         self.refresh(self.subscription()).await?;
+        // The incarnation is not used before the directory shows that the council has given it out.
+        _ = self.link.seen.save().await;
+        self.link.has_registered.store(true, Ordering::Relaxed);
+        let link = self.link.clone();
+        host.spawn(async move { link.seen.keep_saving().await });
         host.spawn(self.clone().follow_updates());
         match host.node {
             NodeId::Gateway(gateway) => {
@@ -125,6 +136,36 @@ impl Client {
             _ => self.link.forward_for_peers(),
         }
         Ok(incarnation)
+    }
+
+    async fn join(&self) -> Result<(), CouncilError> {
+        let Link { host, seen, .. } = &*self.link;
+        seen.load().await;
+        let system = || seen.mark().map(|mark| mark.system);
+        let former = system();
+        self.ask::<()>(Question::Join).await?;
+        // A gateway may change systems only until it has registered.
+        if former.is_some() && former != system() {
+            _ = seen.save().await;
+        }
+        system().into_iter().for_each(|system| host.network.join(system));
+        Ok(())
+    }
+
+    /// Why the council has refused this client, if it ever has.
+    pub fn refusal(&self) -> Option<CouncilError> {
+        self.link.refusal.borrow().clone()
+    }
+
+    /// The latest point in the council's history that this client has heard of.
+    pub fn mark(&self) -> Option<Mark> {
+        self.link.seen.mark()
+    }
+
+    /// Notes the [`mark`](Self::mark) of a gateway whose commits this node is about to store, so
+    /// that it will refuse a council that has lost them.
+    pub fn overhear(&self, mark: Mark) {
+        self.link.seen.overhear(mark);
     }
 
     /// A timestamp above every one issued before this call began. On return the map, the catalog
@@ -424,7 +465,7 @@ async fn fetch_timestamps(
     let watched = cache.watched.lock().wanted();
     let wanted = TimestampRequest { count, known, watched: watched.clone(), gateway };
     let TimestampReply { first, update, last_changed, under } =
-        match fast_path.timestamps(wanted.clone()).await {
+        match fast_path.timestamps(wanted.clone(), &link.seen).await {
             Some(issued) => issued,
             None => link.ask(Question::Timestamps(wanted)).await,
         };

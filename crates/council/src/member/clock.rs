@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use understudy_host::Host;
 
 use super::MemberContext;
-use super::peers::{Message, send};
+use super::peers::Message;
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -77,7 +77,7 @@ impl MemberContext {
         let (host, clock) = (&self.host, &self.clock);
         let ask = async |member| {
             let asked = clock.uptime();
-            match send::<i64>(host, member, &Message::TimeOfDay, COMPARE_TIMEOUT).await {
+            match self.sender().send::<i64>(member, &Message::TimeOfDay, COMPARE_TIMEOUT).await {
                 Some(time) => (time.saturating_sub(clock.uptime()), time.saturating_sub(asked)),
                 None => (i64::MIN, i64::MAX),
             }

@@ -1,5 +1,6 @@
 //! This crate's decoders, for the fuzzer.
 
+use understudy_host::SystemId;
 use understudy_host::codec::exercise;
 
 use super::image::{Image, Record};
@@ -13,7 +14,7 @@ pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);
     exercise::<Reply>(bytes);
     exercise::<Update>(bytes);
-    exercise::<Message>(bytes);
+    exercise::<(Option<SystemId>, Message)>(bytes);
 }
 
 /// A member's file, and then what lies behind each of its checksums.

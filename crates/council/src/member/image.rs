@@ -1,17 +1,24 @@
 //! Everything that a member keeps on disk: its vote, a snapshot, and the log after it.
 //!
-//! It is one file: a whole [`Image`], then the [`Record`]s that changed it, each with a length and
-//! a checksum. Reading stops at the first record that fails its checksum. A torn write and a
-//! flipped bit thus both give an older image, and recovery treats every image as possibly old.
+//! It is one file: a whole [`Image`], then the [`Record`]s that changed it. All that one sync wrote
+//! is one frame, with its offset, its length and a checksum. Reading stops at the first bad frame,
+//! which gives an older image, and recovery treats every image as possibly old.
+//!
+//! Only the last frame can be torn, since each is written after the one before it is durable. So a
+//! bad frame that has an intact one after it is damage, and has lost what the member had promised.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
+use understudy_host::SystemId;
 use understudy_host::codec::{self, DecodeError};
+use understudy_placement::Layout;
 
-use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
+use crate::raft::{Commands, Entry, LogId, SnapshotMeta, Vote};
+use crate::state::{Command, State};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Image {
@@ -19,6 +26,8 @@ pub(super) struct Image {
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    /// Set once the member has seen the system's founding committed.
+    pub system: Option<SystemId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +36,7 @@ pub(super) enum Record {
     Append(Vec<Entry>),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
+    System(SystemId),
 }
 
 impl Image {
@@ -40,7 +50,36 @@ impl Image {
             log_id: LogId::new(vote.leader_id, 0),
             payload: EntryPayload::Membership(membership),
         };
-        Image { vote, snapshot: None, purged: None, entries: BTreeMap::from([(0, entry)]) }
+        let entries = BTreeMap::from([(0, entry)]);
+        Image { vote, snapshot: None, purged: None, entries, system: None }
+    }
+
+    /// The system whose founding this log holds, committed or not.
+    pub fn founded(&self) -> Option<SystemId> {
+        let mut commands = self.entries.values().flat_map(|entry| match &entry.payload {
+            EntryPayload::Normal(Commands(commands)) => commands.as_slice(),
+            _ => &[],
+        });
+        let founding = |command: &Command| match command {
+            Command::BeginTenure(tenure) => Some(SystemId(*tenure)),
+            _ => None,
+        };
+        self.system.or_else(|| commands.find_map(founding))
+    }
+
+    /// The state that this would give if all of its entries were committed.
+    pub fn replay(&self, layout: Arc<Layout>) -> Result<State, DecodeError> {
+        let mut state = match &self.snapshot {
+            Some((_, snapshot)) => codec::decode(snapshot)?,
+            None => State::initial(layout),
+        };
+        for (_, entry) in self.entries.range(self.last_in_snapshot().map_or(0, |it| it.index + 1)..)
+        {
+            if let EntryPayload::Normal(Commands(commands)) = &entry.payload {
+                state.apply_all(commands.clone());
+            }
+        }
+        Ok(state)
     }
 
     pub fn last_in_log(&self) -> Option<LogId> {
@@ -70,29 +109,69 @@ impl Image {
                 self.entries = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);
             }
+            Record::System(system) => self.system = Some(system),
         }
     }
 
-    pub fn parse(mut file: &[u8]) -> Result<Image, DecodeError> {
-        let mut image: Image = codec::unseal(take_frame(&mut file).ok_or(DecodeError::Checksum)?)?;
-        while let Some(Ok(record)) = take_frame(&mut file).map(codec::unseal) {
-            image.apply(record);
+    /// Also gives whether the file is damaged after the part that could be read.
+    pub fn parse(file: &[u8]) -> Result<(Image, bool), DecodeError> {
+        let (first, mut end) = read_frame(file, 0)?;
+        let (image, records) = first.split_first().ok_or(DecodeError::Checksum)?;
+        let (mut image, mut records): (Image, _) = (codec::decode(image)?, records.to_vec());
+        while let Ok((more, next)) = read_frame(file, end) {
+            records.extend(more);
+            end = next;
         }
-        Ok(image)
+        for record in records {
+            image.apply(codec::decode(&record)?);
+        }
+        Ok((image, (end..file.len()).any(|offset| read_frame(file, offset).is_ok())))
     }
 }
 
-pub(super) fn frame(contents: &impl Serialize) -> Vec<u8> {
-    let sealed = codec::seal(contents);
-    let mut frame = Vec::with_capacity(size_of::<u64>() + sealed.len());
+/// The offset lets a reader find the frames that follow one whose length is damaged.
+pub(super) fn frame(offset: u64, encodings: &[&Bytes]) -> Vec<u8> {
+    let sealed = codec::seal(encodings);
+    let mut frame = Vec::with_capacity(2 * size_of::<u64>() + sealed.len());
+    frame.put_u64_le(offset);
     frame.put_u64_le(sealed.len() as u64);
     frame.put(sealed);
     frame
 }
 
-fn take_frame<'f>(file: &mut &'f [u8]) -> Option<&'f [u8]> {
-    let (length, rest) = file.split_first_chunk()?;
-    let (frame, rest) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
-    *file = rest;
-    Some(frame)
+/// The contents of the frame at `offset`, and where it ends.
+fn read_frame(file: &[u8], offset: usize) -> Result<(Vec<Bytes>, usize), DecodeError> {
+    let split = || {
+        let rest = file.get(offset..)?.strip_prefix(&(offset as u64).to_le_bytes())?;
+        let (length, rest) = rest.split_first_chunk()?;
+        rest.split_at_checked(u64::from_le_bytes(*length) as usize)
+    };
+    let (sealed, rest) = split().ok_or(DecodeError::Checksum)?;
+    Ok((codec::unseal(sealed)?, file.len() - rest.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_frame_is_damage_unless_it_is_the_last() {
+        let vote = |term| codec::encode(&Record::Vote(Vote::new(term, 0)));
+        let mut file = frame(0, &[&codec::encode(&Image::founding(1))]);
+        let middle = file.len();
+        file.extend(frame(middle as u64, &[&vote(1)]));
+        let last = file.len();
+        file.extend(frame(last as u64, &[&vote(2), &vote(3)]));
+        let end = file.len();
+        file.resize(end + 100, 0);
+
+        for offset in middle..file.len() {
+            let mut flipped = file.clone();
+            flipped[offset] ^= 1;
+            let (image, is_damaged) = Image::parse(&flipped).unwrap();
+            let term = [(last, 0), (end, 1)].into_iter().find(|(bound, _)| offset < *bound);
+            assert_eq!(image.vote.leader_id.term, term.map_or(3, |(_, term)| term));
+            assert_eq!(is_damaged, offset < last, "at {offset}");
+        }
+    }
 }

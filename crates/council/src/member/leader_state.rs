@@ -28,25 +28,29 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
-use understudy_host::codec::encode;
-use understudy_host::{NetworkError, PING_TIMEOUT, Service, probe};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use understudy_host::codec::{decode, encode};
+use understudy_host::{Bug, NetworkError, PING_TIMEOUT, Service, probe};
 use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 
 use super::detector::Detector;
 use super::gateways::Gateways;
 use super::handover::hand_over_if_lossy;
 use super::machine::Raft;
-use super::peers::{Message, send};
+use super::peers::Message;
 use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
-use crate::protocol::{Question, REPORT_PERIOD, TimestampReply, TimestampRequest};
+use crate::protocol::{Question, REPORT_PERIOD, Reply, TimestampReply, TimestampRequest};
 use crate::raft::{Commands, Vote, on_host};
 use crate::state::updates::{Cursor, Subscription};
-use crate::state::{Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE};
-use crate::{Change, ChangeResult, Refusal, Suspicion};
+use crate::state::{Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE, Witness};
+use crate::{Change, ChangeResult, CouncilError, Refusal, Suspicion};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long after its start a member gives no answer as the leader. Nodes call a dead council more
+/// often than this, so one that can show it to have gone back does so before any other believes it.
+const WITNESS_WAIT: Duration = Duration::from_millis(400);
 
 /// Every change wakes every worker's watch, though it concerns few of them. So after a change that
 /// did not concern it, a watch pauses, for longer the more workers there are. That bounds their
@@ -57,6 +61,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(2);
 pub(super) struct LeaderState {
     context: Arc<MemberContext>,
     pub vote: Vote,
+    answers_from: Instant,
     last_issued: AtomicU64,
     running_low: Notify,
     /// This member's uptime when it last put the time in the log, or else when it began to lead.
@@ -100,7 +105,7 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
             leader_state.proposals.call(Command::NewTimestampRange).await;
         }
     };
-    let handover = hand_over_if_lossy(&context.host, &raft, context.remote_members().collect());
+    let handover = hand_over_if_lossy(context.sender(), &raft, context.remote_members().collect());
     futures::future::join4(review, renew, leader_state.detector.review_quarantine(), handover)
         .await;
 }
@@ -119,7 +124,7 @@ impl LeaderState {
             let context = context.clone();
             move |callers| confirm(context.clone(), vote, callers)
         });
-        proposals.call(Command::NewTimestampRange).await?;
+        proposals.call(Command::BeginTenure(context.host.random())).await?;
         if context.machine.state().history.retention != context.retention {
             proposals.call(Command::SetRetention(context.retention)).await?;
         }
@@ -137,6 +142,7 @@ impl LeaderState {
             issued_to: Mutex::new(issued_to),
             context: context.clone(),
             vote,
+            answers_from: *context.recovered_at.get()? + WITNESS_WAIT,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
             noted_at,
@@ -148,16 +154,86 @@ impl LeaderState {
     }
 
     /// `None` if this member may no longer lead.
-    pub async fn answer(&self, question: &Question) -> Option<Bytes> {
+    pub async fn reply(&self, question: &Question, witness: Witness) -> Option<Reply> {
+        let admitted = match question {
+            _ if self.context.host.planted(Bug::TrustAnyCouncil) => Ok(()),
+            Question::Join => self.admit_joining(witness).await?,
+            _ => self.admit(witness).await?,
+        };
+        let answer = match admitted {
+            Ok(()) => self.answer(question, witness).await?,
+            Err(refusal) => return Some(Reply::Refused(refusal)),
+        };
+        self.marked(answer)
+    }
+
+    /// The reply to [`Request::Timestamps`](crate::protocol::Request::Timestamps), unless the
+    /// witness has to be heard first.
+    pub fn reply_unconfirmed(&self, wanted: &TimestampRequest, witness: Witness) -> Option<Reply> {
+        let agrees = self.context.machine.state().lineage.agrees_with(witness);
+        let may_answer = agrees && Instant::now() >= self.answers_from;
+        self.marked(may_answer.then(|| self.timestamps(wanted))??)
+    }
+
+    fn marked(&self, answer: Bytes) -> Option<Reply> {
+        let state = self.context.machine.state();
+        Some(match state.check_lineage() {
+            Ok(()) => Reply::Answer { leader: self.context.id, answer, mark: state.lineage.now? },
+            Err(refusal) => Reply::Refused(refusal),
+        })
+    }
+
+    /// A leader that has been deposed lacks later marks too, so only the log may refuse a witness.
+    async fn admit(&self, witness: Witness) -> Option<Result<(), CouncilError>> {
+        let state = || self.context.machine.state();
+        if !state().lineage.agrees_with(witness)
+            && let Err(refusal) = self.hear(witness).await?
+        {
+            return Some(Err(refusal));
+        }
+        if Instant::now() < self.answers_from {
+            sleep_until(self.answers_from).await;
+        }
+        if state().check_lineage().is_ok() {
+            return Some(Ok(()));
+        }
+        self.confirmations.call(()).await?;
+        Some(state().check_lineage())
+    }
+
+    async fn admit_joining(&self, witness: Witness) -> Option<Result<(), CouncilError>> {
+        let state = || self.context.machine.state();
+        let is_inherited = state().is_inherited_gateway(witness);
+        let witness = Witness { mark: witness.mark.filter(|_| !is_inherited), ..witness };
+        if state().lineage.has_evidence_from(witness.node)
+            && let Err(refusal) = self.hear(witness).await?
+        {
+            return Some(Err(refusal));
+        }
+        let admitted = self.admit(witness).await?;
+        (admitted.is_err() || !is_inherited || state().has_most_workers()).then_some(admitted)
+    }
+
+    async fn hear(&self, witness: Witness) -> Option<Result<(), CouncilError>> {
+        decode(&self.proposals.call(Command::Hear(witness)).await?).ok()
+    }
+
+    async fn answer(&self, question: &Question, witness: Witness) -> Option<Bytes> {
         let machine = &self.context.machine;
         match *question {
+            Question::Join => self.confirmations.call(()).await.map(|()| encode(&())),
             Question::Timestamps(ref wanted) => {
                 self.confirmations.call(()).await?;
                 self.timestamps(wanted)
             }
             Question::Update { subscription, known }
             | Question::Watch { subscription, known, .. } => {
-                if let Question::Watch { hold, .. } = *question {
+                // A worker takes marks from gateways only within a tenure that it knows of.
+                let tenures =
+                    [witness.mark, machine.state().lineage.now].map(|it| Some(it?.tenure));
+                if let Question::Watch { hold, .. } = *question
+                    && tenures[0] == tenures[1]
+                {
                     let _ = timeout(hold, self.await_update(subscription, known)).await;
                 }
                 self.confirmations.call(()).await?;
@@ -212,7 +288,7 @@ impl LeaderState {
     }
 
     /// Issues timestamps. The caller may use them only if a confirmation also succeeds.
-    pub fn timestamps(&self, wanted: &TimestampRequest) -> Option<Bytes> {
+    fn timestamps(&self, wanted: &TimestampRequest) -> Option<Bytes> {
         // One state gives both the timestamps and the update, which therefore holds every change
         // below them.
         let state = self.context.machine.state();
@@ -373,8 +449,8 @@ async fn append(
 
 /// Gives back the callers if a majority, this member included, still accepts `vote`.
 async fn confirm(context: Arc<MemberContext>, vote: Vote, callers: Vec<()>) -> Vec<()> {
-    let ask =
-        |member| send::<bool>(&context.host, member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
+    let sender = context.sender();
+    let ask = |member| sender.send::<bool>(member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
     let mut answers: FuturesUnordered<_> = context.others().map(ask).collect();
     let mut needed = context.members / 2;
     while needed > 0 {

@@ -84,6 +84,8 @@ impl RaftStateMachine<Types> for StateMachine {
                 responder.send(answers);
             }
         }
+        let system = self.state().lineage.system();
+        self.store.note_system(system).await?;
         // Every commit changes the list of unsettled transactions, which nobody watches.
         let cursor = Cursor { unsettled: 0, ..self.state().cursor() };
         self.cursor.send_if_modified(|published| std::mem::replace(published, cursor) != cursor);
@@ -96,7 +98,8 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         probe!("council: a snapshot was installed");
-        let state = codec::decode(&snapshot).map_err(io::Error::other)?;
+        let state: State = codec::decode(&snapshot).map_err(io::Error::other)?;
+        self.store.note_system(state.lineage.system()).await?;
         self.store.save_snapshot(meta.clone(), snapshot).await?;
         *self.applied.write() = Applied { state, meta: meta.clone() };
         Ok(())
@@ -111,10 +114,11 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, snapshot) = {
+        let (meta, system, snapshot) = {
             let applied = self.applied.read();
-            (applied.meta.clone(), codec::encode(&applied.state))
+            (applied.meta.clone(), applied.state.lineage.system(), codec::encode(&applied.state))
         };
+        self.store.note_system(system).await?;
         self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;
         Ok(Snapshot { meta, snapshot })
     }

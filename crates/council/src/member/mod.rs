@@ -20,28 +20,28 @@ mod suspicions;
 
 use std::convert::Infallible;
 use std::error::Error;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
 use tokio::sync::{SetOnce, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_host::codec::DecodeError;
-use understudy_host::{Host, Service, probe};
+use understudy_host::{Host, Service, SystemId, probe};
 use understudy_placement::{CouncilId, Layout, NodeId};
 
 use self::clock::Clock;
 use self::image::Image;
 use self::leader_state::LeaderState;
 use self::machine::{Raft, StateMachine};
-use self::peers::Peers;
+use self::peers::{Peers, Sender};
 use self::recovery::Fences;
 use self::store::Store;
 use crate::protocol::{Question, Reply, Request};
 use crate::raft::{Vote, on_host};
-use crate::state::{State, fingerprint};
+use crate::state::{State, Witness, fingerprint};
 use crate::{CouncilError, MemberState, MemberStatus};
 
 /// How long a member keeps a question for which it can find no leader.
@@ -115,8 +115,11 @@ struct MemberContext {
     fences: Fences,
     /// An operator has said that a bare majority may start.
     vouched_for: AtomicBool,
+    /// Its log had lost records that were once durable.
+    was_damaged: bool,
     /// Set when recovery is over.
     raft: SetOnce<Raft>,
+    recovered_at: OnceLock<Instant>,
     leader: watch::Sender<Leader>,
 }
 
@@ -128,15 +131,18 @@ async fn run(
     let NodeId::Council(id) = host.node else {
         return Err("only a council node can be a member".into());
     };
-    let (image, damaged) = match host.disk.read(store::FILE)?.map(|file| Image::parse(&file)) {
-        Some(Ok(image)) => (image, false),
+    let (image, is_damaged) = match host.disk.read(store::FILE)?.map(|file| Image::parse(&file)) {
+        Some(Ok(read)) => read,
         Some(Err(error @ DecodeError::Version(_))) => return Err(error.into()),
         unreadable => (Image::founding(members), unreadable.is_some()),
     };
-    if damaged && members == 1 {
+    if is_damaged && members == 1 {
         return Err(
             "the council's log is damaged, and there is no other member to recover from".into()
         );
+    } else if is_damaged {
+        probe!("council: a member finds damage in its log");
+        tracing::warn!(member = %id, "its log is damaged; the other members will make it good");
     }
     let store = Store::new(host, image);
     let context = Arc::new(MemberContext {
@@ -149,7 +155,9 @@ async fn run(
         store,
         fences: Fences::default(),
         vouched_for: AtomicBool::new(false),
+        was_damaged: is_damaged,
         raft: SetOnce::new(),
+        recovered_at: OnceLock::new(),
         leader: watch::Sender::new(Leader::Unknown),
     });
     context.listen();
@@ -159,13 +167,13 @@ async fn run(
     }
     host.spawn({
         let context = context.clone();
-        async move { context.fences.learn_terms(&context.host).await }
+        async move { context.fences.learn_terms(&context).await }
     });
     let config = Arc::new(raft_config().validate()?);
     let raft = Raft::new(
         id.0,
         config,
-        Peers(host.clone()),
+        Peers(context.sender()),
         context.store.clone(),
         context.machine.clone(),
     )
@@ -173,6 +181,7 @@ async fn run(
     if fingerprint(context.machine.state().slices.layout()) != fingerprint(&layout) {
         return Err(CouncilError::WrongTopology(host.node).into());
     }
+    context.recovered_at.get_or_init(Instant::now);
     assert!(context.raft.set(raft.clone()).is_ok(), "a member recovers once");
     host.answer_pings();
     tracing::info!(member = %id, "recovered");
@@ -182,11 +191,11 @@ async fn run(
 impl MemberContext {
     fn listen(self: &Arc<MemberContext>) {
         let context = self.clone();
-        self.host.serve(Service::Raft, move |from, message| {
+        self.host.serve(Service::Raft, move |from, (system, message)| {
             let context = context.clone();
             on_host(&context.host.clone(), async move {
                 let NodeId::Council(from) = from else { return None };
-                peers::answer(context, from, message).await
+                peers::answer(context, from, system, message).await
             })
         });
         let context = self.clone();
@@ -232,28 +241,28 @@ impl MemberContext {
     }
 
     async fn reply(self: Arc<MemberContext>, request: Request) -> Reply {
-        let may_forward = matches!(request, Request::Ask(_));
+        let may_forward = matches!(request, Request::Ask(..));
         match request {
-            Request::Ask(question) | Request::Forwarded(question) if self.has_recovered() => {
-                if let Ok(reply) =
-                    timeout(LEADER_WAIT + question.delay(), self.route(&question, may_forward))
-                        .await
-                {
+            Request::Ask(question, witness) | Request::Forwarded(question, witness)
+                if self.has_recovered() =>
+            {
+                let reply = self.route(&question, witness, may_forward);
+                if let Ok(reply) = timeout(LEADER_WAIT + question.delay(), reply).await {
                     return reply;
                 }
             }
-            Request::Timestamps { under, wanted } => {
+            Request::Timestamps { under, wanted, witness } => {
                 if let Leader::This(leader_state) = &*self.leader.borrow()
                     && leader_state.vote == under
-                    && let Some(answer) = leader_state.timestamps(&wanted)
+                    && let Some(reply) = leader_state.reply_unconfirmed(&wanted, witness)
                 {
-                    return Reply::Answer { leader: self.id, answer };
+                    return reply;
                 }
             }
             Request::ConfirmLeader(vote) => {
                 let leader = CouncilId(vote.leader_id.node_id);
                 if self.confirms(leader, vote).await == Some(true) {
-                    return Reply::Answer { leader, answer: Default::default() };
+                    return Reply::Confirmed;
                 }
             }
             Request::StartWithFewer if !self.has_recovered() => {
@@ -267,24 +276,21 @@ impl MemberContext {
     }
 
     /// Puts the question to the leader, and starts again the moment that there is another.
-    async fn route(&self, question: &Question, may_forward: bool) -> Reply {
+    async fn route(&self, question: &Question, witness: Witness, may_forward: bool) -> Reply {
         let mut leaders = self.leader.subscribe();
         loop {
             let leader = leaders.borrow_and_update().clone();
             let attempt = async {
                 let reply = match leader {
-                    Leader::This(leader_state) => leader_state
-                        .answer(question)
-                        .await
-                        .map(|answer| Reply::Answer { leader: self.id, answer }),
+                    Leader::This(leader_state) => leader_state.reply(question, witness).await,
                     Leader::Other(leader) if may_forward => {
                         probe!("council: a question was forwarded");
-                        let forwarded = Request::Forwarded(question.clone());
+                        let forwarded = Request::Forwarded(question.clone(), witness);
                         self.host.call(leader.into(), Service::Council, &forwarded).await.ok()
                     }
                     Leader::Other(_) | Leader::Unknown => None,
                 };
-                if let Some(Reply::Answer { .. }) = reply {
+                if let Some(Reply::Answer { .. } | Reply::Refused(_)) = reply {
                     return reply;
                 }
                 sleep(RETRY_PAUSE).await;
@@ -308,6 +314,15 @@ impl MemberContext {
         let term = self.store.image().vote.leader_id.term;
         let kept_commits = self.machine.state().decisions.kept_commits();
         MemberStatus { state, leader, term, applied: self.machine.applied_count(), kept_commits }
+    }
+
+    fn sender(&self) -> Sender {
+        Sender { host: self.host.clone(), store: self.store.clone() }
+    }
+
+    /// Whether a member that gives this identity is known to be of another system.
+    fn is_foreign(&self, system: Option<SystemId>) -> bool {
+        system.zip(self.store.image().system).is_some_and(|(theirs, ours)| theirs != ours)
     }
 
     fn others(&self) -> impl Iterator<Item = CouncilId> + use<> {
@@ -334,7 +349,7 @@ impl MemberContext {
     async fn confirms(&self, leader: CouncilId, vote: Vote) -> Option<bool> {
         Some(
             self.has_recovered()
-                && self.fences.admit(&self.host, leader, vote.leader_id.term).await?
+                && self.fences.admit(self, leader, vote.leader_id.term).await?
                 && self.accepts(vote),
         )
     }

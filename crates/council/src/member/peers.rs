@@ -16,10 +16,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use understudy_host::codec::{decode, encode};
-use understudy_host::{Host, Service};
+use understudy_host::{Host, Service, SystemId};
 use understudy_placement::{CouncilId, NodeId};
 
 use super::MemberContext;
+use super::store::Store;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
@@ -84,28 +85,46 @@ impl From<Appended> for AppendResult<Types> {
     }
 }
 
-/// `None` if the member is out of reach, too slow, or not ready to say.
-pub(super) fn send<Answer: DeserializeOwned>(
-    host: &Host,
-    to: CouncilId,
-    message: &Message,
-    max_wait: Duration,
-) -> impl Future<Output = Option<Answer>> + use<Answer> {
-    let reply = host.call::<_, Option<Bytes>>(to.into(), Service::Raft, message);
-    async move { decode(&timeout(max_wait, reply).await.ok()?.ok()??).ok() }
+/// Sends messages to other members, each with the identity of this member's system if it knows it.
+#[derive(Clone)]
+pub(super) struct Sender {
+    pub host: Host,
+    pub store: Store,
+}
+
+impl Sender {
+    /// `None` if the member is out of reach, too slow, or not ready to say.
+    pub fn send<Answer: DeserializeOwned>(
+        &self,
+        to: CouncilId,
+        message: &Message,
+        max_wait: Duration,
+    ) -> impl Future<Output = Option<Answer>> + use<Answer> {
+        let request = (self.store.image().system, message);
+        let reply = self.host.network.call(to.into(), Service::Raft, encode(&request));
+        async move {
+            let reply: Option<Bytes> = decode(&timeout(max_wait, reply).await.ok()?.ok()?).ok()?;
+            decode(&reply?).ok()
+        }
+    }
 }
 
 pub(super) async fn answer(
     context: Arc<MemberContext>,
     from: CouncilId,
+    system: Option<SystemId>,
     message: Message,
 ) -> Option<Bytes> {
+    if context.is_foreign(system) {
+        // It may learn whose council this is, and nothing that it says has any effect.
+        let is_inspecting = matches!(message, Message::Inspect { .. });
+        return is_inspecting
+            .then(|| encode(&context.fences.summarize(&context, &BTreeSet::new())));
+    }
     let admits =
-        async |vote: &Vote| context.fences.admit(&context.host, from, vote.leader_id.term).await;
+        async |vote: &Vote| context.fences.admit(&context, from, vote.leader_id.term).await;
     Some(match message {
-        Message::Inspect { absent } => {
-            encode(&context.fences.summarize(&context.host, &context.store, &absent))
-        }
+        Message::Inspect { absent } => encode(&context.fences.summarize(&context, &absent)),
         Message::TimeOfDay => encode(&context.host.time_of_day()),
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
@@ -143,10 +162,10 @@ pub(super) async fn answer(
     })
 }
 
-pub(super) struct Peers(pub Host);
+pub(super) struct Peers(pub Sender);
 
 pub(super) struct Peer {
-    host: Host,
+    sender: Sender,
     id: CouncilId,
     /// Where the entries ended that the member has just acknowledged, and under which vote.
     acknowledged: Option<(Vote, Option<LogId>)>,
@@ -156,7 +175,7 @@ impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
-        Peer { host: self.0.clone(), id: CouncilId(target), acknowledged: None }
+        Peer { sender: self.0.clone(), id: CouncilId(target), acknowledged: None }
     }
 }
 
@@ -166,7 +185,7 @@ impl Peer {
         message: Message,
         max_wait: Duration,
     ) -> Result<Answer, Unreachable<Types>> {
-        let answer = send(&self.host, self.id, &message, max_wait).await;
+        let answer = self.sender.send(self.id, &message, max_wait).await;
         answer.ok_or_else(|| {
             Unreachable::new(&AnyError::error(format!("{} did not answer", self.id)))
         })
@@ -267,7 +286,7 @@ mod tests {
             let forged = Vote::new(status.term + 1, leader);
             world.boot(CouncilId((leader + 1) % 3)).serve(
                 Service::Raft,
-                move |_, message| async move {
+                move |_, (_, message): (Option<SystemId>, Message)| async move {
                     matches!(message, Message::Append(request) if request.vote < forged)
                         .then(|| encode(&Appended::HigherVote(forged)))
                 },

@@ -22,35 +22,56 @@
 //! [`Fences`]): they ignore whatever term it is in. It must start a new term, in which the old
 //! promise counts for nothing.
 //!
-//! This survives one bad disk at a time. It does not handle changes of membership.
+//! A log of another system says nothing about this one, so its member counts as having an empty
+//! disk. A member stops, with its disk as it was, if a majority is of one other system.
+//!
+//! This survives one bad disk at a time. If a majority of the disks are empty, damaged or foreign,
+//! the rest may lack commits, so it waits for an operator. Old disks it cannot recognize, and
+//! leaves to [`lineage`](crate::state::Mark). It does not handle changes of membership.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
-use understudy_host::{Host, probe};
+use tokio::time::{Instant, sleep};
+use understudy_host::{SystemId, probe};
 use understudy_placement::CouncilId;
 
-use super::MemberContext;
 use super::image::Image;
-use super::peers::{Message, TRANSFER_TIMEOUT, send};
-use super::store::Store;
+use super::peers::{Message, TRANSFER_TIMEOUT};
+use super::{Failure, MemberContext};
 use crate::raft::{LogId, Vote};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(1);
 const LEARN_TERMS_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A member of another system goes on answering until the others have recovered, since in a cold
+/// start they need its answer, but no longer than this.
+const FOREIGN_LINGER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Summary {
     vote: Vote,
     last: Option<LogId>,
     fences: BTreeMap<CouncilId, Fence>,
+    /// See [`Image::system`].
+    system: Option<SystemId>,
+    /// See [`Image::founded`].
+    founded: Option<SystemId>,
+    /// It has found its log damaged, and has yet to recover.
+    is_damaged: bool,
+    has_recovered: bool,
+}
+
+impl Summary {
+    /// Where its log ends, unless that log lacks the founding of `system` and so all that followed.
+    fn last_of(&self, system: Option<SystemId>) -> Option<LogId> {
+        self.last.filter(|_| system.is_none() || self.founded == system)
+    }
 }
 
 /// The later variant is the stricter.
@@ -66,15 +87,29 @@ enum Fence {
 pub(super) struct Fences(Mutex<BTreeMap<CouncilId, Fence>>);
 
 impl Fences {
-    pub fn summarize(&self, host: &Host, store: &Store, absent: &BTreeSet<CouncilId>) -> Summary {
+    pub fn summarize(&self, context: &MemberContext, absent: &BTreeSet<CouncilId>) -> Summary {
+        let MemberContext { host, store, .. } = context;
         let mut fences = self.0.lock();
         fences.extend(absent.iter().map(|&member| (member, Fence::TermUnknown(host.random()))));
         let image = store.image();
-        Summary { vote: image.vote, last: image.last(), fences: fences.clone() }
+        Summary {
+            vote: image.vote,
+            last: image.last(),
+            fences: fences.clone(),
+            system: image.system,
+            founded: image.founded(),
+            is_damaged: context.was_damaged && !context.has_recovered(),
+            has_recovered: context.has_recovered(),
+        }
     }
 
     /// Whether `member` may be heard in `term`, or `None` if that cannot be found out now.
-    pub async fn admit(&self, host: &Host, member: CouncilId, term: u64) -> Option<bool> {
+    pub async fn admit(
+        &self,
+        context: &MemberContext,
+        member: CouncilId,
+        term: u64,
+    ) -> Option<bool> {
         loop {
             let unknown = match self.0.lock().get(&member) {
                 None => return Some(true),
@@ -83,7 +118,10 @@ impl Fences {
             };
             probe!("council: a member absent from a recovery was fenced");
             let inspect = Message::Inspect { absent: BTreeSet::new() };
-            let summary: Summary = send(host, member, &inspect, INSPECT_TIMEOUT).await?;
+            let summary: Summary = context.sender().send(member, &inspect, INSPECT_TIMEOUT).await?;
+            if context.is_foreign(summary.system) {
+                return None;
+            }
             if let Some(fence) = self.0.lock().get_mut(&member).filter(|fence| **fence == unknown) {
                 *fence = Fence::ThroughTerm(summary.vote.leader_id.term);
             }
@@ -93,13 +131,13 @@ impl Fences {
     /// Asks absent members for their terms as soon as they answer. Left until one is next heard
     /// from, the question would often meet it in the term of a new election, and cost the council
     /// that election.
-    pub async fn learn_terms(&self, host: &Host) {
+    pub async fn learn_terms(&self, context: &MemberContext) {
         loop {
             let unknown = |(member, fence): (&CouncilId, &Fence)| {
                 matches!(fence, Fence::TermUnknown(_)).then_some(*member)
             };
             let absent: Vec<_> = self.0.lock().iter().filter_map(unknown).collect();
-            join_all(absent.into_iter().map(|member| self.admit(host, member, 0))).await;
+            join_all(absent.into_iter().map(|member| self.admit(context, member, 0))).await;
             sleep(LEARN_TERMS_PAUSE).await;
         }
     }
@@ -113,28 +151,87 @@ impl Fences {
 }
 
 /// Returns once the store holds, durably, an image that is safe to vote with.
-pub(super) async fn recover(context: &MemberContext) -> io::Result<()> {
-    let mut absent = BTreeSet::new();
+pub(super) async fn recover(context: &MemberContext) -> Result<(), Failure> {
+    let (mut absent, mut last_doubt, mut outnumbered_at) = (BTreeSet::new(), None, None);
     loop {
         let inspect = Message::Inspect { absent: absent.clone() };
         let answers = context.others().map(|member| {
-            let summary = send::<Summary>(&context.host, member, &inspect, INSPECT_TIMEOUT);
+            let summary = context.sender().send::<Summary>(member, &inspect, INSPECT_TIMEOUT);
             async move { Some((member, summary.await?)) }
         });
         let summaries: BTreeMap<_, _> = join_all(answers).await.into_iter().flatten().collect();
         let silent: BTreeSet<_> =
             context.others().filter(|member| !summaries.contains_key(member)).collect();
-        if summaries.len()
-            < answers_needed(context.members, context.vouched_for.load(Ordering::Relaxed))
-        {
-            absent.clear();
-        } else if !silent.is_subset(&absent) {
-            absent = silent;
-        } else if adopt_best(context, &summaries).await? {
-            return Ok(());
+        let own = context.fences.summarize(context, &BTreeSet::new());
+        let all = Vec::from_iter(summaries.values().chain([&own]));
+        let is_vouched_for = context.vouched_for.load(Ordering::Relaxed);
+        let verdict = judge(context.members, own.system, &all, is_vouched_for);
+        // An operator's word cannot make a damaged log whole.
+        let needed = answers_needed(context.members, is_vouched_for && !own.is_damaged);
+        match verdict {
+            Verdict::Outnumbered { .. }
+                if summaries.values().any(|it| it.system != own.system && !it.has_recovered)
+                    && outnumbered_at.get_or_insert_with(Instant::now).elapsed()
+                        < FOREIGN_LINGER => {}
+            Verdict::Outnumbered { ours, theirs } => {
+                return Err(format!(
+                    "the directory of {} belongs to another system ({ours}) than most of the \
+                     council's ({theirs}). Put the right one in its place, or an empty one",
+                    context.id
+                )
+                .into());
+            }
+            _ if summaries.len() < needed => absent.clear(),
+            Verdict::Doubtful(doubt) => {
+                if last_doubt.replace(doubt) != Some(doubt) {
+                    tracing::warn!(member = %context.id, "waiting, because {doubt}");
+                }
+            }
+            Verdict::Recover(_) if !silent.is_subset(&absent) => absent = silent,
+            Verdict::Recover(system) => {
+                if adopt_best(context, system, &own, summaries).await? {
+                    return Ok(());
+                }
+            }
         }
         sleep(RETRY_PAUSE).await;
     }
+}
+
+enum Verdict {
+    /// From the logs of this system, or from any if no founding is known to have been committed.
+    Recover(Option<SystemId>),
+    Doubtful(&'static str),
+    Outnumbered {
+        ours: SystemId,
+        theirs: SystemId,
+    },
+}
+
+/// `all` includes the member's own summary.
+fn judge(members: u32, own: Option<SystemId>, all: &[&Summary], is_vouched_for: bool) -> Verdict {
+    let majority = members as usize / 2 + 1;
+    let count = |system| all.iter().filter(|summary| summary.system == Some(system)).count();
+    let systems = BTreeSet::from_iter(all.iter().filter_map(|summary| summary.system));
+    let commonest = systems.iter().copied().max_by_key(|&system| count(system));
+    let is_tied = |it| systems.iter().any(|&other| other != it && count(other) == count(it));
+    let system = match (own, commonest) {
+        (Some(ours), Some(theirs)) if ours != theirs && count(theirs) >= majority => {
+            return Verdict::Outnumbered { ours, theirs };
+        }
+        (None, Some(commonest)) if is_tied(commonest) => {
+            return Verdict::Doubtful("the members' directories belong to different systems");
+        }
+        _ => own.or(commonest),
+    };
+    let is_bad = |summary: &&&Summary| summary.is_damaged || summary.last_of(system).is_none();
+    if all.iter().filter(is_bad).count() >= majority && !is_vouched_for {
+        return Verdict::Doubtful(
+            "most members' directories are empty, damaged or of another system, and the rest may \
+             lack commits. Put the right ones back, or run `understudy vouch`",
+        );
+    }
+    Verdict::Recover(system)
 }
 
 fn answers_needed(members: u32, vouched_for: bool) -> usize {
@@ -145,17 +242,32 @@ fn answers_needed(members: u32, vouched_for: bool) -> usize {
 /// False if the best log could not be fetched, or is no longer the best.
 async fn adopt_best(
     context: &MemberContext,
-    summaries: &BTreeMap<CouncilId, Summary>,
-) -> io::Result<bool> {
+    system: Option<SystemId>,
+    own: &Summary,
+    mut summaries: BTreeMap<CouncilId, Summary>,
+) -> Result<bool, Failure> {
+    summaries.retain(|_, summary| summary.system.is_none() || summary.system == system);
+    summaries.values_mut().for_each(|summary| summary.last = summary.last_of(system));
     let mut image = context.store.image().clone();
     let mut vote = summaries.values().map(|summary| summary.vote).fold(image.vote, later);
     let best = summaries.iter().max_by_key(|(_, summary)| summary.last);
-    if let Some((&member, summary)) = best.filter(|(_, summary)| summary.last > image.last()) {
+    if let Some((&member, summary)) = best.filter(|(_, summary)| summary.last > own.last_of(system))
+    {
         probe!("council: a restarted member took another's log");
-        let fetched = send::<Image>(&context.host, member, &Message::Fetch, TRANSFER_TIMEOUT).await;
-        let Some(fetched) = fetched.filter(|fetched| fetched.last() >= summary.last) else {
+        let fetched = context.sender().send(member, &Message::Fetch, TRANSFER_TIMEOUT).await;
+        let is_as_summarized =
+            |it: &Image| it.last() >= summary.last && (system.is_none() || it.founded() == system);
+        let Some(fetched) = fetched.filter(is_as_summarized) else {
             return Ok(false);
         };
+        if has_what_is_lost(context, &image, &fetched)? {
+            return Err(format!(
+                "the other members have gone back, and {} has what they have lost. Stop them, \
+                 empty their directories, start all members and run `understudy vouch`",
+                context.id
+            )
+            .into());
+        }
         vote = later(vote, fetched.vote);
         image = fetched;
     }
@@ -171,8 +283,23 @@ async fn adopt_best(
         );
     }
     image.vote = vote;
+    image.system = image.system.or(system);
     context.store.rewrite(move |stored| *stored = image).await?;
     Ok(true)
+}
+
+/// Members that were vouched for on old disks go on to later terms, so theirs looks the better log.
+/// It must not replace the only one that has the commits.
+fn has_what_is_lost(context: &MemberContext, own: &Image, best: &Image) -> Result<bool, Failure> {
+    let is_prefix = own
+        .last()
+        .is_none_or(|last| best.entries.get(&last.index).is_some_and(|entry| entry.log_id == last));
+    if is_prefix || own.system.is_none() {
+        return Ok(false);
+    }
+    let layout = Arc::new(context.machine.state().slices.layout().clone());
+    let (own, best) = (own.replay(layout.clone())?, best.replay(layout)?);
+    Ok(own.lineage.has_what_is_lost_from(&best.lineage))
 }
 
 fn later(one: Vote, other: Vote) -> Vote {

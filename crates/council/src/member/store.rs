@@ -15,7 +15,8 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot};
-use understudy_host::{Disk, Host};
+use understudy_host::codec::encode;
+use understudy_host::{Disk, Host, SystemId};
 
 use super::image::{Image, Record, frame};
 use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
@@ -26,7 +27,8 @@ const MAX_QUEUED_WRITES: usize = 1_024;
 const MAX_PREALLOCATED_BYTES: u64 = 256 << 10;
 
 struct Write {
-    bytes: Vec<u8>,
+    /// The encoding of a [`Record`], or of the [`Image`] that replaces the file.
+    bytes: Bytes,
     replaces_file: bool,
     on_durable: Box<dyn FnOnce() + Send>,
 }
@@ -62,7 +64,7 @@ impl Store {
             let mut image = self.image();
             change(&mut image);
             let on_durable = Box::new(move || _ = done.send(()));
-            permit.send(Write { bytes: frame(&*image), replaces_file: true, on_durable });
+            permit.send(Write { bytes: encode(&*image), replaces_file: true, on_durable });
         }
         durable.await.map_err(io::Error::other)
     }
@@ -77,13 +79,23 @@ impl Store {
         .await
     }
 
+    /// Records the identity that committed state has. It reaches the disk before any snapshot that
+    /// is saved afterwards, and so before the entry that it came from can be purged.
+    pub async fn note_system(&self, system: Option<SystemId>) -> io::Result<()> {
+        let news = system.filter(|_| self.image().system.is_none());
+        match news {
+            Some(system) => self.record(Record::System(system), || {}).await,
+            None => Ok(()),
+        }
+    }
+
     async fn record(
         &self,
         record: Record,
         on_durable: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
         let permit = self.writes.reserve().await.map_err(io::Error::other)?;
-        let bytes = frame(&record);
+        let bytes = encode(&record);
         let mut image = self.image();
         image.apply(record);
         permit.send(Write { bytes, replaces_file: false, on_durable: Box::new(on_durable) });
@@ -95,8 +107,8 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
     let (mut batch, mut file, mut size, mut room) = (Vec::new(), None, 0, 0);
     while queue.recv_many(&mut batch, MAX_QUEUED_WRITES).await > 0 {
         let replacement = batch.iter().rposition(|write| write.replaces_file);
-        let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| write.bytes.as_slice());
-        let mut bytes = needed.collect::<Vec<_>>().concat();
+        let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| &write.bytes);
+        let mut bytes = frame(replacement.map_or(size, |_| 0), &Vec::from_iter(needed));
         let length = bytes.len() as u64;
         if replacement.is_some() {
             disk.replace(FILE, bytes.into()).await?;

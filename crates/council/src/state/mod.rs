@@ -8,6 +8,7 @@ mod changes;
 mod counters;
 mod decisions;
 mod history;
+mod lineage;
 mod nodes;
 mod positions;
 mod proposals;
@@ -36,6 +37,9 @@ use self::counters::Counters;
 use self::decisions::Decisions;
 pub use self::decisions::GatewayProcess;
 use self::history::{FormerTable, History};
+use self::lineage::Lineage;
+pub use self::lineage::Mark;
+pub(crate) use self::lineage::Witness;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
 pub use self::positions::{Claim, Positions};
@@ -118,6 +122,10 @@ pub(crate) enum Command {
         workers: Vec<WorkerId>,
         quarantined: bool,
     },
+    /// A leader's first command, with a random number. It also opens a range of timestamps.
+    BeginTenure(u64),
+    /// Gives a `Result<(), CouncilError>`.
+    Hear(Witness),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,6 +145,7 @@ pub(crate) struct State {
     counters: Counters,
     /// In order of dropping. Never shortened, since a worker may return after any absence.
     dropped: Vec<TableId>,
+    pub lineage: Lineage,
 }
 
 impl State {
@@ -156,6 +165,7 @@ impl State {
             last_id: 0,
             counters: Counters::default(),
             dropped: Vec::new(),
+            lineage: Lineage::default(),
         }
     }
 
@@ -168,8 +178,14 @@ impl State {
 
     /// Gives the encoding of the answer that the command names, or of `()`.
     fn apply(&mut self, command: Command) -> Bytes {
+        self.lineage.count(&command);
         match command {
             Command::NewTimestampRange => _ = self.timestamps.stamp(),
+            Command::BeginTenure(tenure) => {
+                self.lineage.begin_tenure(tenure);
+                self.timestamps.stamp();
+            }
+            Command::Hear(witness) => return encode(&self.hear(witness)),
             Command::Register { node, process, previous, layout } => {
                 return encode(&self.register(node, process, previous, layout));
             }

@@ -51,6 +51,10 @@ impl Nodes {
         Registration::Granted(incarnation)
     }
 
+    pub fn has_registered(&self, node: NodeId) -> bool {
+        self.newest.get(&node).is_some_and(|newest| newest.process.is_some())
+    }
+
     pub fn is_newest(&self, member: Member) -> bool {
         self.newest.get(&member.worker.into()).copied().unwrap_or_default().incarnation
             == member.incarnation

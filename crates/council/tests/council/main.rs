@@ -4,6 +4,7 @@ mod catalog;
 mod clocks;
 mod counters;
 mod faults;
+mod lineage;
 mod lossy;
 mod map;
 mod recovery;

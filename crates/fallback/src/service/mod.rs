@@ -60,6 +60,15 @@ impl<M: Machine> Fallback<M> {
         let Recovered {
             copies, third_copies, log_files, first_file, next_file, is_damaged, ..
         } = recover::<M>(&host, me, slices, context.clone()).await?;
+        // The council has been compared with the directory's mark, but that is saved a moment late.
+        let map = council.map();
+        if let Some(ahead) = copies.values().find(|it| it.last.epoch > map.roles(it.slice.id).epoch)
+        {
+            return Err(StartError::Foreign(format!(
+                "its log of {} has a later epoch than the council has given out",
+                ahead.slice.id
+            )));
+        }
         let log_files =
             LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
         let missed = copies.values().map(|copy| copy.missed);

@@ -14,9 +14,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use understudy_placement::NodeId;
 
-use crate::Service;
 use crate::codec::{self, DecodeError};
 use crate::network::Channel;
+use crate::{Service, SystemId};
 
 pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
@@ -48,7 +48,10 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 /// The first frame's body. It keeps a system from answering another that reuses its ports.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Greeting {
+    /// See [`Peers::system`](super::Peers::system).
     pub system: u64,
+    /// Given by a worker or a gateway, once it has [joined](crate::Network::join).
+    pub identity: Option<SystemId>,
     pub from: NodeId,
     /// See [`Peers::seat_of`](super::Peers::seat_of).
     pub seat: u32,

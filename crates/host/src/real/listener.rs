@@ -13,7 +13,6 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_placement::NodeId;
 
 use super::frame::{self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status};
 use super::movable::Movable;
@@ -66,7 +65,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         Err(error) => return turn_away(sink, format!("the caller's greeting: {error}")).await,
     };
     let frame::Greeting { from, to, .. } = greeting;
-    if greeting.system != peers.system {
+    if greeting.system != peers.system || network.is_foreign(&greeting) {
         return turn_away(sink, format!("{from} belongs to another system")).await;
     } else if (to == network.node) == to_relay {
         return turn_away(sink, format!("{from} wanted {to}, and this is {}", network.node)).await;
@@ -87,7 +86,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         let replies = Arc::new(Outbox::new());
         tokio::select! {
             biased;
-            ended = dispatch(requests, from, &network, &replies) => ended,
+            ended = dispatch(requests, &greeting, &network, &replies) => ended,
             ended = replies.write_to(Box::new(sink)) => ended,
         }
     };
@@ -108,12 +107,16 @@ async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Res
 /// caller back.
 async fn dispatch(
     mut requests: FrameReader<impl AsyncRead + Unpin>,
-    from: NodeId,
+    greeting: &frame::Greeting,
     network: &TcpNetwork,
     replies: &Arc<Outbox>,
 ) -> io::Result<()> {
     loop {
         let Frame { call, body, .. } = requests.frame().await?;
+        // This node may have joined its system since it was greeted.
+        if network.is_foreign(greeting) {
+            return Ok(());
+        }
         if call == NO_CALL {
             continue;
         }
@@ -125,7 +128,7 @@ async fn dispatch(
         };
         // A query changes nothing of the node's, so its panic need fail only itself.
         let panicked = move || if service == Some(Service::Query) { None } else { halt() };
-        let replying = catch_unwind(AssertUnwindSafe(|| handler(from, body)));
+        let replying = catch_unwind(AssertUnwindSafe(|| handler(greeting.from, body)));
         let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
         let replies = replies.clone();
         let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -18,14 +18,14 @@ use super::connection::Connection;
 use super::frame::Greeting;
 use super::threads::RuntimeHandles;
 use crate::network::Channel;
-use crate::{Handler, MachineId, Network, NetworkError, Service};
+use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
 
 /// How to reach the other nodes of one system.
 #[derive(Clone)]
 pub struct Peers {
-    /// Tells this system from any other.
+    /// Tells this system from any that has another name.
     pub system: u64,
     /// `host:port` for each node.
     pub addresses: Arc<HashMap<NodeId, String>>,
@@ -94,6 +94,7 @@ pub struct TcpNetwork {
     pub book: AddressBook,
     /// Connections live on these, whichever thread first called.
     pub runtimes: RuntimeHandles,
+    identity: OnceLock<SystemId>,
     connections: RwLock<Connections>,
     most_connections: usize,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
@@ -107,6 +108,7 @@ impl TcpNetwork {
             node,
             book,
             runtimes,
+            identity: OnceLock::new(),
             connections,
             most_connections: getrlimit(RLIMIT_NOFILE)
                 .map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
@@ -117,6 +119,10 @@ impl TcpNetwork {
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.read().get(&service).cloned()
+    }
+
+    pub fn is_foreign(&self, greeting: &Greeting) -> bool {
+        greeting.channel.is_foreign(greeting.identity, self.identity.get().copied())
     }
 
     /// Opens a connection, unless another thread has just done so.
@@ -133,8 +139,8 @@ impl TcpNetwork {
             close_idlest(&mut connections, self.most_connections - self.most_connections / 8);
         }
         let (peers, from) = (self.book.peers(), self.node);
-        let greeting =
-            Greeting { system: peers.system, from, seat: peers.seat_of(from), to, channel };
+        let (system, identity) = (peers.system, self.identity.get().copied());
+        let greeting = Greeting { system, identity, from, seat: peers.seat_of(from), to, channel };
         let cut_off = self.cut_off.lock().entry(to).or_default().clone();
         let opened =
             Connection::open(self.runtimes.of(channel), self.book.clone(), greeting, cut_off);
@@ -157,6 +163,13 @@ impl Network for TcpNetwork {
 
     fn serve(&self, service: Service, handler: Handler) {
         self.handlers.write().insert(service, handler);
+    }
+
+    fn join(&self, system: SystemId) {
+        if self.identity.set(system).is_ok() {
+            // These began with a greeting that had no identity. Their calls are still answered.
+            self.connections.write().retain(|(_, channel), _| *channel == Channel::Council);
+        }
     }
 
     fn nodes(&self) -> Vec<NodeId> {

@@ -15,7 +15,7 @@ use understudy_placement::NodeId;
 use super::World;
 use super::process::{Process, reporting};
 use super::tcp::{Connection, Delivery, Direction};
-use crate::{Handler, MachineId, Network, NetworkError, Service, Tasks};
+use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId, Tasks};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
 const CUT_LIMIT: Duration = Duration::from_secs(5);
@@ -42,6 +42,7 @@ struct Call {
     is_lost: bool,
     /// The process that was listening when the call was made. Its successor never gets the call.
     listener: Option<Arc<Process>>,
+    identity: Option<SystemId>,
     request: Bytes,
     caller: oneshot::Sender<Reply>,
 }
@@ -77,6 +78,7 @@ impl Network for SimulatedNetwork {
             arrival,
             is_lost: delivery.is_err(),
             listener: world.process(to),
+            identity: self.process.identity.get().copied(),
             request,
             caller,
         };
@@ -96,6 +98,10 @@ impl Network for SimulatedNetwork {
 
     fn serve(&self, service: Service, handler: Handler) {
         self.process.serve(service, handler);
+    }
+
+    fn join(&self, system: SystemId) {
+        _ = self.process.identity.set(system);
     }
 
     fn nodes(&self) -> Vec<NodeId> {
@@ -145,7 +151,9 @@ async fn carry(
     service: Service,
     mut calls: mpsc::Receiver<Call>,
 ) {
-    while let Some(Call { arrival, is_lost, listener, request, caller }) = calls.recv().await {
+    while let Some(Call { arrival, is_lost, listener, identity, request, caller }) =
+        calls.recv().await
+    {
         sleep_until(arrival).await;
         if is_lost || !passes(&world, from, to, arrival).await {
             continue;
@@ -155,6 +163,9 @@ async fn carry(
             continue;
         };
         listener.unpaused().await;
+        if service.channel_to(to).is_foreign(identity, listener.identity.get().copied()) {
+            continue;
+        }
         match listener.handler(service) {
             Some(handler) => {
                 let replying = listener.enter(|| handler(from, request));

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::ops::RangeInclusive;
 use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker, ready};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use tokio::time::{Sleep, sleep};
 use understudy_placement::NodeId;
 
 use super::Dice;
-use crate::{Handler, Service, Tasks};
+use crate::{Handler, Service, SystemId, Tasks};
 
 /// Where a task's panic goes, to be raised again by the run. The runtime's own way of stopping at a
 /// panic aborts the whole process if a task's destructor then wakes another.
@@ -38,6 +38,7 @@ pub fn current_node() -> Option<NodeId> {
 
 pub struct Process {
     node: NodeId,
+    pub identity: OnceLock<SystemId>,
     state: Mutex<State>,
     panics: Panics,
     scheduling: Scheduling,
@@ -84,7 +85,8 @@ impl Process {
         dice: Dice,
         epoch: tokio::time::Instant,
     ) -> Arc<Process> {
-        Arc::new(Process { node, state: Mutex::default(), panics, scheduling, dice, epoch })
+        let (identity, state) = Default::default();
+        Arc::new(Process { node, identity, state, panics, scheduling, dice, epoch })
     }
 
     pub fn enter<T>(&self, code: impl FnOnce() -> T) -> T {

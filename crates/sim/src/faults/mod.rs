@@ -10,6 +10,7 @@ mod lossy;
 mod races;
 mod storm;
 mod tolerated;
+mod wrong_directories;
 mod wrong_eviction;
 
 use std::cell::Cell;
@@ -56,6 +57,14 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
     }
     if matches!(system.plan.regime, Regime::Wild) && faults.dice.percent(25) {
         faults.commits_held_up().await;
+        faults.mend().await?;
+    }
+    if matches!(system.plan.regime, Regime::Wild) && faults.dice.percent(12) {
+        if faults.dice.percent(50) {
+            faults.foreign_directory().await?;
+        } else {
+            faults.council_goes_back().await;
+        }
         faults.mend().await?;
     }
     Ok(())
@@ -179,6 +188,7 @@ impl Faults {
                     Some("log") => "a log",
                     Some("checkpoints") => "a checkpoint, with its undo journal",
                     Some("raft") => "the council's log",
+                    Some("identity") => "a node's identity",
                     _ => "a segment",
                 };
                 note(&format!("flipped bit in {file}"), Some(node));

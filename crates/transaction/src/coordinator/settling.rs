@@ -176,7 +176,7 @@ impl Coordinator {
         }
         let settlement = |(slice, outcomes)| {
             let watermark = Some((by, watermark.clone()));
-            (slice, Request::Settle(Settlement { outcomes, watermark }))
+            (slice, Request::Settle(Settlement { outcomes, watermark }, self.council().mark()))
         };
         let requests = BTreeMap::from_iter(by_slice.into_iter().map(settlement));
         let report = |transactions, positions| {

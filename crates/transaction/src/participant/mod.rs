@@ -270,7 +270,10 @@ impl Participant {
             Request::Undo { caller, from, next, withdraws } => {
                 slice_request.undo(caller, from, next, withdraws).await
             }
-            Request::Settle(settlement) => slice_request.settle(settlement).await,
+            Request::Settle(settlement, mark) => {
+                mark.into_iter().for_each(|mark| self.0.router.council.overhear(mark));
+                slice_request.settle(settlement).await
+            }
             Request::Get { view, table, keys } => {
                 Box::pin(slice_request.get(view, table, keys)).await
             }

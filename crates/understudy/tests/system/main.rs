@@ -17,6 +17,7 @@ mod files;
 mod fills;
 mod guide;
 mod history;
+mod identity;
 mod isolation;
 mod layouts;
 mod logins;

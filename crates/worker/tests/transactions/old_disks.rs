@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use understudy_council::CouncilError;
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{CouncilId, GatewayId};
 use understudy_rows::Filter;
 use understudy_transaction::{BulkAction, Transaction};
+use understudy_worker::{StartError, Worker};
 
 use crate::system::*;
 
@@ -129,4 +131,37 @@ fn a_disk_that_lacks_only_a_settlement_never_takes_its_commit_for_an_abort() {
             }
         });
     }
+}
+
+/// An idle worker hears from the council less often than this takes.
+#[test]
+fn a_worker_refuses_a_council_that_lacks_only_the_commit_that_it_has_just_settled() {
+    transcript(async |system| {
+        image(&system).await;
+        let (world, members) = (&system.world, [0, 1, 2].map(CouncilId));
+        let (old, witness) = (members.map(|it| world.disk(it).image()), system.slice_of(0).primary);
+        members.into_iter().for_each(|member| world.cut(member, witness));
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+        world.running().into_iter().for_each(|node| world.cut_power(node));
+        world.heal();
+
+        let start_council = |images: [DiskImage; 3]| {
+            for (member, image) in members.into_iter().zip(images) {
+                world.kill(member);
+                world.disk(member).restore(image);
+            }
+            let config = &system.settings.council;
+            members
+                .iter()
+                .for_each(|&it| understudy_council::serve(&world.boot(it), config.clone()));
+        };
+        let current = members.map(|member| world.disk(member).image());
+        start_council(old);
+        let host = world.boot(witness);
+        let started = on(&host, Worker::start(host.clone(), system.settings.clone())).join().await;
+        assert!(matches!(started, Err(StartError::Council(CouncilError::WentBack(_)))));
+        world.kill(witness);
+        start_council(current);
+    });
 }

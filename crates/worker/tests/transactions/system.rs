@@ -24,7 +24,7 @@ pub const WORKERS: u32 = 4;
 #[derive(Clone)]
 pub struct System {
     pub world: World,
-    settings: Settings,
+    pub settings: Settings,
     workers: Arc<Mutex<BTreeMap<WorkerId, Worker>>>,
     gateways: Arc<Mutex<BTreeMap<GatewayId, Coordinator>>>,
 }

@@ -1,0 +1,21 @@
+# A worker on another system's directory served its rows, and its peers' copies followed it
+
+**How it showed.** With one such directory among four, a table lost committed rows and gained rows
+of the other system, while `status` called every node serving.
+
+**Cause.** Positions and file names look alike in any two systems. The only test was that the
+directory had seen more starts than the council, and each refused start raised the council's count.
+
+**Fix.** A worker or a gateway keeps the system's identity in the file `identity`, and shows it to
+the council before it registers or reads anything else. If the council has another, the node says so
+and stops, with nothing changed. The identity is also in its greetings, so running nodes of two
+systems do not replicate to each other. A gateway has no data, and may join a new system once most
+of the workers have. The file has two slots. If both are unreadable, the node warns and starts.
+
+**Test.** `a_worker_or_gateway_on_another_systems_directory_is_refused_however_often_it_starts`,
+`a_worker_does_not_start_on_another_systems_directory`,
+`a_node_of_another_system_of_the_same_name_is_no_longer_heard`, and the simulator's foreign
+directories.
+
+**Cost.** The format is now 6. A start takes one more question to the council, and one or two more
+syncs. Not measured.
