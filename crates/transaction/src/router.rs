@@ -190,6 +190,8 @@ impl Router {
         // A read has another copy to go to. A slice with one copy may lie behind a partition.
         let is_degraded = requests.iter().any(|&(slice, _)| map.roles(slice).standby.is_none());
         let pause = if requests[0].1.is_read() || is_degraded { SHORT_PAUSE } else { LONG_PAUSE };
+        // If it is known to, a pause for every request would add up along each queue for a lock.
+        let pause = if is_degraded && self.is_silent(route.to) { Duration::ZERO } else { pause };
         let retry = move |(slice, request), retry_state, first| {
             let retrying = self.retry_until_answered(
                 slice,
