@@ -107,6 +107,7 @@ pub enum Request {
     Equalize { from: Member, roles: Roles, upto: Position },
     /// To the third worker, from the evicted copy: it is to refuse the survivor for the rest of the
     /// epoch. The answer is whether it does, which it will only if it has lost the survivor too.
+    /// It is `None` if it cannot say yet, as just after a restart.
     Fence(Roles),
     /// To a third worker. The answer is the `Span` of the missed-change record that it stores, if
     /// any, once that is durable.

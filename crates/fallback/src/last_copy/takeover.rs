@@ -39,8 +39,8 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
     let recorded = claim::recorded(copy).await.ok()?;
     replay::follow_third_copies(copy, &roles, recorded).await;
     if let Some(third) = roles.third_worker {
-        let asked = node.ask::<bool>(third.worker, copy.slice.id, Request::Fence(roles));
-        if !timeout(node.settings.heartbeat_timeout, asked).await.ok()?.ok()? {
+        let asked = node.ask::<Option<bool>>(third.worker, copy.slice.id, Request::Fence(roles));
+        if !timeout(node.settings.heartbeat_timeout, asked).await.ok()?.ok()?? {
             // The survivor lives, so following its record leads to no takeover.
             node.takeovers.forget(copy.slice.id);
             return None;

@@ -73,6 +73,8 @@ pub struct WorkerHealth {
     pub fault: Option<Fault>,
     pub disk_full: bool,
     pub(super) busy: bool,
+    /// That incarnation has answered a heartbeat.
+    pub(super) has_answered: bool,
     /// How many of its faults have ended.
     pub(super) recoveries: u32,
 }
@@ -111,6 +113,10 @@ impl Health {
             suspect,
             episode: self.0.get(&suspect).map_or(0, |condition| condition.recoveries),
         }
+    }
+
+    pub fn has_answered(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|condition| condition.has_answered)
     }
 
     pub fn is_busy(&self, worker: WorkerId) -> bool {

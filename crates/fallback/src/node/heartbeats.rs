@@ -156,7 +156,9 @@ impl Node {
         ];
         let fault = faults.into_iter().find_map(|(holds, fault)| holds.then_some(fault));
         self.revise(worker, |known| match incarnation >= known.incarnation {
-            true => WorkerHealth { incarnation, fault, disk_full, busy, ..known },
+            true => {
+                WorkerHealth { incarnation, fault, disk_full, busy, has_answered: true, ..known }
+            }
             false => known,
         });
     }

@@ -94,8 +94,8 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
 }
 
 /// Refuses the survivor for the rest of its epoch, so that the record is complete, but only if the
-/// survivor seems lost from here too.
-fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> bool {
+/// survivor seems lost from here too. `None` if this worker has yet to find out.
+fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> Option<bool> {
     local.node.watch(roles.acting.worker);
     local.node.heard_of(roles.acting);
     let is_lost = local.node.health.borrow().fault(roles.acting).is_some_and(Fault::stops_commits);
@@ -104,5 +104,5 @@ fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> bo
         let fenced = copies.fenced.entry(slice).or_default();
         *fenced = roles.epoch.max(*fenced);
     }
-    is_lost
+    (is_lost || local.node.health.borrow().has_answered(roles.acting.worker)).then_some(is_lost)
 }
