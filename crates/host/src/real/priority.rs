@@ -9,8 +9,15 @@
 //! Shares matter once every core is busy. A worker has one thread for commits and several for
 //! queries, so with equal shares a flood of queries would leave the commits a fraction of a core.
 //! Only a privileged process may raise a thread's priority, so all the others are lowered instead.
+//!
+//! None is lowered further than another. All threads share the allocator's locks and the kernel's,
+//! so one that starves while it holds such a lock stops the commits and the heartbeats too. And a
+//! thread inherits the niceness of whichever one starts it, and may be unable to leave it.
 
 use std::time::Duration;
+
+/// Gives a thread a fifth of the share of one that carries commits.
+const LOWERED: i32 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -19,16 +26,10 @@ pub enum Priority {
     Heartbeats,
     /// Replication and commits.
     Protocol,
-    /// Queries, for their first few milliseconds, and their messages. Each such thread gets a
-    /// fifth of the share of one that carries commits.
+    /// Queries, for their first few milliseconds, and their messages.
     Quick,
-    /// Flushes and bulk writes, which must not starve behind long queries.
+    /// Long queries, bulk writes and flushes. They have the share of `Quick`, but preempt nobody.
     Compute,
-    /// The queries of bulk writes.
-    Bulk,
-    /// Long queries, which get only the cores that nothing else wants. Linux places a waking thread
-    /// on a core that runs one of these as readily as on an idle core, and preempts it at once.
-    Spare,
 }
 
 impl Priority {
@@ -41,10 +42,8 @@ impl Priority {
         let (policy, niceness, slice) = match self {
             Priority::Heartbeats => (libc::SCHED_OTHER, -10, Duration::from_micros(100)),
             Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
-            Priority::Quick => (libc::SCHED_OTHER, 7, Duration::from_micros(700)),
-            Priority::Compute => (libc::SCHED_BATCH, 15, default_slice),
-            Priority::Bulk => (libc::SCHED_BATCH, 17, default_slice),
-            Priority::Spare => (libc::SCHED_IDLE, 19, default_slice),
+            Priority::Quick => (libc::SCHED_OTHER, LOWERED, Duration::from_micros(700)),
+            Priority::Compute => (libc::SCHED_BATCH, LOWERED, default_slice),
         };
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,

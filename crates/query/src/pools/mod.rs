@@ -1,12 +1,11 @@
 //! Priority pools: a multi-level feedback queue, so that short queries do not wait behind long
 //! ones.
 //!
-//! There are three levels, each a pool of threads: *quick*, and then *steady* and *heavy*, which
-//! are both in the operating system's idle class and so share what is left. Nobody labels a query.
-//! Work starts in the quick pool unless it is clearly large, and is demoted when it has used that
-//! pool's allowance of processor time. The operating system does the rest, also between the workers
-//! of one machine, since a lower pool gets only the cores that higher ones leave. A fourth pool is
-//! for bulk writes, whose threads [make way](understudy_host::Host::make_way) for short requests.
+//! There are three levels, each a pool of threads: *quick*, *steady* and *heavy*. Nobody labels a
+//! query. Work starts in the quick pool unless it is clearly large, and is demoted when it has used
+//! that pool's allowance of processor time. A quick thread preempts the others when it wakes, but
+//! all have equal shares, so that no pool can starve another. A fourth pool is for bulk writes,
+//! whose threads [make way](understudy_host::Host::make_way) for short requests.
 //!
 //! The invariants:
 //!
@@ -74,13 +73,11 @@ impl PriorityPool {
     /// Makes the calling thread one of this pool's.
     fn adopt(self) {
         CURRENT.set(Some(self));
-        if self != PriorityPool::Quick {
+        if self == PriorityPool::Quick {
+            Priority::Quick.adopt();
+        } else {
             understudy_budget::threads::mark_as_background();
-        }
-        match self {
-            PriorityPool::Quick => Priority::Quick.adopt(),
-            PriorityPool::Bulk => Priority::Bulk.adopt(),
-            PriorityPool::Steady | PriorityPool::Heavy => Priority::Spare.adopt(),
+            Priority::Compute.adopt();
         }
     }
 }

@@ -3,6 +3,32 @@
 use crate::roles::url_for;
 use crate::support::{System, connect, rows, until};
 
+/// A thread that starves while it holds a lock, even the allocator's, stops all who need that lock.
+#[tokio::test]
+async fn no_thread_has_a_smaller_share_than_those_of_short_queries() {
+    const IDLE_CLASS: i32 = 5;
+    let system = System::start(&["--workers=2"]);
+    let work = "CREATE TABLE r AS SELECT i AS n FROM generate_series(1, 300000) i;
+        CREATE TABLE s AS SELECT a.n FROM r a JOIN r b ON a.n = b.n + 1;
+        SELECT count(*) FROM r JOIN s USING (n); SELECT count(*) FROM r WHERE n < 5";
+    rows(&system.connect().await, work).await;
+    // Each thread's name, niceness and policy.
+    let mut threads = Vec::new();
+    for node in system.nodes() {
+        for task in std::fs::read_dir(format!("/proc/{}/task", node["pid"])).unwrap().flatten() {
+            let Ok(stat) = std::fs::read_to_string(task.path().join("stat")) else { continue };
+            let (name, fields) = stat.rsplit_once(") ").unwrap();
+            let field = |nth| fields.split(' ').nth(nth).unwrap().parse::<i32>().unwrap();
+            threads.push((name.to_owned(), field(16), field(38)));
+        }
+    }
+    let quick = threads.iter().filter(|(name, ..)| name.ends_with("quick-pool"));
+    let of_quick = quick.map(|(_, niceness, _)| *niceness).max().unwrap();
+    assert!(threads.iter().any(|(name, ..)| name.ends_with("bulk-pool")));
+    threads.retain(|&(_, niceness, policy)| niceness > of_quick || policy == IDLE_CLASS);
+    assert_eq!(threads, []);
+}
+
 #[tokio::test]
 async fn a_query_passes_the_queue_of_another_user() {
     const ENDLESS: &str =
