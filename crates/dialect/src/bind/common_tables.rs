@@ -12,10 +12,10 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource,
 };
 
-use super::Binder;
 use super::nodes::{self, named};
 use super::query::{Output, Rows, refuse};
 use super::volatility::with_effects_kept;
+use super::{Binder, catch_stop};
 use crate::materialization::{Shared, share};
 use crate::repeatability::has_effect;
 use crate::{Result, SqlError, SqlState, ast, identifier, is_repeatable};
@@ -46,12 +46,23 @@ pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
 }
 
 impl Binder<'_> {
-    pub(super) fn declare_common_tables(&mut self, query: &ast::Query) -> Result<()> {
+    /// Puts all that is bound from now on in the scope of a statement's `WITH`. Returns what
+    /// [`end_with`](Self::end_with) needs.
+    pub fn begin_with(&mut self, with: Option<&ast::With>) -> Result<usize> {
+        let first = self.common_tables.len();
+        self.declare_common_tables(with).map(|()| first)
+    }
+
+    pub fn end_with(&mut self, first: usize) -> Result<()> {
+        catch_stop(|| self.bind_unused_common_tables(first))??;
+        self.common_tables.truncate(first);
+        Ok(())
+    }
+
+    pub(super) fn declare_common_tables(&mut self, with: Option<&ast::With>) -> Result<()> {
         let (first, mut mentioned) = (self.common_tables.len(), std::collections::BTreeSet::new());
-        for (table, recursive) in query
-            .with
-            .iter()
-            .flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
+        for (table, recursive) in
+            with.iter().flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
         {
             let name = identifier(&table.alias.name);
             if self.common_tables[first..].iter().any(|earlier| earlier.name == name) {

@@ -190,6 +190,9 @@ impl Binder<'_> {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Form::Function(function) => self.function(function),
+            Form::Named { expr, name } if name.value == super::scope::WITHOUT_TABLE => {
+                self.bind_without_table(expr)
+            }
             Form::Named { expr, name } => self.shared_value(&name.value, expr),
             _ => self.keyword_call(expr),
         }

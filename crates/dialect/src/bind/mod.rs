@@ -65,6 +65,7 @@ pub use comparison::sort_key;
 pub(crate) use constants::looks_constant;
 pub use expression::check_collation;
 pub(crate) use expression::unparenthesized;
+pub use scope::without_table;
 pub use select::column_name;
 pub use session_literals::SessionLiteral;
 pub use volatility::{computed_once, subquery_result};

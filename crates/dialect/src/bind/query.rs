@@ -122,7 +122,7 @@ impl Binder<'_> {
         targets: &[Option<ResultColumn>],
     ) -> Result<Rows> {
         let first = self.common_tables.len();
-        self.declare_common_tables(query)?;
+        self.declare_common_tables(query.with.as_ref())?;
         let order = match &query.order_by {
             None => &[],
             Some(ast::OrderBy {

@@ -146,6 +146,15 @@ impl Scope {
     }
 }
 
+/// The name of a kind of [`ast::Expr::Named`], a form that PostgreSQL's grammar never makes.
+pub const WITHOUT_TABLE: &str = "without a table";
+
+/// For a caller that builds a query: `expr`, which cannot see one of the tables in its `FROM`.
+pub fn without_table(table: &str, expr: ast::Expr) -> ast::Expr {
+    let parts = vec![ast::Expr::value(ast::Value::SingleQuotedString(table.to_owned())), expr];
+    ast::Expr::Named { expr: Box::new(ast::Expr::Tuple(parts)), name: WITHOUT_TABLE.into() }
+}
+
 pub fn missing_table(table: &str) -> SqlError {
     SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""))
 }
@@ -164,6 +173,17 @@ impl Binder<'_> {
         self.may_pad_scale = may_pad_scale;
         let scope = self.scopes.pop().expect("pushed above");
         Ok((bound?, scope))
+    }
+
+    /// Binds the parts of what [`without_table`] made.
+    pub(super) fn bind_without_table(&mut self, parts: &ast::Expr) -> Result<Typed> {
+        let ast::Expr::Tuple(parts) = parts else { unreachable!("it was made of a tuple") };
+        let [ast::Expr::Value(table), expr] = &parts[..] else { unreachable!("it has two parts") };
+        let (table, all) = (table.value.clone().into_string(), self.scope().columns.clone());
+        self.scope().columns.retain(|column| column.table != table);
+        let bound = self.bind(expr);
+        self.scope().columns = all;
+        bound
     }
 
     pub(super) fn in_clause<T>(

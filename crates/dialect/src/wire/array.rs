@@ -114,17 +114,27 @@ pub fn split_text(text: &[u8]) -> Result<Elements> {
     if in_quotes || !element.is_empty() { Err(malformed()) } else { Ok(elements) }
 }
 
-pub fn split_binary(mut bytes: &[u8]) -> Result<Elements> {
+/// A vector's subscripts start at zero, and those of any other array must start at one.
+pub fn split_binary(mut bytes: &[u8], element: SqlType, is_vector: bool) -> Result<Elements> {
     let malformed =
         || SqlState::INVALID_BINARY_REPRESENTATION.error("incorrect binary data format in array");
     let word = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed());
-    let (dimensions, _has_nulls, _element_oid) =
+    let (dimensions, _has_nulls, element_oid) =
         (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
-    let (count, _lower_bound) = match dimensions {
+    let (count, lower_bound) = match dimensions {
         0 => (0, 1),
         1 => (word(&mut bytes)?, word(&mut bytes)?),
         _ => return Err(several_dimensions()),
     };
+    // All kinds of text have one binary form.
+    let is_alike =
+        |sent: SqlType| sent.oid() == element.oid() || sent.is_text() && element.is_text();
+    if let Some(sent) = SqlType::from_oid(element_oid as u32).filter(|sent| !is_alike(*sent)) {
+        let message = format!("binary data has array element type {sent} instead of {element}");
+        return Err(SqlState::DATATYPE_MISMATCH.error(message));
+    } else if lower_bound != 1 && count > 0 && !is_vector {
+        return Err(SqlError::unsupported("an array whose subscripts do not start at one"));
+    }
     let mut elements = Vec::new();
     for _ in 0..count {
         crate::checkpoint()?;
@@ -134,4 +144,20 @@ pub fn split_binary(mut bytes: &[u8]) -> Result<Elements> {
         });
     }
     if bytes.is_empty() { Ok(elements) } else { Err(malformed()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_binary_array_of_another_type_or_with_other_bounds_is_refused() {
+        let split = |element: SqlType, lower_bound: u32| {
+            let words = [1, 0, element.oid(), 1, lower_bound, 4, 7].map(u32::to_be_bytes);
+            split_binary(words.as_flattened(), SqlType::Int4, false).map_err(|error| error.state)
+        };
+        assert_eq!(split(SqlType::Int4, 1), Ok(vec![Some(vec![0, 0, 0, 7])]));
+        assert_eq!(split(SqlType::Float4, 1), Err(SqlState::DATATYPE_MISMATCH));
+        assert_eq!(split(SqlType::Int4, 5), Err(SqlState::FEATURE_NOT_SUPPORTED));
+    }
 }

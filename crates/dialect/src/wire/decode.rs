@@ -332,7 +332,7 @@ impl Builder for Lists {
             let elements = match self.format {
                 Format::Text if self.is_vector => array::split_vector(bytes),
                 Format::Text => array::split_text(bytes),
-                Format::Binary => array::split_binary(bytes),
+                Format::Binary => array::split_binary(bytes, self.element, self.is_vector),
             };
             elements?.iter().try_for_each(|element| {
                 crate::checkpoint().and_then(|()| decoder.push(element.as_deref()))

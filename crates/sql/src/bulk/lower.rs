@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
-use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlType};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlType, without_table};
 
 use super::conflicts::{Conflicts, KeyColumn, numbered};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
@@ -29,6 +29,14 @@ const EXCLUDED: &str = "excluded";
 const ORDINAL: &str = "ordinal";
 
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
+    // An upsert is bound in two parts, which must see the same rows in each `WITH` query.
+    let outer_tables = compiler.binder.begin_with(change.with.as_ref())?;
+    let lowered = lower_within_with(compiler, change)?;
+    compiler.binder.end_with(outer_tables)?;
+    Ok(lowered)
+}
+
+fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let table = compiler.scope.writable_table(&change.table, change.privileges())?;
     let target = table.reference(&change.alias);
     let lowering = |from, condition, arms, repeated_key| Lowering {
@@ -43,8 +51,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     };
     match &change.action {
         Action::Insert { columns, overrides, source, conflict } => {
-            let rows =
-                proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
+            let rows = proposed_rows(compiler, &table, columns, *overrides, source.as_deref())?;
             // Clients pair the returned rows with those that they sent by position, whether they
             // sent a list, arrays or a JSON document.
             let returns_rows = !change.returning.is_empty();
@@ -139,8 +146,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                     )?;
                 }
             }
-            let arms = arms.iter().map(|arm| without_target(arm.clone(), &table, source)).collect();
-            lowering(vec![from], None, arms, RepeatedKey::Fail("MERGE"))
+            lowering(vec![from], None, arms.clone(), RepeatedKey::Fail("MERGE"))
         }
     }
     .finish(compiler)
@@ -174,7 +180,6 @@ fn conflicts_with(table: &Table, alias: &str, arbiter: &Arbiter) -> Result<Expr>
 /// A plan of whole rows for the table, with defaults filled in.
 fn proposed_rows(
     compiler: &mut Compiler,
-    change: &Change,
     table: &Table,
     columns: &[String],
     overrides: bool,
@@ -186,7 +191,7 @@ fn proposed_rows(
     };
     let positions = table.positions(columns)?;
     let written = build::rows_of_values(source);
-    let mut source = build::within(change.with.as_ref(), Box::new(source.clone()));
+    let mut source = source.clone();
     if let ast::SetExpr::Values(values) = source.body.as_mut() {
         let cells = values.rows.iter_mut().flat_map(|row| row.content.iter_mut().zip(&positions));
         for (cell, &position) in cells.filter(|(cell, _)| build::is_default(cell)) {
@@ -202,34 +207,6 @@ fn proposed_rows(
         None => targets::leave_generated(table, pattern.given.clone())?,
     }
     whole_rows(compiler, table, planned.plan, &pattern)
-}
-
-/// An arm for rows with no match cannot see the target, so a name that both tables have is the
-/// source's.
-fn without_target(mut arm: Arm, table: &Table, source: &ast::TableWithJoins) -> Arm {
-    let source_name = match &source.relation {
-        ast::TableFactor::Derived { alias: Some(alias), .. }
-        | ast::TableFactor::UNNEST { alias: Some(alias), .. } => {
-            Some(understudy_dialect::identifier(&alias.name))
-        }
-        _ => build::plain_table(source).map(|(_, alias)| alias),
-    };
-    if let (false, Some(source_name)) =
-        (arm.matched, source_name.filter(|_| source.joins.is_empty()))
-    {
-        let values = if let Effect::Insert { values, .. } = &mut arm.effect {
-            &mut values[..]
-        } else {
-            &mut []
-        };
-        for expr in values.iter_mut().chain(&mut arm.condition) {
-            build::replace_columns(expr, |qualifier, name| {
-                (qualifier.is_none() && table.find(name).is_some())
-                    .then(|| build::column(&source_name, name))
-            });
-        }
-    }
-    arm
 }
 
 struct Lowering<'c> {
@@ -280,10 +257,7 @@ impl Lowering<'_> {
         let carried_ordinal = (self.is_source_ordered && !returning.is_empty())
             .then(|| list.push(build::hidden_column(EXCLUDED, ORDINAL), None) - first_carried);
 
-        let query = build::within(
-            self.change.with.as_ref(),
-            build::select(list.items, self.from, self.condition),
-        );
+        let query = build::select(list.items, self.from, self.condition);
         let planned = compiler.binder.assignments(self.change.verb(), &query, &list.targets)?;
         let carried = planned.columns[first_carried..].iter().enumerate();
         let carried: Vec<_> = carried
@@ -340,16 +314,22 @@ impl Lowering<'_> {
             } else {
                 Expr::IsNull(key_column.clone())
             };
-            let applies = arm
-                .condition
-                .clone()
-                .map_or(side.clone(), |condition| build::case([(side, condition)]));
+            let applies = match arm.condition.clone() {
+                Some(condition) => build::case([(side, self.as_seen_by(arm, condition))]),
+                None => side,
+            };
             (applies, build::number(number))
         };
         // Each of the arms' values asks for it again.
         Some(understudy_dialect::computed_once(build::case(
             self.arms.iter().enumerate().map(branch),
         )))
+    }
+
+    /// An arm for rows with no match cannot see the target.
+    fn as_seen_by(&self, arm: &Arm, expr: Expr) -> Expr {
+        let is_literal = matches!(build::unnested(&expr), Expr::Value(_));
+        if arm.matched || is_literal { expr } else { without_table(&self.change.alias, expr) }
     }
 
     fn select_arm(
@@ -360,14 +340,14 @@ impl Lowering<'_> {
     ) -> Result<SelectedArm> {
         let table = &self.table;
         let mut select = |(position, value): (usize, Expr)| {
-            // A literal or parameter must stay bare to take the column's type, and a column cannot
-            // fail.
-            let is_bare = matches!(build::unnested(&value), Expr::Value(_))
-                || build::column_reference(&value).is_some();
+            // A literal or parameter must stay bare to take the column's type. Even a column can
+            // fail to convert, but an upsert's proposed row has been converted already.
+            let is_proposed = !arm.matched && matches!(self.change.action, Action::Insert { .. });
+            let is_bare = is_proposed || matches!(build::unnested(&value), Expr::Value(_));
             let guarded = match number.filter(|_| !is_bare) {
                 Some((chosen, number)) => build::case([(
                     build::binary(chosen.clone(), BinaryOperator::Eq, build::number(number)),
-                    value,
+                    self.as_seen_by(arm, value),
                 )]),
                 None => value,
             };

@@ -14,7 +14,7 @@ use understudy_transaction::{Catalog, CatalogEntry};
 use super::{Database, Image, NamedTable, Tables};
 use crate::catalog::{self, Body, Entries, Oid, Relation, Subject};
 use crate::error::failed;
-use crate::scope::{next_value_of, oid_literals};
+use crate::scope::oid_literals;
 use crate::sequences::COUNTERS;
 use crate::statements::invented_name;
 
@@ -91,25 +91,33 @@ impl Database {
         table.key_name = table.key_name.map(|wanted| free_name(&wanted, "", "pkey"));
         table.indexes.iter_mut().for_each(|index| index.name = free_name(&index.name, "", "idx"));
 
+        let mut copies = BTreeMap::new();
         for column in &mut table.columns {
-            let Some(default) = &column.default else { continue };
-            let Some(&(_, named)) = oid_literals(default)?.first() else { continue };
-            let owned = saved.relation(named)?.filter(|sequence| {
-                sequence.sequence().is_some_and(|it| it.owner == Some((old.oid, column.id)))
-            });
-            // Any other default that names a relation would name the wrong one here.
-            column.default = None;
-            if let Some(Relation { name: wanted, body: Body::Sequence(mut own), .. }) = owned {
-                let id = self.council().allocate_ids(1).await.map_err(failed)?.start;
-                let (sequence, counter) = (Oid::numbered(id), own.counter);
-                let value = saved.read(format!("{COUNTERS}{}", counter.0));
-                let entry = value.map(|value| CatalogEntry { value, table: None });
-                transaction.change_catalog(format!("{COUNTERS}{}", sequence.0), entry);
-                (own.counter, own.owner) = (sequence, Some((oid, column.id)));
-                let (schema, name) = (schema.clone(), free_name(&wanted, &column.name, "seq"));
-                let body = Body::Sequence(own);
-                catalog::store(&mut transaction, &Relation { oid: sequence, schema, name, body });
-                column.default = Some(next_value_of(sequence));
+            let Some(default) = column.default.take() else { continue };
+            let (literals, mut edits) = (oid_literals(&default)?, Vec::new());
+            for &(place, named) in &literals {
+                if !copies.contains_key(&named.0)
+                    && let Some(original) = saved.relation(named)?
+                    && let Body::Sequence(mut own) = original.body
+                    && let Some((_, of_column)) = own.owner.filter(|owner| owner.0 == old.oid)
+                {
+                    let id = self.council().allocate_ids(1).await.map_err(failed)?.start;
+                    let (copy, counter) = (Oid::numbered(id), own.counter);
+                    let value = saved.read(format!("{COUNTERS}{}", counter.0));
+                    let entry = value.map(|value| CatalogEntry { value, table: None });
+                    transaction.change_catalog(format!("{COUNTERS}{}", copy.0), entry);
+                    (own.counter, own.owner) = (copy, Some((oid, of_column)));
+                    let name = free_name(&original.name, &column.name, "seq");
+                    let (schema, body) = (schema.clone(), Body::Sequence(own));
+                    catalog::store(&mut transaction, &Relation { oid: copy, schema, name, body });
+                    copies.insert(named.0, copy);
+                }
+                let literal = |copy: &Oid| (place, SqlText::default().literal(&copy.0.to_string()));
+                edits.extend(copies.get(&named.0).map(literal));
+            }
+            // A default that names any other relation would name the wrong one here.
+            if edits.len() == literals.len() {
+                column.default = Some(default.replace(edits)?);
             }
         }
         table.checks.iter().try_for_each(|check| refuse_relations(&check.condition))?;

@@ -140,6 +140,21 @@ async fn an_incomplete_or_damaged_backup_leaves_nothing() {
 }
 
 #[tokio::test]
+async fn a_table_that_is_restored_alone_keeps_the_expressions_of_its_defaults() {
+    let (system, saved) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    let table = "CREATE SEQUENCE number;
+        CREATE TABLE bill (label text DEFAULT 'INV-' || nextval('number'),
+            code bigint DEFAULT currval('number') * 1000 + 7);
+        ALTER SEQUENCE number OWNED BY bill.label";
+    rows(&client, table).await;
+    succeed(&mut backup(&system, saved.path()));
+    succeed(restore(&system, saved.path()).args(["--table", "bill", "--as", "other"]));
+    let insert = "DROP TABLE bill; INSERT INTO other DEFAULT VALUES RETURNING *";
+    assert_eq!(rows(&client, insert).await, ["INV-1 1007"]);
+}
+
+#[tokio::test]
 async fn one_table_is_restored_beside_the_original() {
     let (system, saved) = (System::start(&["--workers", "3"]), TempDir::new().unwrap());
     let client = system.connect().await;

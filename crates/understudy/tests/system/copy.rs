@@ -142,3 +142,24 @@ async fn a_copy_whose_commit_is_refused_gives_no_count() {
     assert_eq!(small.unwrap_err().code().unwrap().code(), "40003");
     assert_eq!(large.unwrap_err().code().unwrap().code(), "58000");
 }
+
+#[tokio::test]
+async fn a_serial_column_is_numbered_in_the_order_of_the_lines() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = folder.path().to_str().unwrap();
+    let system = System::start(&["--workers", "2", "--set", &format!("file_locations={path}")]);
+    let client = system.connect().await;
+    let lines: String = (1..=400_000).map(|line| format!("{line}\t{:100}\n", "x")).collect();
+    std::fs::write(format!("{path}/lines"), lines).unwrap();
+    for copy in ["\\copy", "COPY"] {
+        rows(&client, "CREATE TABLE t (id serial PRIMARY KEY, line int, filler text)").await;
+        let load = format!("{copy} t (line, filler) FROM '{path}/lines'");
+        crate::support::succeed(std::process::Command::new("psql").args([
+            &system.url(),
+            "-c",
+            &load,
+        ]));
+        let in_order = "SELECT count(*) FROM t WHERE id = line; DROP TABLE t";
+        assert_eq!(rows(&client, in_order).await, ["400000"], "{copy}");
+    }
+}

@@ -72,6 +72,11 @@ impl CopyIn {
     pub async fn feed(&mut self, context: &mut StatementContext<'_>, chunk: Bytes) -> Result<()> {
         let Some(block) = self.splitter.push(&chunk)? else { return Ok(()) };
         let decoding = self.decode(context, block);
+        if self.may_wait {
+            // Blocks that were decoded side by side would draw their numbers out of order.
+            let decoded = decoding.await;
+            return self.load_in_bulk(context, std::future::ready(decoded)).await;
+        }
         self.load_in_bulk(context, decoding).await
     }
 

@@ -65,7 +65,8 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
 
     let needs_session = spec.decoder(services.engine().state()).is_err();
     let decoder = needs_session.then(|| Arc::new(decoder));
-    let mut run = Run { services, spec, decoder, lost: BTreeSet::new() };
+    let is_ordered = scope.notes.lock().uses_sequences;
+    let mut run = Run { services, spec, decoder, is_ordered, lost: BTreeSet::new() };
     let tasks = divide(&files, &statement.format, run.runners()?.len());
     let total_bytes = files.iter().map(|file| file.bytes).sum();
     let report = CopyReport { table: Some(table.oid.0), total_bytes, ..CopyReport::default() };
@@ -118,6 +119,8 @@ struct Run {
     spec: Arc<LoadSpec>,
     /// Present if the tasks must run at the gateway.
     decoder: Option<Arc<Decoder>>,
+    /// Whether the rows draw from a sequence, and so must be read one after another.
+    is_ordered: bool,
     /// A worker that has restarted is another member, and is used again.
     lost: BTreeSet<Member>,
 }
@@ -128,7 +131,7 @@ type Runner = Option<Member>;
 impl Run {
     fn runners(&self) -> Result<Vec<Runner>> {
         if self.decoder.is_some() {
-            return Ok(vec![None; TASKS_AT_THE_GATEWAY]);
+            return Ok(vec![None; if self.is_ordered { 1 } else { TASKS_AT_THE_GATEWAY }]);
         }
         let map = self.services.council().map();
         let copies = map.layout.slices().iter().flat_map(|slice| map.roles(slice.id).copies());

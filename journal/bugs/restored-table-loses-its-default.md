@@ -1,0 +1,13 @@
+# `restore --table` changed a default that used the table's own sequence
+
+**How it showed.** `DEFAULT 'INV-' || nextval('invoice_no')` came back as `DEFAULT nextval(..)`. A
+column that used another column's sequence lost its default.
+
+**Cause.** The whole default was replaced once its first oid named a sequence of that column.
+
+**Fix.** Each of the table's sequences that a default names is copied once, and only the oids in the
+defaults are replaced.
+
+**Test.** `a_table_that_is_restored_alone_keeps_the_expressions_of_its_defaults`.
+
+**Cost.** None.
