@@ -1,0 +1,358 @@
+"""A system of several machines, and the ways to break them.
+
+Each machine has a network namespace and an ext4 disk of its own, and each node is a process. The
+caller is on the switch between them, where no partition reaches it. It must be alone in its own
+network, mount and process namespaces, so that nothing here touches the host or outlives the run."""
+
+import contextlib
+import dataclasses
+import fcntl
+import json
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+DISK_BYTES = 4 << 30
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+NO_LOOPBACK_ROUTE = (
+    "ip link set lo up; ip address del 127.0.0.1/8 dev lo; ip address add 127.0.0.1/32 dev lo"
+)
+
+# What a machine does with the packets of some others. The last two spare the replies to its own
+# calls.
+DROP, DROP_SOME, DROP_LARGE = "drop", "numgen random mod 100 lt {} drop", "meta length gt 1400 drop"
+DROP_CALLS, REFUSE_CALLS = "tcp dport 7400-7499 drop", "tcp dport 7400-7499 reject with tcp reset"
+
+
+@dataclasses.dataclass(frozen=True)
+class Shape:
+    """`workers` has a number for each machine. Every machine also has a gateway and a council
+    member."""
+
+    workers: tuple = (2, 2, 2, 1, 1)
+    cluster_size: int = 4
+    settings: tuple = ()
+    pace: float = 1  # Of the clients, so that six cores are enough.
+
+
+def shell(script, prefix=()):
+    subprocess.run([*prefix, "sh", "-ec", script], check=True)
+
+
+def wait_until(condition, seconds, pause=0.05):
+    """The condition's first true value, or its last false one."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()) and time.monotonic() < deadline:
+        time.sleep(pause)
+    return value
+
+
+class Machine:
+    def __init__(self, system, index):
+        self.system, self.index, self.host = system, index, f"127.1.0.{index + 1}"
+        self.disk, self.image = system.root / f"m{index}", system.root / f"m{index}.img"
+        self.gateway, self.council = f"gateway-{index}", f"council-{index}"
+        first = sum(system.shape.workers[:index])
+        self.workers = [f"worker-{first + n}" for n in range(system.shape.workers[index])]
+        self.nodes = [self.council, self.gateway, *self.workers]
+        self.namespace = None
+        self.disk.mkdir()
+        self.format()
+
+    def __str__(self):
+        return f"machine-{self.index}"
+
+    @property
+    def inside(self):
+        return "nsenter", "--target", str(self.namespace.pid), "--net"
+
+    def format(self):
+        shell(
+            f"rm -f {self.image}; truncate -s {DISK_BYTES} {self.image}; "
+            "mkfs.ext4 -q -m 0 -N 65536 -J size=16 -E lazy_itable_init=1,lazy_journal_init=1 "
+            f"{self.image}"
+        )
+
+    def power_on(self):
+        shell(f"mount -o loop,discard,noinit_itable {self.image} {self.disk}")
+        if not (self.disk / "logs").is_symlink():
+            (self.disk / "logs").symlink_to(
+                self.system.out / "logs"
+            )  # So that they outlive the disk.
+        self.namespace = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+        wait_until(
+            lambda: (
+                os.readlink(f"/proc/{self.namespace.pid}/ns/net")
+                != os.readlink("/proc/self/ns/net")
+            ),
+            5,
+        )
+        shell(
+            f"ip link add name port{self.index} type veth peer name wire netns "
+            f"{self.namespace.pid}; "
+            f"ip link set port{self.index} master switch up"
+        )
+        shell(
+            f"{NO_LOOPBACK_ROUTE}; echo 1 >/proc/sys/net/ipv4/conf/wire/route_localnet; "
+            f"ip link set wire address 02:00:00:00:00:1{self.index}; "
+            f"ip address add {self.host}/24 dev wire; ip link set wire up",
+            self.inside,
+        )
+        with open(self.system.out / "commands.log", "a") as log:
+            subprocess.Popen(
+                [
+                    *self.inside,
+                    self.system.binary,
+                    "up",
+                    "--topology",
+                    self.system.topology,
+                    "--machine",
+                    self.host,
+                    "--detach",
+                    "--no-restart",
+                ],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def unplug(self):
+        """The first half of a power cut: nothing more is sent, and nothing more reaches the
+        disk."""
+        shell("ip link set wire down", self.inside)
+        self.system.signal(signal.SIGSTOP, self.pids())
+        self.fail_disk()
+
+    def fail_disk(self):
+        """From now on every write fails, and whatever has not been synced never will be."""
+        descriptor = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(descriptor)
+
+    def forget(self):
+        """The second half: its processes, its connections and whatever it had not synced are
+        gone."""
+        wait_until(lambda: not self.system.signal(signal.SIGKILL, self.pids()), 30)
+        shell(f"ip link del port{self.index}")
+        self.namespace.kill()
+        self.namespace.wait()
+        self.namespace = None
+        assert wait_until(
+            lambda: not subprocess.run(["umount", self.disk], capture_output=True).returncode, 30
+        )
+
+    def pids(self, node=None):
+        """One node's process, or all of the machine's."""
+        found = []
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                if {str(self.disk), self.host} & set(words) and (
+                    not node or "node" in words and node in words
+                ):
+                    found.append(int(pid))
+        return found
+
+    def filter(self, senders, rule):
+        hosts = ", ".join(sender.host for sender in senders)
+        shell(
+            "nft 'add table ip faults; add chain ip faults in { type filter hook input priority 0; "
+            "}; "
+            f"add rule ip faults in ip saddr {{ {hosts} }} {rule}'",
+            self.inside,
+        )
+
+    def heal(self):
+        if self.namespace:
+            shell("nft flush ruleset", self.inside)
+
+    def fill_disk(self, leave=0):
+        with open(self.disk / "ballast", "ab") as ballast:
+            size = max(4096, shutil.disk_usage(self.disk).free - leave)
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(ballast.fileno(), 0, size + (0 if leave else 64 << 20))
+
+    def free_disk(self):
+        (self.disk / "ballast").unlink()
+
+    @contextlib.contextmanager
+    def disk_stalled(self):
+        shell(f"fsfreeze --freeze {self.disk}")
+        try:
+            yield
+        finally:
+            shell(f"fsfreeze --unfreeze {self.disk}")
+
+
+class System:
+    def __init__(self, binary, shape, out):
+        self.binary, self.shape, self.out = binary, shape, out
+        self.root, self.files = out / "machines", out / "machines" / "files"
+        self.topology, self.operator = self.root / "topology.toml", self.root / "operator"
+        self.machines = []
+
+    def __enter__(self):
+        (self.out / "logs").mkdir()
+        self.root.mkdir()
+        shell(
+            f"mount -t tmpfs -o size=8g machines {self.root}; {NO_LOOPBACK_ROUTE}; "
+            "ip link add name switch address 02:00:00:00:00:99 type bridge; "
+            "echo 1 >/proc/sys/net/ipv4/conf/switch/route_localnet; "
+            "ip address add 127.1.0.100/24 dev switch; ip link set switch up"
+        )
+        self.machines = [Machine(self, index) for index in range(len(self.shape.workers))]
+        self.urls = [
+            f"postgresql://understudy@{machine.host}:5439/understudy" for machine in self.machines
+        ]
+        self._write_topology()
+        for machine in self.machines:
+            machine.power_on()
+        assert self.becomes_whole(120), f"the system did not start: {self.not_serving()}"
+        workers = [node for node in self.status() if node["role"] == "worker"]
+        self.clusters = [
+            [node["name"] for node in workers if node["cluster"] == cluster]
+            for cluster in sorted({node["cluster"] for node in workers})
+        ]
+        return self
+
+    def __exit__(self, *_):
+        for machine in self.machines:
+            if machine.namespace:
+                machine.unplug()
+        for machine in self.machines:
+            if machine.namespace:
+                machine.forget()
+
+    def _write_topology(self):
+        settings = {
+            "worker_memory": "512MiB",
+            "gateway_memory": "1GiB",
+            "file_locations": str(self.files),
+        }
+        lines = ['name = "check"', f"cluster_size = {self.shape.cluster_size}", "[settings]"]
+        lines += [
+            f'{key} = "{value}"' for key, value in (settings | dict(self.shape.settings)).items()
+        ]
+        for machine in self.machines:
+            lines += [
+                "[[machine]]",
+                f'host = "{machine.host}"',
+                f'directory = "{machine.disk}"',
+                "councils = 1",
+                "gateways = 1",
+                f"workers = {len(machine.workers)}",
+            ]
+        self.topology.write_text("\n".join(lines))
+        self.files.mkdir()
+        self.operator.mkdir()
+        shutil.copy(self.topology, self.operator)
+        (self.operator / "machine").write_text(self.machines[0].host)
+
+    def command(self, verb, *arguments, directory=None, prefix=(), seconds=180):
+        """The exit status and output of one of the program's commands."""
+        with tempfile.TemporaryFile("a+") as output:  # Not a pipe, which nodes would inherit.
+            words = [
+                *prefix,
+                self.binary,
+                verb,
+                "--dir",
+                directory or self.operator,
+                *map(str, arguments),
+            ]
+            try:
+                status = subprocess.run(
+                    words, stdin=subprocess.DEVNULL, stdout=output, stderr=output, timeout=seconds
+                ).returncode
+            except subprocess.TimeoutExpired:
+                status = "timeout"
+            output.seek(0)
+            return status, output.read()
+
+    def status(self):
+        return json.loads(self.command("status", "--json")[1])["nodes"]
+
+    def not_serving(self):
+        return [
+            node["name"]
+            for node in self.status()
+            if node["state"] != "serving" or node.get("quarantined")
+        ]
+
+    def becomes_whole(self, seconds):
+        return wait_until(lambda: not self.not_serving(), seconds, pause=0.2)
+
+    def leader(self):
+        leaders = wait_until(
+            lambda: [node["name"] for node in self.status() if node.get("leader")], 30
+        )
+        return self.machine_of(leaders[0])
+
+    def machine_of(self, node):
+        return next(machine for machine in self.machines if node in machine.nodes)
+
+    def directory(self, node):
+        return self.machine_of(node).disk / node
+
+    def pids(self, *nodes):
+        return [pid for node in nodes for pid in self.machine_of(node).pids(node)]
+
+    @staticmethod
+    def signal(number, pids):
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return pids
+
+    def kill(self, *nodes):
+        self.signal(signal.SIGKILL, self.pids(*nodes))
+        wait_until(lambda: not self.pids(*nodes), 30)
+
+    def pause(self, *nodes):
+        self.signal(signal.SIGSTOP, self.pids(*nodes))
+
+    def resume(self, *nodes):
+        self.signal(signal.SIGCONT, self.pids(*nodes))
+
+    def start(self, *nodes):
+        for node in nodes:
+            machine = self.machine_of(node)
+            self.command("start", node, directory=machine.disk, prefix=machine.inside)
+
+    def power_off(self, *machines):
+        for machine in machines:
+            shell("ip link set wire down", machine.inside)
+        for machine in machines:
+            machine.unplug()
+        for machine in machines:
+            machine.forget()
+
+    def cut(self, senders, receivers, rule=DROP):
+        """Loses packets in one direction."""
+        for receiver in receivers:
+            if receiver.namespace and (
+                others := [sender for sender in senders if sender is not receiver]
+            ):
+                receiver.filter(others, rule)
+
+    def heal(self):
+        for machine in self.machines:
+            machine.heal()
+
+    def copy_disk(self, node):
+        """The directory of a node that is paused or dead."""
+        copy = Path(tempfile.mkdtemp(dir=self.root)) / node
+        shell(f"cp -a --sparse=always {self.directory(node)} {copy}")
+        return copy
+
+    def replace_disk(self, node, copy=None):
+        shutil.rmtree(self.directory(node), ignore_errors=True)
+        if copy:
+            shell(
+                f"cp -a --sparse=always {copy} {self.directory(node)}; rm -r {copy}; sync -f "
+                f"{self.directory(node)}"
+            )

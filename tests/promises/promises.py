@@ -1,0 +1,247 @@
+"""Which violations break which promise. The numbers are those of `list.md`."""
+
+import dataclasses
+
+LOSS = {"lost-write", "partial-commit", "unreadable"}
+PARTS = {"G1a", "G1b", "dirty-read", "partial-batch", "partial-table", "partial-load"}
+CYCLES = {"G0", "G1c", "G-single", "G2", "incompatible-order"}
+ROWS = {
+    "duplicate",
+    "garbage",
+    "wrong-row-count",
+    "missing-or-extra-rows",
+    "wrong-command-tag",
+    "wrong-join",
+}
+WRONG = (
+    LOSS
+    | PARTS
+    | CYCLES
+    | ROWS
+    | {"realtime", "internal", "wrong-sum", "catalog-apart", "number-twice"}
+)
+ERRORS = {"needless-error", "history-lost", "reader-conflict", "fill-failed"}
+WAITS = {
+    "waits-for-a-kill",
+    "waits-for-silence",
+    "waits-for-a-disk",
+    "waits-for-quarantine",
+    "reader-waits",
+}
+STUCK = {"never-catches-up", "stays-refused"}
+
+
+@dataclasses.dataclass
+class Promise:
+    """Broken by any of `anomalies`. Where `scenarios` or `workloads` are named, only those
+    count."""
+
+    id: str
+    text: str
+    anomalies: set
+    scenarios: str = ""
+    workloads: str = ""
+
+    def is_tested_by(self, scenario, workloads):
+        return (not self.scenarios or scenario in self.scenarios.split()) and (
+            not self.workloads or any(name in workloads for name in self.workloads.split())
+        )
+
+    def is_broken_by(self, scenario, violation):
+        return violation.anomaly in self.anomalies and self.is_tested_by(
+            scenario, [violation.workload]
+        )
+
+
+PROMISES = [
+    Promise("P1", "An acknowledged commit is never lost", LOSS),
+    Promise(
+        "P2",
+        "It survives a power cut of everything, with a disk lost in each cluster",
+        WRONG | ERRORS | STUCK,
+        "everything",
+    ),
+    Promise("P3", "It survives the loss of the survivor", WRONG | STUCK, "survivor"),
+    Promise("P4", "A commit in doubt is whole or absent", {"partial-commit", "wrong-sum"} | PARTS),
+    Promise("P5", "A transaction that failed or rolled back leaves nothing", {"G1a"}),
+    Promise("P6", "Every row is written and returned exactly once", ROWS),
+    Promise("P7", "A gateway may die at any moment of a commit", WRONG, "gateways"),
+    Promise("P8", "Damage is detected and repaired", WRONG | STUCK | {"copies-differ"}, "disks"),
+    Promise(
+        "P9",
+        "A disk that fails or stalls costs no row and no request",
+        WRONG | ERRORS | STUCK,
+        "bad-disk",
+    ),
+    Promise(
+        "P10",
+        "A commit is on two workers, or on one with its missed-change record",
+        {"one-disk"},
+        "budget",
+    ),
+    Promise("P13", "Transactions are serializable", CYCLES),
+    Promise(
+        "P14", "There is no write skew and no phantom", {"write-skew", "phantom"}, workloads="rules"
+    ),
+    Promise("P16", "A transaction sees every commit acknowledged before it began", {"realtime"}),
+    Promise("P17", "No read shows part of an uncommitted or aborted transaction", PARTS),
+    Promise(
+        "P18",
+        "All of a transaction's reads are one snapshot",
+        {"internal", "wrong-sum", "partial-batch"},
+    ),
+    Promise(
+        "P19",
+        "Additions are as if made one at a time, within their bounds",
+        WRONG | {"bound-passed"},
+        workloads="bank",
+    ),
+    Promise("P20", "Rows and the catalog are one snapshot", WRONG, workloads="catalog small"),
+    Promise("P21", "Readers never conflict", {"reader-conflict"}),
+    Promise(
+        "P22", "A fill of a table that nobody else uses commits", {"fill-failed"}, workloads="bank"
+    ),
+    Promise("P23", "UNIQUE and foreign keys hold", {"constraint-broken"}, workloads="rules"),
+    Promise(
+        "P24",
+        "A full undo budget fails the batch that filled it, and no other",
+        WRONG | ERRORS | STUCK,
+        "undo",
+    ),
+    Promise(
+        "P26",
+        "Cached tables, cached sums and reused plans are never stale",
+        WRONG,
+        workloads="bank small",
+    ),
+    Promise("P27", "A load is one transaction", WRONG, workloads="load"),
+    Promise(
+        "P28", "No number of a sequence is given twice", {"number-twice"}, workloads="sequence"
+    ),
+    Promise(
+        "P29",
+        "AS OF gives the rows committed by that time",
+        {"as-of-early", "as-of-late"},
+        workloads="bank",
+    ),
+    Promise(
+        "P30", "AS OF reaches back as far as history_retention", {"history-lost"}, workloads="bank"
+    ),
+    Promise(
+        "P35",
+        "With one worker of each cluster down, every request succeeds",
+        ERRORS,
+        "calm workers disks machines partitions long-partitions pairs three detour wide budget "
+        "torment mixed",
+    ),
+    Promise("P36", "So it does with a minority of the council down", ERRORS, "leader together"),
+    Promise(
+        "P37",
+        "A gateway's fault costs its clients only their connections, or time",
+        ERRORS,
+        "gateways",
+    ),
+    Promise("P38", "A partial or one-way partition fails no request", ERRORS, "partial one-way"),
+    Promise(
+        "P39",
+        "A machine that loses packets costs no row, no request and not 10 s",
+        WRONG | ERRORS | STUCK | {"waits-for-quarantine"},
+        "lossy large-packets",
+    ),
+    Promise("P40", "One full disk fails no request", ERRORS, "full-disk"),
+    Promise(
+        "P41",
+        "Nothing is refused once a cut-off gateway is connected again",
+        {"refused-after-healing"},
+        "partitions long-partitions one-way three wide budget torment mixed",
+    ),
+    Promise(
+        "P42",
+        "With two down, their rows are refused and never answered",
+        WRONG | {"answered-with-two-down"},
+        "two-down survivor pairs",
+    ),
+    Promise(
+        "P43",
+        "The refusal comes within 10 s and names both",
+        {"slow-refusal", "refusal-names-nobody"},
+        "two-down",
+    ),
+    Promise(
+        "P44",
+        "With two down, all other requests work",
+        ERRORS | {"other-rows-refused"},
+        "two-down survivor pairs mixed",
+    ),
+    Promise(
+        "P45",
+        "Starting either of the two brings their rows back",
+        {"stays-refused"},
+        "two-down survivor pairs mixed",
+    ),
+    Promise(
+        "P46",
+        "One node's fault does not stop requests for as long as it lasts",
+        {"stopped-throughout"},
+        workloads="probe",
+    ),
+    Promise(
+        "P49",
+        "Without a majority of the council, nothing is answered wrongly",
+        WRONG | STUCK,
+        "two-down riot",
+    ),
+    Promise(
+        "P50",
+        "A small request waits under 1 s for a killed worker",
+        {"waits-for-a-kill"},
+        workloads="probe",
+    ),
+    Promise(
+        "P51",
+        "It waits under 3 s for a pause, a partition or the leader",
+        {"waits-for-silence"},
+        workloads="probe",
+    ),
+    Promise(
+        "P52", "A reader does not wait for a paused gateway", {"reader-waits"}, "gateways", "probe"
+    ),
+    Promise(
+        "P53",
+        "A stalled disk stalls a small request for under 3 s",
+        {"waits-for-a-disk"},
+        "bad-disk mixed",
+        "probe",
+    ),
+    Promise("P54", "Nothing hangs, and no node crashes", {"hang", "crash"}),
+    Promise(
+        "P55",
+        "A restarted node serves only once it has caught up, on any disk",
+        WRONG,
+        "workers disks leader machines survivor pairs torment riot mixed",
+    ),
+    Promise("P56", "Catch-up ends under load, and every node serves again", {"never-catches-up"}),
+    Promise("P57", "The two copies of every slice agree", {"copies-differ"}),
+    Promise("P58", "A full missed-change budget fails nothing", WRONG | ERRORS | STUCK, "budget"),
+    Promise(
+        "P59",
+        "A council member on an old or empty disk recovers before it votes",
+        WRONG | STUCK,
+        "leader torment",
+    ),
+    Promise(
+        "P61", "Draining and restarting fail no request", ERRORS | {"command-failed"}, "planned"
+    ),
+    Promise(
+        "P62",
+        "A backup is one snapshot, outlives a worker, and can be restored",
+        WRONG | ERRORS | {"backup-failed"},
+        "backup",
+    ),
+    Promise(
+        "P70",
+        "A grant or a revocation applies at once on every gateway",
+        {"privilege-ignored"},
+        workloads="catalog",
+    ),
+]
