@@ -73,7 +73,8 @@ class Record:
                 )
                 anomalies += judge_probe(t, faults) if name == "probe" else ()
                 for anomaly in filter(None, anomalies):
-                    detail = f"{t} at gateway-{t.gateway} took {t.t1 - t.t0:.1f} s, {self.latest_fault(t.t1)}: {t.message}"
+                    detail = f"{t} at gateway-{t.gateway} took {t.t1 - t.t0:.1f} s, "
+                    detail += f"{self.latest_fault(t.t1)}: {t.message}"
                     found.append(
                         Violation(anomaly, name, detail, faults[-1]["fault"] if faults else "")
                     )

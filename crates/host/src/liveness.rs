@@ -136,9 +136,9 @@ impl Host {
 
     fn watch(&self, node: NodeId) -> Watch {
         let (zero, asked) = (Duration::ZERO, Instant::now());
-        let mut watches = self.watches.0.lock();
+        let (mut watches, mut is_new) = (self.watches.0.lock(), false);
         let watch = watches.entry(node).or_insert_with(|| {
-            self.spawn_heartbeats(self.clone().keep_watch(node));
+            is_new = true;
             let incarnation = Incarnation::default();
             Watch {
                 clock: zero,
@@ -150,7 +150,13 @@ impl Host {
             }
         });
         watch.asked = asked;
-        watch.clone()
+        let watch = watch.clone();
+        // The woken thread preempts this one, and would then wait for the lock.
+        drop(watches);
+        if is_new {
+            self.spawn_heartbeats(self.clone().keep_watch(node));
+        }
+        watch
     }
 
     async fn keep_watch(self, node: NodeId) {

@@ -87,21 +87,20 @@ impl TaskRegistry {
 
     pub fn hold(self: &Arc<Self>, handle: TaskHandle) -> OpenHandle {
         let mut gateways = self.gateways.lock();
-        let queries = gateways.entry(handle.query.gateway).or_insert_with(|| {
-            self.node.host.spawn(self.clone().watch(handle.query.gateway));
-            HashMap::new()
-        });
+        let is_new = !gateways.contains_key(&handle.query.gateway);
+        let queries = gateways.entry(handle.query.gateway).or_default();
         let query = queries.entry(handle.query).or_default();
         let (sender, open) = watch::channel(());
         query
             .handles
             .insert(handle.number, Entry { open: sender, pages: None, materialized: None });
-        OpenHandle {
-            handle,
-            row_counts: query.row_counts.clone(),
-            open,
-            budget: query.budget.budget(),
+        let (row_counts, budget) = (query.row_counts.clone(), query.budget.budget());
+        // The woken thread preempts this one, and would then wait for the lock.
+        drop(gateways);
+        if is_new {
+            self.node.host.spawn(self.clone().watch(handle.query.gateway));
         }
+        OpenHandle { handle, row_counts, open, budget }
     }
 
     pub fn keep_pages(&self, handle: TaskHandle, pages: Pages) {

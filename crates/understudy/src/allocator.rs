@@ -2,7 +2,8 @@
 //!
 //! mimalloc is the faster, but it keeps pages for each size in each thread. For a node with little
 //! memory that is most of what it has, so such a node uses the C library's, with all of its threads
-//! sharing a few heaps.
+//! sharing a few heaps. The heartbeats' thread is the exception: it would sleep on a heap's lock
+//! whenever a query's thread was preempted while holding it, and its node would look dead.
 
 #![allow(unsafe_code)]
 
@@ -12,8 +13,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 use std::sync::OnceLock;
 
-use mimalloc::MiMalloc;
+use mimalloc::{Arena, Heap, MiMalloc, ReserveOptions};
 use nix::unistd::{SysconfVar, sysconf};
+use understudy_host::real::Priority;
 use understudy_placement::NodeId;
 
 /// If this is in the environment, the C library's allocator is used.
@@ -69,19 +71,19 @@ fn is_frugal() -> bool {
 // SAFETY: each call is passed on unchanged, and always to the same allocator.
 unsafe impl GlobalAlloc for Chosen {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_frugal() { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
+        unsafe { if is_frugal() { Frugal.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         unsafe {
-            if is_frugal() { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+            if is_frugal() { Frugal.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
         }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         unsafe {
             if is_frugal() {
-                System.realloc(block, layout, size)
+                Frugal.realloc(block, layout, size)
             } else {
                 MiMalloc.realloc(block, layout, size)
             }
@@ -91,10 +93,103 @@ unsafe impl GlobalAlloc for Chosen {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe {
             if is_frugal() {
-                System.dealloc(block, layout)
+                Frugal.dealloc(block, layout)
             } else {
                 MiMalloc.dealloc(block, layout)
             }
         }
+    }
+}
+
+/// The C library's allocator, except for what the heartbeats' thread asks for.
+struct Frugal;
+
+/// Addresses, of which only those in use take memory.
+const HEARTBEAT_HEAP_BYTES: usize = 64 << 20;
+
+static HEARTBEAT_HEAP: OnceLock<Option<(Arena, Heap)>> = OnceLock::new();
+
+impl Frugal {
+    fn heap_of_this_thread() -> Option<&'static Heap> {
+        let create = || {
+            let options = ReserveOptions { exclusive: true, ..ReserveOptions::default() };
+            let arena = Arena::reserve_from_os(HEARTBEAT_HEAP_BYTES, options)?;
+            Some((arena, Heap::try_new_in_arena(arena)?))
+        };
+        if Priority::current() != Some(Priority::Heartbeats) {
+            return None;
+        }
+        HEARTBEAT_HEAP.get_or_init(create).as_ref().map(|(_, heap)| heap)
+    }
+
+    fn heap_that_holds(block: *mut u8) -> Option<&'static Heap> {
+        let (arena, heap) = HEARTBEAT_HEAP.get()?.as_ref()?;
+        arena.contains(block).then_some(heap)
+    }
+}
+
+// SAFETY: a block's address says which heap it came from, and it goes back to that one. Any thread
+// may free a block of either.
+unsafe impl GlobalAlloc for Frugal {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let own = Frugal::heap_of_this_thread().map(|heap| heap.alloc(layout));
+        own.filter(|block| !block.is_null()).unwrap_or_else(|| unsafe { System.alloc(layout) })
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let own = Frugal::heap_of_this_thread().map(|heap| heap.alloc_zeroed(layout));
+        own.filter(|block| !block.is_null())
+            .unwrap_or_else(|| unsafe { System.alloc_zeroed(layout) })
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if Frugal::heap_that_holds(block).is_none() {
+                return System.realloc(block, layout, size);
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match Frugal::heap_that_holds(block) {
+            Some(heap) => unsafe { heap.dealloc(block, layout) },
+            None => unsafe { System.dealloc(block, layout) },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_heartbeats_have_a_heap_to_themselves_whose_blocks_any_thread_may_take_over() {
+        let allocate = |bytes| {
+            let layout = Layout::from_size_align(bytes, 8).unwrap();
+            let on_heartbeats = std::thread::spawn(move || {
+                Priority::Heartbeats.adopt();
+                unsafe { Frugal.alloc_zeroed(layout) }.expose_provenance()
+            });
+            (std::ptr::with_exposed_provenance_mut::<u8>(on_heartbeats.join().unwrap()), layout)
+        };
+        let (block, layout) = allocate(100);
+        assert!(Frugal::heap_that_holds(block).is_some());
+        unsafe {
+            block.add(99).write(7);
+            let moved = Frugal.realloc(block, layout, 200);
+            assert!(Frugal::heap_that_holds(moved).is_none());
+            assert_eq!(moved.add(99).read(), 7);
+            Frugal.dealloc(moved, Layout::from_size_align(200, 8).unwrap());
+        }
+
+        let (too_large, layout) = allocate(2 * HEARTBEAT_HEAP_BYTES);
+        assert!(!too_large.is_null() && Frugal::heap_that_holds(too_large).is_none());
+        unsafe { Frugal.dealloc(too_large, layout) };
     }
 }

@@ -14,6 +14,7 @@
 //! so one that starves while it holds such a lock stops the commits and the heartbeats too. And a
 //! thread inherits the niceness of whichever one starts it, and may be unable to leave it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 /// Gives a thread a fifth of the share of one that carries commits.
@@ -32,12 +33,22 @@ pub enum Priority {
     Compute,
 }
 
+thread_local! {
+    static ADOPTED: Cell<Option<Priority>> = const { Cell::new(None) };
+}
+
 impl Priority {
+    /// What the calling thread has itself adopted. The allocator may ask.
+    pub fn current() -> Option<Priority> {
+        ADOPTED.get()
+    }
+
     /// Applies to the calling thread, and to any that it starts. Without privileges, a thread
     /// can never raise its priority again.
     #[allow(unsafe_code)]
     pub fn adopt(self) {
         super::bulk_cpus::leave();
+        ADOPTED.set(Some(self));
         let default_slice = Duration::ZERO;
         let (policy, niceness, slice) = match self {
             Priority::Heartbeats => (libc::SCHED_OTHER, -10, Duration::from_micros(100)),

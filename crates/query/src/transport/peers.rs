@@ -8,6 +8,7 @@
 //! may merely be busy, and running its tasks again would make everybody busier.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -126,31 +127,36 @@ impl Peers {
     }
 
     fn probe(self: &Arc<Self>, worker: WorkerId, grace: Duration) -> watch::Receiver<bool> {
-        let start = || {
-            let (verdict, is_lost) = watch::channel(false);
-            let peers = self.clone();
-            self.host.spawn(async move {
-                let ping =
-                    || peers.host.call::<_, Answer>(worker.into(), Service::Query, &Request::Ping);
-                let answered = async {
-                    while ping().await.is_err() {
-                        sleep(PROBE_INTERVAL).await;
-                    }
-                };
-                let judged = async {
-                    peers.until_given_up(worker).await;
-                    verdict.send_replace(true);
-                    std::future::pending().await
-                };
-                tokio::select! {
-                    biased;
-                    _ = timeout(PROBE_LIMIT, answered) => {}
-                    () = judged => {}
-                }
-                peers.probes.lock().remove(&worker);
-            });
-            Probe { suspect_from: Instant::now() + grace, is_lost }
+        let (verdict, is_lost) = match self.probes.lock().entry(worker) {
+            Entry::Occupied(probe) => return probe.get().is_lost.clone(),
+            Entry::Vacant(place) => {
+                let (verdict, is_lost) = watch::channel(false);
+                let probe = Probe { suspect_from: Instant::now() + grace, is_lost };
+                (verdict, place.insert(probe).is_lost.clone())
+            }
         };
-        self.probes.lock().entry(worker).or_insert_with(start).is_lost.clone()
+        // Not under the lock: the woken thread preempts this one, and would then wait for it.
+        let peers = self.clone();
+        self.host.spawn(async move {
+            let ping =
+                || peers.host.call::<_, Answer>(worker.into(), Service::Query, &Request::Ping);
+            let answered = async {
+                while ping().await.is_err() {
+                    sleep(PROBE_INTERVAL).await;
+                }
+            };
+            let judged = async {
+                peers.until_given_up(worker).await;
+                verdict.send_replace(true);
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                _ = timeout(PROBE_LIMIT, answered) => {}
+                () = judged => {}
+            }
+            peers.probes.lock().remove(&worker);
+        });
+        is_lost
     }
 }
