@@ -66,6 +66,10 @@ impl Failure {
         matches!(self.code(), "40001" | "40P01")
     }
 
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.code() == "58000"
+    }
+
     pub(crate) fn is_queue_full(&self) -> bool {
         self.code() == "53000"
     }
@@ -83,7 +87,7 @@ impl Failure {
     }
 
     pub(crate) fn is_worth_retrying(&self) -> bool {
-        self.is_conflict() || self.leaves_outcome_unknown() || self.code() == "58000"
+        self.is_conflict() || self.leaves_outcome_unknown() || self.is_refusal()
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Conflicts are retried at once. Outages and broken connections are retried after a pause. Any
 //! other error fails the request. Retries hide nothing: every error is counted, and a request's
-//! wait includes all of its attempts.
+//! wait includes all of its attempts. A refusal for want of workers breaks a promise, so it counts
+//! as a failed request even if a later attempt succeeds.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::run::Run;
 use crate::connection::Connection;
 use crate::error::Failure;
+use crate::plan::FaultKind;
 
 const PAUSE_AFTER_OUTAGE: Duration = Duration::from_millis(50);
 
@@ -45,6 +47,11 @@ impl<'a> Attempts<'a> {
         }
     }
 
+    /// A gateway that is itself cut off has a right to refuse.
+    fn may_be_cut_off(&self) -> bool {
+        self.run.plan.fault.as_ref().is_some_and(|fault| fault.kind == FaultKind::CutOff)
+    }
+
     /// Records a failure, leaves the connection outside any transaction, and says whether to try
     /// again.
     pub async fn recover(&mut self, failure: &Failure, connection: &mut Connection) -> bool {
@@ -56,7 +63,7 @@ impl<'a> Attempts<'a> {
                 record.wrong.add(example);
             } else {
                 record.errors.entry(failure.code().into()).or_default().add(example);
-                if !again {
+                if !again || failure.is_refusal() && !self.may_be_cut_off() {
                     record.failed.add(example);
                 }
             }

@@ -42,6 +42,16 @@ fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
     );
 }
 
+#[test]
+fn a_day_in_which_requests_are_refused_fails_although_their_retries_succeed() {
+    let line = "bench day --seed 1 --sale-lines 20000 --warm-up 0s --duration 20s --quiet \
+                --workers 4 --fault kill --victim worker-0 --victim worker-1 \
+                --fault-at 1s --fault-for 15s";
+    let output = understudy().args(line.split_whitespace()).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && printed.contains("(58000)"), "{printed}");
+}
+
 /// This sends every spelling of a dashboard and every style of the feed, and checks each answer.
 #[test]
 fn the_cost_of_each_request_is_measured_beside_postgresql() {

@@ -1,0 +1,1 @@
+# Each run of the check of the promises
