@@ -166,8 +166,8 @@ impl TableShape {
     }
 
     /// Whether no row can have a null at `position`. Being in the key is not enough, since a hidden
-    /// key is the distribution columns, which may be null, and then a row id. A declared key of that
-    /// form cannot be told from it, and is given the same doubt.
+    /// key is the distribution columns, which may be null, and then a row id. A declared key of
+    /// that form cannot be told from it, and is given the same doubt.
     pub fn is_never_null(&self, position: usize) -> bool {
         let (&last, others) = self.key.split_last().expect("a key has columns");
         let may_be_hidden = self.columns[last].column_type == ColumnType::Bytes

@@ -533,8 +533,8 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
 }
 
 /// DataFusion computes the items of a list over no rows, and takes any value that it gets for a
-/// constant. A `CASE` then gives its last branch, whatever its conditions are. A float must be known
-/// already, since a zero needs the other zero beside it.
+/// constant. A `CASE` then gives its last branch, whatever its conditions are. A float must be
+/// known already, since a zero needs the other zero beside it.
 fn may_be_listed(item: &Expr) -> bool {
     let may_vary = |part: &Expr| match part {
         Expr::Literal(..) | Expr::Placeholder(_) | Expr::Cast(_) => false,

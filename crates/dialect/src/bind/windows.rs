@@ -57,8 +57,8 @@ impl Window {
 /// beyond the nulls. So integers are measured in a type that holds the sum of any two.
 const WIDE_INTEGER: SqlType = SqlType::Decimal { precision: 20, scale: 0 };
 
-/// For the same reason, so many years of months and as many of days take no measure of a time out of
-/// the calendar's range, nor a finite one as far as an infinity's.
+/// For the same reason, so many years of months and as many of days take no measure of a time out
+/// of the calendar's range, nor a finite one as far as an infinity's.
 const MAX_OFFSET_YEARS: u32 = 25_000;
 
 /// The type of the offsets of `RANGE` over a key of this type.
