@@ -81,6 +81,7 @@ mod part_id;
 mod parts;
 mod read;
 mod recent;
+mod recent_usage;
 mod retired;
 mod segment;
 mod settings;

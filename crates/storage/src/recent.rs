@@ -65,6 +65,14 @@ impl Run {
         }
     }
 
+    /// An estimate, which counts what each column of a chunk and each value of the tail costs.
+    pub fn memory_bytes(&self) -> usize {
+        const ARRAY_BYTES: usize = 256;
+        let arrays: usize = self.chunks.iter().map(|chunk| chunk.arrays.len()).sum();
+        let tail_values = (self.tail.len() + 1) * self.tail_columns.len();
+        self.decoded_bytes + arrays * ARRAY_BYTES + tail_values * size_of::<Value>()
+    }
+
     pub fn tail_start(&self) -> u32 {
         self.rows - self.tail.len() as u32
     }
@@ -191,6 +199,8 @@ pub(crate) struct RunIndex {
     newest: HashMap<IndexKey, u32, FixedState>,
     /// For each position, that of the previous version of the same key.
     previous: Vec<Option<u32>>,
+    /// An estimate.
+    pub memory_bytes: usize,
 }
 
 impl RunIndex {
@@ -214,6 +224,7 @@ impl RunIndex {
     fn push<'v>(&mut self, key: impl IntoIterator<Item = &'v Value>, buffer: &mut Vec<u8>) {
         buffer.clear();
         key.into_iter().for_each(|value| key::encode(value, buffer));
+        self.memory_bytes += 2 * size_of::<(IndexKey, u32)>() + buffer.len();
         let position = self.previous.len() as u32;
         self.previous.push(self.newest.insert(IndexKey::from_slice(buffer), position));
     }

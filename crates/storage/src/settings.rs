@@ -16,6 +16,9 @@ pub struct Settings {
     pub index_page_keys: usize,
     /// A run of recent rows is closed and flushed at this size.
     pub flush_rows: usize,
+    /// The memory for the runs of all tables in one copy of a slice. Past it the largest are
+    /// flushed, however small they are.
+    pub recent_bytes: usize,
     /// A bulk write of at least this many rows goes straight to segments, so that its rows pass
     /// through neither the log nor a run.
     pub bulk_rows: usize,
@@ -33,6 +36,7 @@ impl Default for Settings {
             block_rows: 8 << 10,
             index_page_keys: 512,
             flush_rows: 16 << 10,
+            recent_bytes: 64 << 20,
             bulk_rows: 2 << 10,
             segment_rows: 256 << 10,
             index_segments: 16,
@@ -43,8 +47,8 @@ impl Default for Settings {
 impl Settings {
     /// Scales the sizes to a worker's memory. The cache gets half of it, less what any process
     /// needs. On a small worker the segments shrink, so that the compactions of several slices fit
-    /// beside the cache.
-    pub fn fit_to(&mut self, worker_bytes: u64) {
+    /// beside the cache. The runs of its `copies` share a tenth.
+    pub fn fit_to(&mut self, worker_bytes: u64, copies: usize) {
         const BYTES_PER_SEGMENT_ROW: u64 = 4 << 10;
         /// Threads, connections and the allocator's partly used pages, as measured.
         const OVERHEAD_BYTES: u64 = 40 << 20;
@@ -52,6 +56,7 @@ impl Settings {
         self.cache_bytes = (worker_bytes / 2).saturating_sub(OVERHEAD_BYTES).max(worker_bytes / 16);
         self.segment_rows = affordable.clamp(self.block_rows, self.segment_rows);
         self.flush_rows = self.flush_rows.min(self.segment_rows / 4);
+        self.recent_bytes = self.recent_bytes.min(worker_bytes as usize / 10 / copies.max(1));
     }
 
     /// Sizes at which a few dozen rows exercise flushes, segments, compaction and eviction.
@@ -61,6 +66,7 @@ impl Settings {
             block_rows: 8,
             index_page_keys: 4,
             flush_rows: 16,
+            recent_bytes: 1 << 20,
             bulk_rows: 8,
             segment_rows: 64,
             index_segments: 2,

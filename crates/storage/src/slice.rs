@@ -16,12 +16,15 @@ use crate::change::{Written, paths};
 use crate::part::Body;
 use crate::part_id::PartId;
 use crate::recent::RunIndex;
+use crate::recent_usage::RecentUsage;
 use crate::tablet::{Removed, Tablet};
 use crate::temporary_usage::TemporaryUsage;
 use crate::{Change, Result, StorageError, Store};
 
 /// Writers should wait once this many full runs are waiting to be flushed.
 const BACKLOG_RUNS: usize = 8;
+/// They should also wait once the runs of all tables take this many times their share of memory.
+const BACKLOG_SHARES: usize = 3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -54,6 +57,10 @@ pub struct SliceRows {
     /// The tables that have changed since maintenance last looked. This is not replicated state.
     pub(crate) changed_tables: Mutex<BTreeSet<TableId>>,
     temporary_usage: TemporaryUsage,
+    pub(crate) recent_usage: RecentUsage,
+    /// An open run that is being flushed to free memory. Writes are planned as if it were full,
+    /// since a flush is wasted if its run grows.
+    pub(crate) closing_run: Mutex<Option<(TableId, PartId)>>,
 }
 
 /// The size of one table in one copy of a slice.
@@ -122,7 +129,20 @@ impl SliceRows {
             .tablets
             .iter()
             .for_each(|(&table, tablet)| temporary_usage.recount(table, Some(tablet)));
-        SliceRows { store, slice, state, run_indexes, written, changed_tables, temporary_usage }
+        let (recent_usage, closing_run) = Default::default();
+        let mut rows = SliceRows {
+            store,
+            slice,
+            state,
+            run_indexes,
+            written,
+            changed_tables,
+            temporary_usage,
+            recent_usage,
+            closing_run,
+        };
+        rows.tables().into_iter().for_each(|table| rows.recount_runs(table));
+        rows
     }
 
     /// Applies one log record. Copies that apply the same changes in the same order reach the same
@@ -220,6 +240,7 @@ impl SliceRows {
         self.written.entry(written.transaction).or_default().insert(table);
         if let Some((run, rows)) = &written.recent {
             self.run_indexes.entry((table, *run)).or_default().append(&written.shape, rows);
+            self.recount_runs(table);
         }
     }
 
@@ -228,6 +249,7 @@ impl SliceRows {
         let Some((run, versions)) = tablet.and_then(|it| it.fold(transaction, at)) else { return };
         let index = self.run_indexes.entry((table, run)).or_default();
         versions.iter().for_each(|(shape, row)| index.append(shape, std::slice::from_ref(row)));
+        self.recount_runs(table);
     }
 
     fn alter(&mut self, table: TableId, alter: impl FnOnce(&mut Tablet) -> Removed) {
@@ -242,10 +264,31 @@ impl SliceRows {
         if !removed.is_empty() || tablet.is_none() {
             self.temporary_usage.recount(table, tablet);
         }
+        let mut had_runs = false;
         for (id, part) in removed {
-            self.run_indexes.remove(&(table, id));
+            had_runs |= self.run_indexes.remove(&(table, id)).is_some();
             self.store.note_dropped(part.segment().map(|segment| segment.file).into_iter());
         }
+        if had_runs {
+            self.recount_runs(table);
+        }
+    }
+
+    fn recount_runs(&mut self, table: TableId) {
+        let indexes = self.run_indexes.range((table, PartId(0))..=(table, PartId(u64::MAX)));
+        let bytes =
+            indexes.filter_map(|((_, id), index)| match &self.tablet(table)?.parts.get(id)?.body {
+                Body::Recent(run) => Some(run.memory_bytes() + index.memory_bytes),
+                Body::Segment(_) => None,
+            });
+        self.recent_usage.set(table, bytes.sum());
+    }
+
+    /// The weight at which the table's open run takes no more writes.
+    pub(crate) fn full_run_rows(&self, table: TableId) -> usize {
+        let open = self.tablet(table).and_then(|tablet| Some((table, tablet.open_run?)));
+        let is_closing = open.is_some() && open == *self.closing_run.lock();
+        if is_closing { 0 } else { self.store.settings.flush_rows }
     }
 
     /// The oldest snapshot that can be read.
@@ -306,6 +349,7 @@ impl SliceRows {
     pub fn is_backlogged(&self, table: TableId) -> bool {
         let runs = self.run_indexes.range((table, PartId(0))..=(table, PartId(u64::MAX)));
         runs.count() > BACKLOG_RUNS
+            || self.recent_usage.total_bytes > BACKLOG_SHARES * self.store.settings.recent_bytes
     }
 
     /// What counts against the undo budget: the journals, the histories, and the before-images that

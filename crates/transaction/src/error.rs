@@ -75,6 +75,9 @@ pub enum TransactionError {
         "the undo journal of {0} is full, and this transaction uses most of it: raise undo_budget"
     )]
     UndoBudget(WorkerId),
+    /// The call has taken no lock on this worker.
+    #[error("the transaction's locks take too much of the memory of {0}: raise worker_memory")]
+    LockBudget(WorkerId),
     /// The versions that a read needs have been discarded.
     #[error(
         "snapshot {snapshot} is too old: {worker} has dropped its before-images to stay in \
@@ -134,6 +137,7 @@ impl TransactionError {
             }
             Self::OutcomeUnknown(_) => "40003",
             Self::UndoBudget(_) | Self::TemporaryQuota(_) => "53400",
+            Self::LockBudget(_) => "53200",
             Self::SnapshotTooOld { .. } => "72000",
             Self::DiskFull(_) => "53100",
             Self::Damaged { .. } => "XX001",

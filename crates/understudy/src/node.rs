@@ -97,8 +97,12 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
     settings.fallback.machines = machines
         .flat_map(|(number, machine)| std::iter::repeat_n(number, machine.workers as usize))
         .collect();
-    // The last tenth is for recent rows, locks and buffers.
-    settings.storage.fit_to(memory_bytes);
+    let copies = match location.node {
+        NodeId::Worker(id) => settings.council.layout.slices_on(id).count(),
+        _ => 0,
+    };
+    settings.storage.fit_to(memory_bytes, copies);
+    settings.lock_budget = memory_bytes / 3;
     let affordable_threads = (memory_bytes / BYTES_PER_LANE_THREAD).max(1) as usize;
     host.limit_bulk_steps(affordable_threads);
     let queries = understudy_query::Settings {

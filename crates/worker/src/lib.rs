@@ -87,7 +87,11 @@ impl Worker {
             member,
             fallback.clone(),
             store.clone(),
-            Budgets { undo_bytes: settings.undo_budget, temporary_bytes: settings.temporary_quota },
+            Budgets {
+                undo_bytes: settings.undo_budget,
+                temporary_bytes: settings.temporary_quota,
+                lock_bytes: settings.lock_budget,
+            },
         );
 
         let worker = Worker { id, host, council, fallback, participant };

@@ -7,6 +7,8 @@ pub struct Settings {
     pub undo_budget: u64,
     /// The bytes that one user's temporary tables may take on one worker.
     pub temporary_quota: u64,
+    /// The memory that the locks on one worker may take. No one transaction gets more than half.
+    pub lock_budget: u64,
     pub fallback: understudy_fallback::Settings,
     pub storage: understudy_storage::Settings,
 }
@@ -17,6 +19,7 @@ impl Settings {
             council,
             undo_budget: 16 << 30,
             temporary_quota: 2 << 30,
+            lock_budget: 1 << 30,
             fallback: Default::default(),
             storage: Default::default(),
         }

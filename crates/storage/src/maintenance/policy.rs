@@ -1,6 +1,6 @@
 //! The compaction policy, which is size-tiered. Its rules, in order of urgency, are:
 //!
-//! 1. **Flush** runs that are full, to free memory.
+//! 1. **Flush** runs that are full, or the largest if all together are too large, to free memory.
 //! 2. **Merge** small segments of similar size, four at a time. A row is rewritten about twice
 //!    before it reaches a full segment.
 //! 3. **Clean** a segment that is a quarter garbage, or whose history takes too much memory.
@@ -66,11 +66,16 @@ impl Maintenance {
         let mut tables = std::mem::take(&mut *rows.changed_tables.lock());
         tables.extend(self.last_written.keys());
         let tablet = |table| Some((table, rows.state.tablets.get(&table)?.clone()));
-        let state = State {
-            tablets: tables.into_iter().filter_map(tablet).collect(),
+        let is_short = rows.recent_usage.total_bytes > rows.store.settings.recent_bytes;
+        let largest = is_short.then(|| rows.recent_usage.largest()).flatten();
+        let mut state = State {
+            tablets: tables.into_iter().chain(largest).filter_map(tablet).collect(),
             horizon: rows.horizon(),
             history_horizon: rows.history_horizon(),
         };
+        // A run that is not open is flushed whatever its size.
+        *rows.closing_run.lock() = largest
+            .and_then(|table| Some((table, state.tablets.get_mut(&table)?.open_run.take()?)));
         StateSnapshot { store: rows.store.clone(), slice: rows.slice, state }
     }
 

@@ -25,6 +25,8 @@ use crate::store::Store;
 use crate::zone_map::ZoneMap;
 
 const QUANTILES: usize = 9;
+/// A segment's summary stays in memory, and is in every checkpoint. So its keys are cut short.
+const MAX_SUMMARY_KEY_BYTES: usize = 256;
 
 /// A version's [`CREATED`] and [`REPLACED`].
 #[derive(Clone, Copy, Default)]
@@ -95,6 +97,21 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
     Ok(Built { segments, offsets })
 }
 
+/// A short key that is not greater than `key`.
+fn cut_down(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(MAX_SUMMARY_KEY_BYTES)]
+}
+
+/// A short key that is not less than `key`.
+fn cut_up(key: &[u8]) -> Vec<u8> {
+    match cut_down(key).iter().rposition(|&byte| byte < u8::MAX) {
+        Some(last) if key.len() > MAX_SUMMARY_KEY_BYTES => {
+            [&key[..last], &[key[last] + 1]].concat()
+        }
+        _ => key.to_vec(),
+    }
+}
+
 /// Writes one segment's share of the rows.
 struct SegmentBuilder<'a> {
     store: &'a Store,
@@ -122,8 +139,8 @@ impl SegmentBuilder<'_> {
             self.encode(&columns, &blocks).map_err(ArrowError::from)?;
 
         let mut key_range = Keys::default();
-        key_range.push(self.key_of(self.index[0].0));
-        key_range.push(self.key_of(self.index[self.index.len() - 1].0));
+        key_range.push(cut_down(self.key_of(self.index[0].0)));
+        key_range.push(&cut_up(self.key_of(self.index[self.index.len() - 1].0)));
         let segment = Segment {
             file: self.store.new_file(slice),
             file_bytes: bytes.len() as u64,
@@ -224,7 +241,8 @@ impl SegmentBuilder<'_> {
         let mut quantiles = Keys::default();
         for share in 0..QUANTILES {
             let row = self.sorted[(2 * share + 1) * self.sorted.len() / (2 * QUANTILES)];
-            quantiles.push(&[self.order_keys.get(row as usize), self.key_of(row)].concat());
+            let parts = [self.order_keys.get(row as usize), self.key_of(row)];
+            quantiles.push(cut_down(&parts.map(cut_down).concat()));
         }
         quantiles
     }

@@ -68,7 +68,7 @@ pub(crate) struct Segment {
     pub block_rows: u32,
     pub columns: Vec<Column>,
     pub zone_maps: Vec<ZoneMap>,
-    /// The least and the greatest index key.
+    /// Bounds on the index keys, which are the least and the greatest unless those are long.
     key_range: Keys,
     /// The sort keys of a few evenly spaced rows, from which compaction estimates how much segments
     /// overlap.

@@ -205,7 +205,7 @@ impl SliceRows {
             return Ok(Attempt::Ready(Admission::Refused));
         }
         let tablet = self.tablet(shape.id);
-        let mut builder = WriteBuilder::new(tablet, self.store.settings.flush_rows);
+        let mut builder = WriteBuilder::new(tablet, self.full_run_rows(shape.id));
         let changes = findings.changed.iter().map(|(_, at)| *at);
         let changed_by = changes.max().or((since > snapshot).then_some(since));
         let (mut applied, mut absent) = (Applied { changed_by, ..Applied::default() }, vec![]);

@@ -58,7 +58,7 @@ impl SliceRows {
         write.refuse_conflicts(transaction, &findings)?;
 
         let tablet = self.tablet(write.shape.id);
-        let mut builder = WriteBuilder::new(tablet, self.store.settings.flush_rows);
+        let mut builder = WriteBuilder::new(tablet, self.full_run_rows(write.shape.id));
         let (affected, repeated, absent) = match &write.content {
             Content::Edits(edits) => {
                 builder.edit(edits, write.search.keys.len(), &findings);

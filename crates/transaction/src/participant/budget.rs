@@ -1,4 +1,4 @@
-//! The undo budget, as it bears on open transactions.
+//! The undo budget, as it bears on open transactions, and the budget for locks.
 //!
 //! A worker's undo journals serve open transactions, and keep history for old snapshots. When they
 //! outgrow the budget, a transaction is rolled back only if the open ones are to blame, and then it
@@ -12,11 +12,14 @@ use understudy_placement::{Epoch, TransactionId};
 
 use super::slice_request::SliceRequest;
 use super::{BackgroundJob, Participant};
+use crate::protocol::Caller;
 use crate::{Result, TransactionError};
 
 /// A write looks at the whole worker's usage only once its transaction has this share of the budget
 /// in one slice.
 const NOTICEABLE_SHARE: u64 = 64;
+/// A transaction may always have this much in locks on a slice, whatever others have taken.
+const FREE_LOCK_BYTES: u64 = 16 << 10;
 
 /// The undo journals of all of a worker's copies.
 #[derive(Clone, Debug, Default)]
@@ -75,6 +78,30 @@ impl Participant {
             );
         }
         Some(victim)
+    }
+
+    /// Refuses locks after which their transaction would hold more of the budget than is left. So
+    /// the largest holder is refused first, and there is always room for a smaller one.
+    pub(super) fn admit_locks(
+        &self,
+        slice_request: &SliceRequest<'_>,
+        caller: &Caller,
+        bytes: u64,
+    ) -> Result<()> {
+        {
+            let state = slice_request.primary()?;
+            // A request that was logged must be answered as it was before.
+            if state.locks.bytes(caller.transaction).0 + bytes <= FREE_LOCK_BYTES
+                || !state.transactions.is_new(slice_request.slice, caller)?
+            {
+                return Ok(());
+            }
+        }
+        let held = self.0.fallback.copies().map(|it| it.inspect().locks.bytes(caller.transaction));
+        if held.map(|(own, all)| own + all).sum::<u64>() + 2 * bytes > self.0.budgets.lock_bytes {
+            return Err(TransactionError::LockBudget(self.0.member.worker));
+        }
+        Ok(())
     }
 
     /// Fails a transaction whose latest write has filled the budget.

@@ -14,7 +14,7 @@ use understudy_rows::{Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
-use super::locks::{QueuePosition, covers};
+use super::locks::{QueuePosition, bytes_of_keys, bytes_of_range, covers};
 use super::slice_request::{Blocked, FEW_KEYS, SliceRequest, StepResult};
 use super::state::{END_OF_TIME, Step};
 use crate::protocol::{Answer, Blocker, Caller, KeyLock, Range, RangeRequest, RequestNumber};
@@ -32,6 +32,7 @@ struct RangeConflicts {
 impl SliceRequest<'_> {
     pub async fn lock_keys(&self, request: &KeyLock) -> Result<Answer> {
         let until = Instant::now() + request.caller.max_wait;
+        self.participant.admit_locks(self, &request.caller, bytes_of_keys(&request.keys))?;
         let mut lookup = Lookup::new(request.table.clone(), &request.keys).limited();
         let ticket = loop {
             match self.join_queues(request, &mut lookup)? {
@@ -208,6 +209,7 @@ impl SliceRequest<'_> {
     pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
         let RangeRequest { caller, table, range } = request;
         let until = Instant::now() + request.caller.max_wait;
+        self.participant.admit_locks(self, caller, bytes_of_range(range))?;
         let (ticket, as_asked) = {
             let mut state = self.primary()?;
             if state.transactions.is_new(self.slice, caller)? {

@@ -9,10 +9,11 @@
 //! have not are waiting for it, so it goes ahead of them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::TransactionId;
-use understudy_rows::{Filter, Key, Row, TableId, TableShape};
+use understudy_rows::{Condition, Filter, Key, Row, TableId, TableShape, Test, Value};
 
 use crate::protocol::{Blocker, LockMode, LockOrder, Range, RequestNumber, is_narrow};
 
@@ -22,6 +23,34 @@ pub struct Locks {
     ranges: BTreeMap<TableId, BTreeMap<(TransactionId, RequestNumber), Range>>,
     /// The keys for which each transaction is queued, by call.
     calls: BTreeMap<TransactionId, BTreeMap<RequestNumber, (TableId, Vec<Key>)>>,
+    /// The memory that each transaction's locks take, and all of them.
+    bytes_by_transaction: BTreeMap<TransactionId, u64>,
+    bytes: u64,
+}
+
+/// An estimate of the memory that locks on these keys take. Each key is kept twice.
+pub fn bytes_of_keys(keys: &[Key]) -> u64 {
+    const QUEUE_BYTES: usize = 160 + size_of::<QueuedLock>();
+    keys.iter().map(|key| QUEUE_BYTES + 2 * bytes_of_values(key)).sum::<usize>() as u64
+}
+
+/// The same for a range lock.
+pub fn bytes_of_range(range: &Range) -> u64 {
+    let bytes_of = |condition: &Condition| match &condition.test {
+        Test::OneOf(values) => bytes_of_values(values),
+        Test::Between(lower, upper) => {
+            bytes_of_values([lower, upper].into_iter().filter_map(|bound| match bound {
+                Bound::Included(value) | Bound::Excluded(value) => Some(value),
+                Bound::Unbounded => None,
+            }))
+        }
+    };
+    let conditions = range.filter.conditions.iter().map(|it| size_of::<Condition>() + bytes_of(it));
+    (2 * size_of::<Range>() + conditions.sum::<usize>()) as u64
+}
+
+fn bytes_of_values<'v>(values: impl IntoIterator<Item = &'v Value>) -> usize {
+    values.into_iter().map(|value| size_of::<Value>() + value.heap_bytes()).sum()
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -41,6 +70,19 @@ pub enum QueuePosition {
 }
 
 impl Locks {
+    /// The memory that the transaction's locks take, and that all locks take.
+    pub fn bytes(&self, transaction: TransactionId) -> (u64, u64) {
+        (self.bytes_by_transaction.get(&transaction).copied().unwrap_or(0), self.bytes)
+    }
+
+    fn account(&mut self, transaction: TransactionId, taken: u64, freed: u64) {
+        match self.bytes(transaction).0 + taken - freed {
+            0 => self.bytes_by_transaction.remove(&transaction),
+            bytes => self.bytes_by_transaction.insert(transaction, bytes),
+        };
+        self.bytes = self.bytes + taken - freed;
+    }
+
     fn queue(&self, table: TableId, key: &Key) -> Option<&VecDeque<QueuedLock>> {
         self.queues.get(&table)?.get(key)
     }
@@ -130,6 +172,7 @@ impl Locks {
             true
         });
         if !keys.is_empty() {
+            self.account(lock.transaction, bytes_of_keys(&keys), 0);
             self.calls.entry(lock.transaction).or_default().insert(call, (table, keys));
         }
     }
@@ -151,7 +194,9 @@ impl Locks {
 
     /// Adds a range, or changes it between a barrier and a lock that blocks all.
     pub fn set_range(&mut self, transaction: TransactionId, table: TableId, range: Range) {
-        self.ranges.entry(table).or_default().insert((transaction, range.call), range);
+        let bytes = bytes_of_range(&range);
+        let before = self.ranges.entry(table).or_default().insert((transaction, range.call), range);
+        self.account(transaction, bytes, before.as_ref().map_or(0, bytes_of_range));
     }
 
     pub fn range(
@@ -237,12 +282,17 @@ impl Locks {
     /// Gives back what one call took, or with `None`, all that the transaction has.
     pub fn release(&mut self, transaction: TransactionId, call: Option<RequestNumber>) {
         let released = |number: &RequestNumber| call.is_none_or(|call| call == *number);
+        let mut freed = 0;
         self.ranges.retain(|_, ranges| {
-            ranges.retain(|(owner, number), _| *owner != transaction || !released(number));
+            let gone = ranges
+                .extract_if(.., |(owner, number), _| *owner == transaction && released(number));
+            freed += gone.map(|(_, range)| bytes_of_range(&range)).sum::<u64>();
             !ranges.is_empty()
         });
+        self.account(transaction, 0, freed);
         let Some(mut calls) = self.calls.remove(&transaction) else { return };
         for (_, (table, keys)) in calls.extract_if(.., |number, _| released(number)) {
+            self.account(transaction, 0, bytes_of_keys(&keys));
             let queues = self.queues.get_mut(&table).expect("a lock is in its table's queues");
             for key in &keys {
                 let queue = queues.get_mut(key).expect("a lock is in its key's queue");
@@ -291,7 +341,7 @@ fn tests_only_key(filter: &Filter, table: &TableShape) -> bool {
 #[cfg(test)]
 mod tests {
     use understudy_placement::{GatewayId, Incarnation};
-    use understudy_rows::{Column, ColumnId, ColumnType, Value};
+    use understudy_rows::{Column, ColumnId, ColumnType};
 
     use super::*;
 
@@ -330,7 +380,7 @@ mod tests {
         assert_eq!(locks.queue_position(id(2), TABLE, &key), QueuePosition::Holding);
         locks.release(id(3), Some(CALL));
         locks.release(id(2), None);
-        assert!(locks.queues.is_empty() && locks.calls.is_empty());
+        assert!(locks.queues.is_empty() && locks.calls.is_empty() && locks.bytes == 0);
     }
 
     #[test]

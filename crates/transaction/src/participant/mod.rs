@@ -55,13 +55,15 @@ struct Shared {
     background_jobs: Mutex<BTreeSet<BackgroundJob>>,
 }
 
-/// How much of a worker's disk transactions may take.
+/// How much of a worker's disk and memory transactions may take.
 #[derive(Clone, Copy, Debug)]
 pub struct Budgets {
     /// For the undo journals and the before-images that they retain.
     pub undo_bytes: u64,
     /// For each user's temporary tables.
     pub temporary_bytes: u64,
+    /// For the locks of all its copies.
+    pub lock_bytes: u64,
 }
 
 /// Background work that many requests may call for at once.

@@ -39,4 +39,5 @@ mod support;
 mod third_copy;
 mod upkeep;
 mod wide_rows;
+mod worker_memory;
 mod workloads;
