@@ -71,3 +71,21 @@ annotated = """SELECT INTERVAL '1 year 2 months 3 days 700 hours' AS span, [span
 duckdb.execute(f"COPY ({annotated}) TO 'annotated.parquet'")
 unmarked = {"word": pa.array([b"a"]).dictionary_encode(), "words": pa.array([[b"a"]])}
 pq.write_table(pa.table(unmarked), "unmarked.parquet")
+
+os.mkdir("encodings")
+words = [f"a long prefix {n}" if n % 7 else None for n in range(3000)]
+table = pa.table({
+    "id": range(3000),
+    "word": words,
+    "words": pa.array([[word, "b"] for word in words], pa.large_list(pa.string())),
+    "pair": pa.array([[n, 1] for n in range(3000)], pa.list_(pa.int32(), 2)),
+})
+for encoding in [None, "PLAIN", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"]:
+    chosen = encoding and {"word": encoding, "words.list.element": encoding}
+    for version in ["1.0", "2.0"]:
+        for codec in ["gzip", "none"]:
+            pq.write_table(
+                table, f"encodings/{encoding}-{version}-{codec}.parquet", compression=codec,
+                use_dictionary=not encoding, column_encoding=chosen, data_page_version=version,
+                data_page_size=4000, write_page_checksum=True,
+            )

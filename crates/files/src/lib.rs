@@ -5,15 +5,18 @@
 //! it stays confined to its prefix on whichever node it is used. A location holds no credential:
 //! each node takes those from its own environment, so they are in no statement, plan or message.
 //!
-//! Everything that touches a file blocks, and belongs on a thread from [`aside`].
+//! Everything that touches a file blocks, and belongs on a thread from [`aside`]. What a
+//! file says of itself is not believed, so it is decoded on one from [`aside_with_budget`].
 //!
 //! | module | what it does |
 //! | --- | --- |
 //! | `export` | writes a stream of batches as files |
 //! | [`text`], [`columnar`] | the formats: those of PostgreSQL's `COPY`, and Parquet |
+//! | `batches` | cuts batches that would grow when they are written |
 //! | `store` | lists, reads and writes bytes, locally or through `object_store` |
 //! | `location`, [`progress`] | names files, and tells a gateway how far its workers have got |
 
+mod batches;
 pub mod columnar;
 mod export;
 mod location;
@@ -22,7 +25,8 @@ mod store;
 pub mod text;
 mod thread;
 
+pub use batches::{cut_by_size, rows_that_fit};
 pub use export::{Compression, Export, FileFormat, WrittenFile};
 pub use location::{Location, Locations};
 pub use store::{Parts, Readers, Source, StoredFile, Target};
-pub use thread::aside;
+pub use thread::{aside, aside_with_budget};

@@ -1,7 +1,11 @@
 //! Threads for work on files.
 
+use understudy_budget::Budget;
 use understudy_dialect::{Result, SqlError};
 use understudy_host::real::Priority;
+
+/// As much as a query's thread has, since a load evaluates a table's defaults and checks.
+const STACK_BYTES: usize = 16 << 20;
 
 /// Starts `work` at once on a thread of its own, of low priority. Files may be on a slow or hung
 /// mount, which must hold up nothing else. Dropping the future does not stop the work.
@@ -15,9 +19,27 @@ pub fn aside<T: Send + 'static, E: From<SqlError> + Send + 'static>(
         let _entered = runtime.as_ref().map(|runtime| runtime.enter());
         drop(sender.send(work()));
     };
-    let started = std::thread::Builder::new().name("files".to_owned()).spawn(run);
+    let started =
+        std::thread::Builder::new().name("files".to_owned()).stack_size(STACK_BYTES).spawn(run);
     async move {
         started.map_err(SqlError::internal)?;
         receiver.await.map_err(|_| SqlError::internal("the work on a file failed"))?
+    }
+}
+
+/// As [`aside`], but the work has a statement's budget of memory, and stops at its next checkpoint
+/// once the future has been dropped.
+pub fn aside_with_budget<T: Send + 'static, E: From<SqlError> + Send + 'static>(
+    work: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> impl Future<Output = Result<T, E>> {
+    let stop = Budget::until_dropped();
+    let budget = stop.budget();
+    let working = aside(move || {
+        understudy_budget::threads::mark_as_background();
+        budget.run(work)
+    });
+    async move {
+        let _stop = stop;
+        working.await
     }
 }

@@ -47,6 +47,7 @@ const MAX_PENDING_BYTES: usize = 256 << 20;
 /// A larger batch is gathered in pieces, so that it cannot take a message far past that cap.
 const MAX_PIECE_BYTES: usize = 4 << 20;
 const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
+const GRANT_CHECK_GAP: Duration = Duration::from_millis(250);
 
 /// One statement's permission to write one table in bulk. It is sent to the nodes that produce the
 /// rows.
@@ -224,6 +225,25 @@ impl BulkWriter {
     pub async fn finish(mut self) -> Result<u64> {
         self.flush().await?;
         Ok(self.rows_written)
+    }
+
+    /// Ends once the writer's statement has. A writer learns that when it next sends rows, so this
+    /// is for a producer that may work or wait for long without any.
+    pub fn until_revoked(&self) -> impl Future<Output = TransactionError> + use<> {
+        let batch_sender = self.batch_sender.clone();
+        async move {
+            let BulkGrant { transaction, statement, .. } = batch_sender.grant;
+            let positions = Positions::default();
+            let nothing_new = GatewayRequest::Delivered { transaction, statement, positions };
+            loop {
+                sleep(GRANT_CHECK_GAP).await;
+                match batch_sender.ask_gateway(&nothing_new).await {
+                    Ok(true) => {}
+                    Ok(false) => return TransactionError::Cancelled,
+                    Err(error) => return error,
+                }
+            }
+        }
     }
 
     async fn dispatch(&mut self) -> Result<()> {

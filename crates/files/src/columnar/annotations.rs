@@ -7,7 +7,6 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray,
 };
-use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, IntervalMonthDayNano};
 use arrow::error::ArrowError;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
@@ -67,10 +66,6 @@ impl Annotation {
     /// Turns the bytes, or lists of them, into intervals or into the texts of UUIDs.
     pub fn decode(self, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         match values.data_type() {
-            DataType::Dictionary(_, plain) => self.decode(&cast(values, plain)?),
-            DataType::LargeList(element) | DataType::FixedSizeList(element, _) => {
-                self.decode(&cast(values, &DataType::List(element.clone()))?)
-            }
             DataType::List(_) => {
                 let (_, offsets, elements, nulls) = values.as_list::<i32>().clone().into_parts();
                 let elements = self.decode(&elements)?;

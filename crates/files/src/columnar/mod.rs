@@ -1,7 +1,10 @@
 //! Parquet files, as other programs write and read them.
 
 mod annotations;
+mod footer;
+mod pages;
 mod reader;
+mod thrift;
 mod types;
 mod writer;
 

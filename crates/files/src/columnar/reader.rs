@@ -1,30 +1,44 @@
-//! Reading some row groups of a Parquet file.
+//! Reading some row groups of a Parquet file, which may be damaged or hostile.
+//!
+//! The library is given only a [footer](super::footer) and [pages](super::pages) that have been
+//! checked, and whose memory the current budget has room for. It still panics at some kinds of
+//! damage, which fails only the reading of the file.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
-use parquet::arrow::ProjectionMask;
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::compute::take_arrays;
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
-    ParquetRecordBatchReaderBuilder,
 };
-use parquet::basic::Type;
-use understudy_dialect::Result;
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::basic::{ConvertedType, Type};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::schema::types::ColumnDescriptor;
+use understudy_dialect::{Result, SqlError, SqlState, checkpoint, reserve};
 
 use super::annotations::{Annotation, with_intervals_as_bytes};
-use crate::Source;
+use super::footer::read_footer;
+use super::pages::CheckedRowGroup;
+use crate::{Source, cut_by_size};
 
 const BATCH_ROWS: usize = 8192;
 /// Wide rows go in shorter batches.
 const BATCH_BYTES: usize = 1 << 20;
+/// A row group for whose batches there was no room is read again in batches so many times shorter.
+const SHORTENING: usize = 16;
 
 /// A file whose footer has been read.
 pub struct ParquetReader {
     source: Source,
     footer: ArrowReaderMetadata,
     fields: Fields,
+    /// For each row group, if the caller knows its rows' sizes better than the footer does.
+    pub max_batch_rows: Vec<usize>,
 }
 
 /// Consecutive rows of a file.
@@ -36,39 +50,41 @@ pub struct ParquetBatch {
 }
 
 impl ParquetReader {
+    /// Reads the columns as the types that the file gives them.
     pub fn new(source: Source) -> Result<ParquetReader> {
-        let plain = ArrowReaderMetadata::load(&source, ArrowReaderOptions::new())
-            .map_err(|error| source.explain(error))?;
-        let annotations = Annotation::of_columns(plain.metadata());
-        let plain = match annotations.contains(&Some(Annotation::Interval)) {
-            true => with_intervals_as_bytes(plain.metadata())
-                .and_then(|it| ArrowReaderMetadata::try_new(it.into(), ArrowReaderOptions::new()))
-                .map_err(|error| source.explain(error))?,
-            false => plain,
-        };
-        let leaves = plain.parquet_schema().columns();
-        let preferred = |field: &FieldRef| {
-            let mut own =
-                leaves.iter().filter(|leaf| leaf.path().parts() == [field.name().clone()]);
-            let data_type = match field.data_type() {
-                // Views point into the pages, so texts are not copied.
-                DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
-                DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
-                // In nanoseconds, Spark's timestamps outside 1677 to 2262 would wrap round.
-                DataType::Timestamp(_, zone) if own.any(|it| it.physical_type() == Type::INT96) => {
-                    DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
-                }
-                other => other.clone(),
-            };
-            Field::clone(field).with_data_type(data_type)
-        };
-        let schema = Schema::new(plain.schema().fields().iter().map(preferred).collect::<Fields>());
-        let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
-        let footer = ArrowReaderMetadata::try_new(plain.metadata().clone(), options)
-            .map_err(|error| source.explain(error))?;
-        let annotated = annotations.into_iter().zip(footer.schema().fields());
-        let fields = annotated.map(|(annotation, it)| Annotation::note(annotation, it)).collect();
-        Ok(ParquetReader { source, footer, fields })
+        let (footer, fields) = decoding(&source, || {
+            let mut footer = read_footer(&source).map_err(|error| source.fail(error))?;
+            let annotations = Annotation::of_columns(&footer);
+            if annotations.contains(&Some(Annotation::Interval)) {
+                footer = with_intervals_as_bytes(&footer)?;
+            }
+            let is_int96 = columns_with(&footer, |leaf| leaf.physical_type() == Type::INT96);
+            let plain = ArrowReaderMetadata::try_new(footer.into(), ArrowReaderOptions::new())?;
+            let fields = plain.schema().fields().iter().zip(is_int96);
+            let fields = fields.map(|(field, is_int96)| preferred(field, is_int96));
+            let schema = Schema::new(fields.collect::<Fields>());
+            let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+            let footer = ArrowReaderMetadata::try_new(plain.metadata().clone(), options)?;
+            let annotated = annotations.into_iter().zip(footer.schema().fields());
+            let fields = annotated.map(|(annotation, it)| Annotation::note(annotation, it));
+            Ok((footer.clone(), fields.collect()))
+        })?;
+        Ok(ParquetReader { source, footer, fields, max_batch_rows: Vec::new() })
+    }
+
+    /// Fails unless the file's columns can be read as those of `schema`.
+    pub fn with_schema(source: Source, schema: SchemaRef) -> Result<ParquetReader> {
+        let footer = decoding(&source, || {
+            let footer = read_footer(&source).map_err(|error| source.fail(error))?;
+            let options = ArrowReaderOptions::new().with_schema(schema.clone());
+            ArrowReaderMetadata::try_new(footer.into(), options)
+        })?;
+        Ok(ParquetReader {
+            source,
+            footer,
+            fields: schema.fields().clone(),
+            max_batch_rows: Vec::new(),
+        })
     }
 
     /// The file's columns.
@@ -78,7 +94,7 @@ impl ParquetReader {
 
     /// Passes to `consume` these columns of the row groups that belong to a range of the file's
     /// bytes. Ranges that cover the file give each row once, however they are chosen.
-    pub fn read<E: From<understudy_dialect::SqlError>>(
+    pub fn read<E: From<SqlError>>(
         &self,
         columns: &[usize],
         range: Range<u64>,
@@ -87,11 +103,15 @@ impl ParquetReader {
     ) -> Result<(), E> {
         self.source.read_ahead(columns.len(), memory_bytes);
         let groups = self.footer.metadata().row_groups();
-        let all_rows: u128 = groups.iter().map(|group| group.num_rows().max(0) as u128).sum();
+        let all_rows: u128 = groups.iter().map(|group| group.num_rows() as u128).sum();
         let bytes_of = |rows: u64| (rows as u128 * self.source.size() as u128 / all_rows) as u64;
         // The reader gives the columns in the file's order.
         let rank = |column: &usize| columns.iter().filter(|other| *other < column).count();
         let ranks: Vec<_> = columns.iter().map(rank).collect();
+        // The library checks the encoding only of what is marked as plain text.
+        let is_unchecked = columns_with(self.footer.metadata(), |leaf| {
+            leaf.physical_type() == Type::BYTE_ARRAY && leaf.converted_type() != ConvertedType::UTF8
+        });
         let mut end = 0;
         for (index, group) in groups.iter().enumerate().filter(|(_, it)| it.num_rows() > 0) {
             let (rows, mut rows_before) = (group.num_rows() as u64, end);
@@ -99,34 +119,144 @@ impl ParquetReader {
             if !range.contains(&bytes_of(rows_before + rows / 2)) {
                 continue;
             }
-            let row_bytes = (group.total_byte_size().max(0) as u64 / rows).max(1) as usize;
-            let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
-            for batch in self.row_group(index, columns, batch_rows)? {
-                let batch = batch.map_err(|error| self.source.explain(error))?;
-                let rows = batch.num_rows() as u64;
-                let columns = ranks.iter().map(|&rank| batch.column(rank).clone()).collect();
-                consume(ParquetBatch { columns, rows_before, bytes: bytes_of(rows) })?;
+            let max_rows = self.max_batch_rows.get(index).copied().unwrap_or(BATCH_ROWS);
+            self.read_group(group, columns, max_rows, |arrays| {
+                let arrays = Vec::from_iter(ranks.iter().map(|&rank| arrays[rank].clone()));
+                for (&column, values) in columns.iter().zip(&arrays) {
+                    if is_unchecked[column] && !is_utf8(values) {
+                        return Err(self.source.explain("a text is not UTF-8").into());
+                    }
+                }
+                let rows = arrays[0].len() as u64;
                 rows_before += rows;
-            }
-            if rows_before != end {
-                return Err(self.source.explain("a row group lacks some of its rows").into());
-            }
+                let (rows_before, bytes) = (rows_before - rows, bytes_of(rows));
+                consume(ParquetBatch { columns: arrays, rows_before, bytes })
+            })?;
         }
         Ok(())
     }
 
-    fn row_group(
+    fn read_group<E: From<SqlError>>(
         &self,
-        index: usize,
+        group: &RowGroupMetaData,
         columns: &[usize],
-        batch_rows: usize,
-    ) -> Result<ParquetRecordBatchReader> {
+        max_rows: usize,
+        mut consume: impl FnMut(Vec<ArrayRef>) -> Result<(), E>,
+    ) -> Result<(), E> {
         let wanted = ProjectionMask::roots(self.footer.parquet_schema(), columns.iter().copied());
-        ParquetRecordBatchReaderBuilder::new_with_metadata(self.source.clone(), self.footer.clone())
-            .with_projection(wanted)
-            .with_row_groups(vec![index])
-            .with_batch_size(batch_rows)
-            .build()
-            .map_err(|error| self.source.explain(error))
+        // A value of fixed length takes all its room even if it is null.
+        let leaves = self.footer.parquet_schema().columns().iter().enumerate();
+        let fixed = leaves.filter(|(index, leaf)| {
+            wanted.leaf_included(*index) && leaf.physical_type() == Type::FIXED_LEN_BYTE_ARRAY
+        });
+        let fixed_bytes: usize = fixed.map(|(_, leaf)| leaf.type_length().max(0) as usize).sum();
+        let rows = group.num_rows() as usize;
+        let row_bytes = (group.total_byte_size().max(0) as usize / rows).max(fixed_bytes).max(1);
+        let mut batch_rows = (BATCH_BYTES / row_bytes).clamp(1, max_rows).min(rows);
+        let (mut reader, mut rows_read, mut rows_given) = (None, 0, 0);
+        loop {
+            let next = decoding(&self.source, || {
+                reserve(batch_rows * fixed_bytes).map_err(|error| self.source.fail(error))?;
+                let reader = match &mut reader {
+                    Some(reader) => reader,
+                    None => reader.insert(self.open_group(group, &wanted, batch_rows)?),
+                };
+                Ok(reader.next().transpose()?)
+            });
+            let batch = match next {
+                // The footer gives only the rows' average size.
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY && batch_rows > 1 => {
+                    (reader, rows_read, batch_rows) = (None, 0, batch_rows.div_ceil(SHORTENING));
+                    continue;
+                }
+                Ok(None) if rows_read == rows => return Ok(()),
+                Ok(Some(batch)) if rows_read + batch.num_rows() <= rows => batch,
+                Ok(_) => {
+                    let complaint = "a row group does not have the rows that it claims";
+                    return Err(self.source.explain(complaint).into());
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let repeated = (rows_given - rows_read).min(batch.num_rows());
+            rows_read += batch.num_rows();
+            rows_given = rows_given.max(rows_read);
+            for part in cut_by_size(batch.columns(), repeated..batch.num_rows()) {
+                let part = part.map_err(|error| self.source.blame(error))?;
+                if part.len() == batch.num_rows() {
+                    consume(batch.columns().to_vec())?;
+                } else {
+                    // A slice of a list would bring along the elements of all the other rows.
+                    let indices = UInt32Array::from_iter_values(part.map(|row| row as u32));
+                    let arrays = take_arrays(batch.columns(), &indices, None);
+                    consume(arrays.map_err(|error| self.source.explain(error))?)?;
+                }
+            }
+        }
+    }
+
+    fn open_group(
+        &self,
+        group: &RowGroupMetaData,
+        wanted: &ProjectionMask,
+        batch_rows: usize,
+    ) -> Result<ParquetRecordBatchReader, ParquetError> {
+        let (schema, hint) = (self.footer.parquet_schema(), self.footer.schema().fields());
+        let levels = parquet_to_arrow_field_levels(schema, wanted.clone(), Some(hint))?;
+        let (source, footer) = (&self.source, &**self.footer.metadata());
+        let pages = CheckedRowGroup { source, footer, group, batch_rows };
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, batch_rows, None)
+    }
+}
+
+/// Calls the library.
+fn decoding<T>(source: &Source, work: impl FnOnce() -> Result<T, ParquetError>) -> Result<T> {
+    checkpoint().map_err(|error| source.blame(error))?;
+    match catch_unwind(AssertUnwindSafe(work)) {
+        Ok(outcome) => outcome.map_err(|error| source.explain(error)),
+        Err(_) => Err(source.explain("its contents are damaged")),
+    }
+}
+
+/// For each of the file's columns, whether any of its leaves passes the test.
+fn columns_with(footer: &ParquetMetaData, test: impl Fn(&ColumnDescriptor) -> bool) -> Vec<bool> {
+    let schema = footer.file_metadata().schema_descr();
+    let mut found = vec![false; schema.root_schema().get_fields().len()];
+    for (index, leaf) in schema.columns().iter().enumerate() {
+        found[schema.get_column_root_idx(index)] |= test(leaf);
+    }
+    found
+}
+
+/// The field with a type in which a value takes little room however often it is repeated, and a
+/// null list none.
+fn preferred(field: &FieldRef, is_int96: bool) -> Field {
+    let data_type = match field.data_type() {
+        DataType::Dictionary(_, values) => values,
+        other => other,
+    };
+    Field::clone(field).with_data_type(match data_type {
+        // Views point into the pages, so texts are not copied.
+        DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
+        DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
+        // In nanoseconds, Spark's timestamps outside 1677 to 2262 would wrap round.
+        DataType::Timestamp(_, zone) if is_int96 => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
+        DataType::List(element)
+        | DataType::LargeList(element)
+        | DataType::FixedSizeList(element, _) => {
+            DataType::List(preferred(element, is_int96).into())
+        }
+        other => other.clone(),
+    })
+}
+
+fn is_utf8(values: &dyn Array) -> bool {
+    match values.data_type() {
+        DataType::List(_) => is_utf8(values.as_list::<i32>().values()),
+        DataType::Utf8View => {
+            values.as_string_view().bytes_iter().all(|text| std::str::from_utf8(text).is_ok())
+        }
+        _ => true,
     }
 }

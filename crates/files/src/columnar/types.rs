@@ -95,18 +95,13 @@ fn nearest_type(data_type: &DataType, target: SqlType) -> Option<SqlType> {
         }
         DataType::FixedSizeBinary(_) => SqlType::Bytea,
         // Older writers do not mark their texts as such.
-        DataType::Binary | DataType::LargeBinary | DataType::BinaryView if target.is_text() => {
-            SqlType::Text
-        }
+        DataType::BinaryView if target.is_text() => SqlType::Text,
         DataType::Struct(ref parts) => {
             let describe = |part: &Arc<Field>| (part.name().clone(), part.data_type().clone());
             let is_interval = parts.iter().map(describe).eq(interval_parts().iter().map(describe));
             is_interval.then_some(SqlType::Interval)?
         }
-        DataType::Dictionary(_, ref values) => nearest_type(values, target)?,
-        DataType::List(ref element)
-        | DataType::LargeList(ref element)
-        | DataType::FixedSizeList(ref element, _) => {
+        DataType::List(ref element) => {
             let element = Some(element.data_type()).filter(|it| !it.is_nested())?;
             match nearest_type(element, target.element().unwrap_or(target))? {
                 // An array's elements have no fixed scale.

@@ -14,7 +14,7 @@ use understudy_dialect::{
 };
 
 use super::types::{interval_parts, split_intervals};
-use crate::Target;
+use crate::{Target, cut_by_size};
 
 pub(crate) struct ParquetWriter {
     writer: ArrowWriter<Target>,
@@ -52,7 +52,11 @@ impl ParquetWriter {
         };
         let columns = batch.columns().iter().zip(&self.types).map(stored).collect::<Result<_>>()?;
         let batch = RecordBatch::try_new(self.schema.clone(), columns)?;
-        self.writer.write(&batch).map_err(Target::explain)?;
+        // The library may put all that it is given in one page, which a reader must hold whole.
+        for part in cut_by_size(batch.columns(), 0..batch.num_rows()) {
+            let part = part?;
+            self.writer.write(&batch.slice(part.start, part.len())).map_err(Target::explain)?;
+        }
         if self.writer.memory_size() > self.group_bytes {
             self.writer.flush().map_err(Target::explain)?;
         }

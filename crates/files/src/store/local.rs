@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_dialect::{Result, SqlError, SqlState, checkpoint};
 
 use super::{Readers, StoredFile, Wanted, not_found};
 use crate::Location;
@@ -128,6 +128,7 @@ pub fn remove(location: &Location) -> Result<()> {
 pub fn list(folder: &Location, wanted: &Wanted, found: &mut Vec<StoredFile>) -> Result<()> {
     let pinned = Pinned::of(folder)?;
     for entry in fs::read_dir(pinned.path()).at(folder)? {
+        checkpoint()?;
         let entry = entry.at(folder)?;
         let name = entry.file_name().into_string().map_err(|name| {
             SqlState::CHARACTER_NOT_IN_REPERTOIRE

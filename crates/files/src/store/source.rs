@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_dialect::{Result, SqlError, SqlState, reserve};
 
 use super::StoredFile;
 use super::local::{self, At};
@@ -104,6 +104,30 @@ impl Source {
         })
     }
 
+    /// Names the file in an error that is about its contents, or the memory that they need.
+    pub fn blame(&self, mut error: SqlError) -> SqlError {
+        if [SqlState::BAD_COPY_FILE_FORMAT, SqlState::OUT_OF_MEMORY].contains(&error.state) {
+            error.message =
+                format!("could not decode \"{}\": {}", self.file.location, error.message);
+        }
+        error
+    }
+
+    /// Passes an error through the library, to come out of [`explain`](Self::explain) as it was.
+    pub(crate) fn fail(&self, error: SqlError) -> ParquetError {
+        let complaint = ParquetError::General(error.message.clone());
+        *self.file.failure.lock() = Some(self.blame(error));
+        complaint
+    }
+
+    /// The range must lie within the file.
+    pub(crate) fn bytes_at(&self, start: u64, length: u64) -> Result<Bytes> {
+        reserve(length as usize)?;
+        let mut bytes = vec![0; length as usize];
+        self.from(start).read_exact(&mut bytes).map_err(|error| self.explain(error))?;
+        Ok(bytes.into())
+    }
+
     fn read_some(&self, into: &mut [u8]) -> Result<usize> {
         let (OpenFile { location, bytes, medium, .. }, at) = (&*self.file, self.position);
         match medium {
@@ -151,6 +175,7 @@ impl Length for Source {
     }
 }
 
+/// Only for a file that is known to be sound, since the library checks little of what it reads.
 impl ChunkReader for Source {
     type T = BufReader<Source>;
 
@@ -159,12 +184,9 @@ impl ChunkReader for Source {
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
-        // A damaged file must not be able to ask for more memory than it has bytes.
         if start.saturating_add(length as u64) > self.size() {
             return Err(ParquetError::EOF("the file is cut short".to_owned()));
         }
-        let mut bytes = vec![0; length];
-        self.from(start).read_exact(&mut bytes)?;
-        Ok(bytes.into())
+        self.bytes_at(start, length as u64).map_err(|error| self.fail(error))
     }
 }

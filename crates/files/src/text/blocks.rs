@@ -54,6 +54,10 @@ impl BlockSplitter {
         Ok((end > 0).then(|| self.pending.split_to(end).freeze()))
     }
 
+    pub(super) fn pending_bytes(&self) -> usize {
+        self.pending.len()
+    }
+
     /// The last block, whose last row may be unfinished.
     pub fn finish(&mut self) -> Result<Bytes> {
         self.skip_signature()?;

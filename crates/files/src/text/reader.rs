@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use flate2::bufread::MultiGzDecoder;
 use memchr::memchr_iter;
-use understudy_dialect::Result;
+use understudy_dialect::{Result, reserve};
 
 use super::{BlockSplitter, CopyFormat, CopyOptions};
 use crate::Source;
@@ -109,6 +109,8 @@ impl TextReader {
     fn cut(&mut self) -> Result<Option<Bytes>> {
         let mut chunk = Vec::with_capacity(CHUNK_BYTES);
         while !self.has_ended {
+            // The buffer for a long row grows by doubling, and its values are then copied.
+            reserve(2 * self.splitter.pending_bytes()).map_err(|error| self.source.blame(error))?;
             chunk.clear();
             let read = self.input.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
             self.has_ended = read.map_err(|error| self.source.explain(error))? == 0;

@@ -5,15 +5,13 @@
 //! its three parts.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
-};
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader, RowGroupMetaData};
@@ -21,8 +19,9 @@ use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
-use understudy_files::columnar::{interval_parts, join_intervals, split_intervals};
-use understudy_files::{Location, Readers};
+use understudy_dialect::SqlState;
+use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
+use understudy_files::{Location, Readers, aside_with_budget, cut_by_size};
 use understudy_placement::{Epoch, SliceId};
 use understudy_rows::{ColumnType, Filter, TableShape};
 use understudy_sql::NamedTable;
@@ -98,20 +97,35 @@ impl FileWork {
             Direction::Read { expected, grant } => {
                 let (sender, mut batches) = mpsc::channel(2);
                 let summary = expected.clone();
-                let reading = aside(move || read(&path, &columns, &summary, &sender));
+                let sent = Arc::new(AtomicU64::new(0));
+                let read_rest = move || read(&path, &columns, &summary, &sender, &sent);
+                let reading = async move {
+                    match aside_with_budget(read_rest.clone()).await {
+                        // Not even one row fits, as when an older backup has very large pages. The
+                        // file matches its checksum, and may be the last copy of its rows.
+                        Err(BackupError::Store(error))
+                            if error.state == SqlState::OUT_OF_MEMORY =>
+                        {
+                            tracing::warn!(%error, "a restore goes on beyond its budget");
+                            aside(read_rest).await
+                        }
+                        outcome => outcome,
+                    }
+                };
+                let (host, council) = (worker.host().clone(), worker.council().clone());
+                let mut writer = BulkWriter::new(host, council, grant, BUFFER_BYTES);
+                let revoked = writer.until_revoked();
                 let writing = async move {
-                    let mut writer = BulkWriter::new(
-                        worker.host().clone(),
-                        worker.council().clone(),
-                        grant,
-                        BUFFER_BYTES,
-                    );
                     while let Some(batch) = batches.recv().await {
                         writer.write(BulkAction::Insert, batch).await?;
                     }
                     writer.finish().await
                 };
-                let (read, written) = tokio::join!(reading, writing);
+                let (read, written) = tokio::select! {
+                    biased;
+                    both = futures::future::join(reading, writing) => both,
+                    reason = revoked => return Err(database_error(reason)),
+                };
                 match (written.map_err(database_error)?, read?) {
                     (rows, ()) if rows == expected.rows => Ok(Some(expected)),
                     (rows, ()) => Err(database_error(format!(
@@ -149,9 +163,13 @@ fn write(
         let batch = batch?;
         let arrays = batch.columns().iter().zip(schema.fields());
         let arrays = arrays.map(|(array, field)| convert(array, field.data_type()).at(path));
-        writer
-            .write(&RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?).at(path)?)
-            .at(path)?;
+        let stored =
+            RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?).at(path)?;
+        // The library may put all that it is given in one page, which a restore must hold whole.
+        for part in cut_by_size(stored.columns(), 0..stored.num_rows()) {
+            let part = part?;
+            writer.write(&stored.slice(part.start, part.len())).at(path)?;
+        }
         if writer.memory_size() > BUFFER_BYTES {
             writer.flush().at(path)?;
             // A backup that has ended or failed takes its unfinished files away, which is the word
@@ -166,37 +184,36 @@ fn write(
     Summary::of(path.open()?, rows)
 }
 
-/// Nothing is decoded until the whole file has matched its checksum.
+/// Nothing is decoded until the whole file has matched its checksum. `sent` counts the rows that
+/// this and any earlier call have sent.
 fn read(
     path: &Location,
     columns: &Columns,
     expected: &Summary,
     rows: &mpsc::Sender<RecordBatch>,
+    sent: &AtomicU64,
 ) -> Result<()> {
     let file = path.open()?;
     if Summary::of(file.clone(), expected.rows)? != *expected {
         return Err(damaged(path, "does not match its checksum"));
     }
-    file.read_ahead(columns.saved.len(), BUFFER_BYTES / 2);
-    let options = ArrowReaderOptions::new().with_schema(columns.schema());
-    let footer = ArrowReaderMetadata::load(&file, options).at(path)?;
-    // The library is not given the index, with which it would fetch each page by itself.
+    let all = Vec::from_iter(0..columns.saved.len());
+    let mut reader = ParquetReader::with_schema(file.clone(), columns.schema())?;
     let indexed = ParquetMetaDataReader::new().with_offset_index_policy(PageIndexPolicy::Optional);
-    let indexed = indexed.parse_and_finish(&file).at(path)?;
-    for (number, group) in indexed.row_groups().iter().enumerate() {
+    let indexed = indexed.parse_and_finish(&file).map_err(|error| file.explain(error))?;
+    let limit = |(number, group): (usize, _)| {
         let index = indexed.offset_index().and_then(|groups| groups.get(number));
-        let batch_rows = batch_rows(group, index.map_or(&[], Vec::as_slice));
-        let reader =
-            ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), footer.clone());
-        let reader = reader.with_row_groups(vec![number]).with_batch_size(batch_rows);
-        for batch in reader.build().at(path)? {
-            let whole = batch.and_then(|batch| columns.whole_rows(&batch)).at(path)?;
-            if rows.blocking_send(whole).is_err() {
-                return Ok(());
-            }
-        }
-    }
-    Ok(())
+        batch_rows(group, index.map_or(&[], Vec::as_slice))
+    };
+    reader.max_batch_rows = indexed.row_groups().iter().enumerate().map(limit).collect();
+    reader.read(&all, 0..u64::MAX, BUFFER_BYTES / 2, |batch| {
+        let count = batch.columns[0].len();
+        let earlier = sent.fetch_max(batch.rows_before + count as u64, Ordering::Relaxed);
+        let repeated = count.min((earlier - batch.rows_before) as usize);
+        let whole = columns.whole_rows(&batch.columns).at(path)?.slice(repeated, count - repeated);
+        // The writer stops listening only when it has failed, and its own error is then reported.
+        rows.blocking_send(whole).map_err(|_| database_error("the restore has stopped"))
+    })
 }
 
 /// How many rows of a row group to decode at once. Its size says little, since it is compressed and
@@ -251,11 +268,11 @@ impl Columns {
         Arc::new(Schema::new(self.saved.iter().map(field).collect::<Fields>()))
     }
 
-    fn whole_rows(&self, batch: &RecordBatch) -> std::result::Result<RecordBatch, ArrowError> {
+    fn whole_rows(&self, saved: &[ArrayRef]) -> std::result::Result<RecordBatch, ArrowError> {
         let arrays = self.table.columns.iter().enumerate().map(|(position, column)| {
             match self.saved.iter().position(|(saved, _)| *saved == position) {
-                Some(index) => convert(batch.column(index), &column.column_type.arrow()),
-                None => Ok(understudy_query::row_ids(batch.num_rows())),
+                Some(index) => convert(&saved[index], &column.column_type.arrow()),
+                None => Ok(understudy_query::row_ids(saved[0].len())),
             }
         });
         RecordBatch::try_new(self.table.schema(), arrays.collect::<std::result::Result<_, _>>()?)

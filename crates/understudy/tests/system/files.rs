@@ -19,7 +19,7 @@ const SALE: &str = "CREATE TABLE sale (id int PRIMARY KEY, name text NOT NULL,
 const TOTALS: &str = "SELECT count(*), sum(id), sum(length(name)), sum(price) FROM sale";
 const ALL_SALES: &str = "500000 124999750000 5388890 2497500.00";
 
-fn python() -> Command {
+pub fn python() -> Command {
     Command::new(repository().join("target/clients/bin/python"))
 }
 
@@ -190,6 +190,36 @@ async fn a_load_shows_its_progress_and_outlives_a_worker() {
         assert_eq!(rows(&client, TOTALS).await, ["100000 14999950000 1100000 499500.00"]);
     }
     system.check();
+}
+
+#[tokio::test]
+async fn a_load_that_has_been_cancelled_gives_up_its_turn() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().to_str().unwrap();
+    fs::write(format!("{path}/many"), "1\n".repeat(400_000)).unwrap();
+    fs::write(format!("{path}/one"), "1\n").unwrap();
+    let system = System::start(&["--workers", "2", "--set", &format!("file_locations={path}")]);
+    let client = system.connect().await;
+    let setup = "CREATE TABLE slow (a int CHECK (length(factorial(a * 20000)::text) > 0));
+        CREATE TABLE quick (a int); SET statement_timeout = '100ms'";
+    rows(&client, setup).await;
+    // Each would work for many minutes, and there are four turns.
+    for _ in 0..20 {
+        assert_eq!(refusal(&client, &format!("COPY slow FROM '{path}/many'")).await.0, "57014");
+    }
+    rows(&client, "SET statement_timeout = '60s'").await;
+    rows(&client, &format!("COPY quick FROM '{path}/one'")).await;
+}
+
+#[tokio::test]
+async fn every_encoding_of_parquet_is_loaded() {
+    let (_system, client, _folder, path) = with_files("2").await;
+    rows(&client, "CREATE TABLE t (id int, word text, words text[], pair int[])").await;
+    rows(&client, &format!("COPY t FROM '{path}/encodings/' (FORMAT parquet)")).await;
+    let right = "SELECT count(*), count(DISTINCT id) FROM t WHERE pair = ARRAY[id, 1]
+        AND word IS NOT DISTINCT FROM CASE WHEN id % 7 > 0 THEN 'a long prefix ' || id END
+        AND words = ARRAY[word, 'b']";
+    assert_eq!(rows(&client, right).await, ["48000 3000"]);
 }
 
 #[tokio::test]

@@ -15,9 +15,15 @@ use crate::support::{System, refusal, rows, succeed};
 const SETTING_MIB: u64 = 256;
 
 pub async fn start() -> (System, Client) {
+    start_with(&[]).await
+}
+
+async fn start_with(options: &[&str]) -> (System, Client) {
     let [workers, gateways] =
         ["worker", "gateway"].map(|role| format!("{role}_memory={SETTING_MIB}MiB"));
-    let system = System::start(&["--workers", "2", "--set", &workers, "--set", &gateways]);
+    let system = System::start(
+        &[&["--workers", "2", "--set", &workers, "--set", &gateways], options].concat(),
+    );
     // If a bound is ever lost, the node dies, and the machine does not. This counts unused stacks
     // too.
     for name in ["gateway-0", "worker-0", "worker-1"] {
@@ -459,4 +465,51 @@ async fn a_plan_that_is_too_wide_is_refused() {
     assert_eq!(refusal(&client, &sorted(24)).await.0, "54001");
     // The first row is 2,520, which every number up to ten divides.
     assert_eq!(rows(&client, &sorted(10)).await, [["0"; 18].join(" ") + " 1 1"]);
+}
+
+/// A system that may use one folder, which holds the files of `make_hostile_files.py`.
+async fn start_with_files() -> (System, Client, tempfile::TempDir, String) {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = folder.path().to_str().unwrap().to_owned();
+    let script = crate::support::repository().join("tests/clients/make_hostile_files.py");
+    succeed(crate::files::python().arg(script).arg(&path));
+    let (system, client) = start_with(&["--set", &format!("file_locations={path}")]).await;
+    (system, client, folder, path)
+}
+
+#[tokio::test]
+async fn a_parquet_file_that_claims_too_much_fails_only_its_load() {
+    let (system, client, _folder, path) = start_with_files().await;
+    // The gateway reads the files for a table that needs a sequence.
+    rows(&client, "CREATE TABLE plain (a text); CREATE TABLE numbered (a text, n serial)").await;
+    rows(&client, &format!("COPY plain FROM '{path}/sound.parquet'")).await;
+    for state in ["22P04", "53200"] {
+        for file in std::fs::read_dir(format!("{path}/{state}")).unwrap() {
+            let file = file.unwrap().path().to_str().unwrap().to_owned();
+            for table in ["plain", "numbered"] {
+                let (found, message) =
+                    refusal(&client, &format!("COPY {table} (a) FROM '{file}'")).await;
+                assert!(found == state && message.contains(&file), "{file}: {found} {message}");
+            }
+            system.assert_within_memory(&file);
+        }
+    }
+    assert_eq!(rows(&client, "SELECT a FROM plain UNION ALL SELECT a FROM numbered").await, ["x"]);
+}
+
+#[tokio::test]
+async fn a_load_that_repeats_a_long_value_goes_a_few_rows_at_a_time() {
+    let (system, client, _folder, path) = start_with_files().await;
+    let long = "x".repeat(100_000);
+    for (column, source) in [
+        ("text".to_owned(), "(a) FROM 'DIR/dictionary.parquet'"),
+        ("text".to_owned(), "(a) FROM 'DIR/uneven.parquet'"),
+        (format!("text DEFAULT '{long}'"), "(n) FROM 'DIR/ones.txt'"),
+    ] {
+        let source = source.replace("DIR", &path);
+        rows(&client, &format!("CREATE TABLE wide (n int, a {column})")).await;
+        rows(&client, &format!("COPY wide {source}")).await;
+        system.assert_within_memory(&source);
+        rows(&client, "DROP TABLE wide").await;
+    }
 }

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use understudy_dialect::{Result, SqlError, SqlState};
-use understudy_files::aside;
+use understudy_files::aside_with_budget;
 use understudy_files::progress::MeterId;
 use understudy_host::{DOWN_AFTER, Service};
 use understudy_placement::{Member, WorkerId};
@@ -56,7 +56,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
         Some(name) => Some(rejects::table_for(context, name).await?),
         None => None,
     };
-    let files = aside(move || location.files()).await?;
+    let files = aside_with_budget(move || location.files()).await?;
     if files.is_empty() {
         let message = format!("no file matches \"{}\"", statement.path);
         return Err(SqlState::UNDEFINED_FILE.error(message));

@@ -3,6 +3,7 @@
 //! Casts, defaults and checks work on whole batches, and fail for a whole batch. A batch that fails
 //! is halved until the bad row is alone, so good data pays nothing for naming a line.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,12 +13,12 @@ use arrow::util::display::array_value_to_string;
 use datafusion::execution::SessionState;
 use memchr::memchr_iter;
 use understudy_dialect::{
-    Binder, ColumnDecoder, NoTables, RelationColumn, Result, SqlError, SqlState,
+    Binder, ColumnDecoder, NoTables, RelationColumn, Result, SqlError, SqlState, checkpoint,
 };
 use understudy_files::columnar::{FileColumn, ParquetReader};
 use understudy_files::progress::Counts;
 use understudy_files::text::{CopyFormat, Fields, TextBlock, TextReader, malformed};
-use understudy_files::{FileFormat, Source};
+use understudy_files::{FileFormat, Source, cut_by_size, rows_that_fit};
 
 use super::pieces::Piece;
 use super::rejects::Reject;
@@ -41,6 +42,9 @@ pub struct PieceReader<'r> {
     /// Whether the statement lists its columns, so that a Parquet file may have others too.
     pub lists_columns: bool,
     pub memory_bytes: usize,
+    /// Defaults and conversions can make a row any number of times larger. So this starts at one,
+    /// and then follows from the latest rows.
+    pub rows_at_once: Cell<usize>,
 }
 
 /// An error, with the position in the table of its column if it is about one value.
@@ -62,7 +66,14 @@ impl PieceReader<'_> {
         // Each piece opens the file anew, and all must come from one version of it.
         source.ensure_is(&piece.file)?;
         let outcome = self.read_source(piece, source.clone(), consumer);
-        source.ensure_is(&piece.file).and(outcome)
+        let place = format!(
+            "COPY {}, file \"{}\"",
+            self.decoder.constraints.table.name, piece.file.location
+        );
+        source.ensure_is(&piece.file).and(outcome).map_err(|error| match error.state {
+            SqlState::OUT_OF_MEMORY => error.with_detail(place),
+            _ => error,
+        })
     }
 
     fn read_source(
@@ -130,7 +141,7 @@ impl PieceReader<'_> {
                 line_of: &|row| batch.rows_before + row as u64 + 1,
                 data_of: &data_of,
             };
-            self.deliver(&rows, 0..batch.columns[0].len(), consumer)?;
+            self.deliver_all(&rows, batch.columns[0].len(), consumer)?;
             consumer.advance(Counts { bytes: batch.bytes, ..Counts::default() });
             Ok(())
         })
@@ -187,6 +198,7 @@ impl PieceReader<'_> {
             // Where each good row begins, and last where they end.
             let mut starts = vec![bytes.len() - fields.rest().len()];
             let fault = loop {
+                checkpoint()?;
                 if std::mem::take(&mut has_header) {
                     match fields.skip_row(bytes) {
                         Ok(()) => starts[0] = bytes.len() - fields.rest().len(),
@@ -219,7 +231,7 @@ impl PieceReader<'_> {
             let data_of = |row: usize| text_of(starts[row]..starts[row + 1]);
             let (line_of, data_of) = (&line_of, &data_of);
             let rows = Rows { piece, columns: &arrays, conversions: &[], line_of, data_of };
-            self.deliver(&rows, 0..count, consumer)?;
+            self.deliver_all(&rows, count, consumer)?;
 
             let fatal = |fault| {
                 let reject = self.reject(piece, line_of(count), fault, String::new());
@@ -244,18 +256,33 @@ impl PieceReader<'_> {
         }
     }
 
-    /// Gives the consumer some of the rows, in order, each as accepted or as rejected.
+    /// Gives the consumer the first `count` rows, in order, each as accepted or as rejected.
+    fn deliver_all(&self, rows: &Rows, count: usize, consumer: &mut dyn RowConsumer) -> Result<()> {
+        let mut start = 0;
+        while start < count {
+            let end = count.min(start + self.rows_at_once.get());
+            self.deliver(rows, start..end, consumer)?;
+            start = end;
+        }
+        Ok(())
+    }
+
     fn deliver(
         &self,
         rows: &Rows,
         range: Range<usize>,
         consumer: &mut dyn RowConsumer,
     ) -> Result<()> {
-        if range.is_empty() {
-            return Ok(());
-        }
+        checkpoint()?;
         match self.whole_rows(rows, range.clone()) {
-            Ok(batch) => consumer.accept(batch, &|row| (rows.line_of)(range.start + row)),
+            Ok(batch) => {
+                self.rows_at_once.set(rows_that_fit(batch.columns()));
+                cut_by_size(batch.columns(), 0..range.len()).try_for_each(|part| {
+                    let Range { start, end } = part?;
+                    let line_of = |row| (rows.line_of)(range.start + start + row);
+                    consumer.accept(batch.slice(start, end - start), &line_of)
+                })
+            }
             Err((_, error)) if !Reject::is_for(&error) => Err(error),
             Err(fault) if range.len() == 1 => {
                 let (line, data) = ((rows.line_of)(range.start), (rows.data_of)(range.start));

@@ -1,8 +1,8 @@
 //! One task of a load: some pieces of files, into the table.
 //!
 //! It runs on a worker, unless the table's defaults or checks call something that only a session
-//! has, such as a sequence. A task needs no message to stop it, since its writer asks the gateway
-//! before each batch and is refused once the statement has ended.
+//! has, such as a sequence. A task needs no message to stop it, since it keeps asking the gateway
+//! whether its statement has ended.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, mpsc};
 use understudy_dialect::{Binder, Context, NoTables, Result, SqlError, SqlState};
 use understudy_files::progress::{Counts, MeterId, Reporter};
 use understudy_files::text::CopyOptions;
-use understudy_files::{FileFormat, aside};
+use understudy_files::{FileFormat, aside_with_budget};
 use understudy_host::{Host, Service};
 use understudy_query::Serving;
 use understudy_rows::{Value, value_at};
@@ -24,6 +24,7 @@ use super::pieces::Piece;
 use super::reading::{PieceReader, RowConsumer};
 use super::rejects::Reject;
 use crate::catalog::{Relation, Table};
+use crate::error::failed;
 use crate::statements::copy::decoder::Decoder;
 
 /// How many tasks of one load a worker is given at once, so that one reads while another waits for
@@ -96,16 +97,24 @@ pub fn serve_loads(worker: Worker, queries: Serving, memory_bytes: usize, thread
     let buffer_bytes = MAX_BUFFER_BYTES.min(memory_bytes / BUFFER_SHARE / at_once);
     host.serve(Service::Files, move |_, task: LoadTask| {
         let (worker, queries, turns) = (worker.clone(), queries.clone(), turns.clone());
-        async move {
+        let writer = worker.bulk_writer(task.grant.clone(), buffer_bytes);
+        let revoked = writer.until_revoked();
+        let running = async move {
             let _turn = turns.acquire().await;
             let spec = task.spec.clone();
-            let compiling = aside(move || {
+            let compiling = aside_with_budget(move || {
                 let state = queries.state().clone();
                 Ok::<_, SqlError>((spec.decoder(&state)?, state))
             });
             let (decoder, state) = compiling.await?;
-            let writer = worker.bulk_writer(task.grant.clone(), buffer_bytes);
             task.run(worker.host(), Arc::new(decoder), state, writer, buffer_bytes).await
+        };
+        async move {
+            tokio::select! {
+                biased;
+                loaded = running => loaded,
+                reason = revoked => Err(failed(reason)),
+            }
         }
     });
 }
@@ -123,7 +132,7 @@ impl LoadTask {
         let job = Arc::new(Job { task: self, decoder, state, memory_bytes });
         let (sender, mut batches) = mpsc::channel(2);
         let (host, reading) = (host.clone(), job.clone());
-        let reading = aside(move || reading.load(host, sender));
+        let reading = aside_with_budget(move || reading.load(host, sender));
         let writing = async move {
             while let Some(batch) = batches.recv().await {
                 let Some(batch) = batch else { return writer.finish().await.map(drop) };
@@ -139,7 +148,7 @@ impl LoadTask {
         };
         let error = job.decoder.constraints.table.failure(error, job.decoder.context.time_zone);
         match key {
-            Some(key) => aside(move || Err(job.locate(&key, error))).await,
+            Some(key) => aside_with_budget(move || Err(job.locate(&key, error))).await,
             None => Err(error),
         }
     }
@@ -161,6 +170,7 @@ impl Job {
             format: &spec.format,
             lists_columns: !spec.columns.is_empty(),
             memory_bytes: self.memory_bytes,
+            rows_at_once: 1.into(),
         }
     }
 

@@ -1,0 +1,54 @@
+//! Cutting batches by what their rows will take once they are written out.
+//!
+//! Rows may share one long value, from a file's dictionary or from a default. Such a batch is small
+//! until a writer copies it, which it does outside the reader's budget.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::DataType;
+use understudy_dialect::{Result, held_bytes, reserve};
+
+const MAX_PART_BYTES: usize = 8 << 20;
+/// A writer gathers a row's values, and then encodes them.
+const COPIES: usize = 2;
+
+/// Divides these rows into parts of a few megabytes, or of one row. Each is given only if there is
+/// room to copy it.
+pub fn cut_by_size(
+    columns: &[ArrayRef],
+    rows: Range<usize>,
+) -> impl Iterator<Item = Result<Range<usize>>> {
+    let mut waiting = Vec::from_iter((!rows.is_empty()).then_some(rows));
+    std::iter::from_fn(move || {
+        let mut part = waiting.pop()?;
+        loop {
+            let slices = columns.iter().map(|column| column.slice(part.start, part.len()));
+            let bytes: usize = slices.map(|slice| written_bytes(&slice)).sum();
+            if bytes <= MAX_PART_BYTES || part.len() == 1 {
+                return Some(reserve(bytes.saturating_mul(COPIES)).map(|()| part));
+            }
+            let middle = part.start + part.len() / 2;
+            waiting.push(middle..part.end);
+            part.end = middle;
+        }
+    })
+}
+
+/// How many rows like these make one part.
+pub fn rows_that_fit(columns: &[ArrayRef]) -> usize {
+    let row_bytes = columns.iter().map(|column| written_bytes(column) / column.len().max(1));
+    (MAX_PART_BYTES / row_bytes.sum::<usize>().max(1)).max(1)
+}
+
+fn written_bytes(values: &dyn Array) -> usize {
+    match values.data_type() {
+        DataType::FixedSizeBinary(width) => values.len() * *width as usize,
+        DataType::List(_) => {
+            let lists = values.as_list::<i32>();
+            let [start, end] = [0, lists.len()].map(|row| lists.offsets()[row] as usize);
+            written_bytes(&lists.values().slice(start, end - start))
+        }
+        _ => held_bytes(values),
+    }
+}
