@@ -38,4 +38,9 @@ impl FetchedBytes {
         self.0 += row.iter().map(Value::heap_bytes).sum::<usize>();
         Ok(())
     }
+
+    /// Whether the rows so far have passed a limit of the requester's own.
+    pub fn exceed(&self, max_bytes: Option<usize>) -> bool {
+        max_bytes.is_some_and(|max_bytes| self.0 > max_bytes)
+    }
 }

@@ -101,16 +101,19 @@ pub enum Request {
     },
     /// With the mark of a council that has decided these outcomes.
     Settle(Settlement, Option<understudy_council::Mark>),
+    /// This and `Scan` are answered with `Refused` if their rows hold more than `max_bytes`.
     Get {
         view: ReadView,
         table: Arc<TableShape>,
         keys: Vec<Key>,
+        max_bytes: Option<usize>,
     },
     Scan {
         view: ReadView,
         table: Arc<TableShape>,
         filter: Filter,
         limit: usize,
+        max_bytes: Option<usize>,
     },
     /// Fails if another transaction changed what these filters pass in `(after, upto]`.
     Check {
@@ -123,6 +126,10 @@ pub enum Request {
 }
 
 impl Request {
+    pub fn is_large_read(&self) -> bool {
+        matches!(self, Self::Get { max_bytes: None, .. } | Self::Scan { max_bytes: None, .. })
+    }
+
     /// Whether either current copy can answer.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Get { .. } | Self::Scan { .. } | Self::Check { .. })
@@ -294,6 +301,7 @@ pub enum Answer {
     Obstructed,
     Applied(Applied, Position),
     /// The operations might fail, or cannot be applied without seeing the rows.
+    /// For a read, the rows are larger than it allows.
     Refused,
     Found(Vec<Option<Row>>),
     /// `None` if there are more than the limit.

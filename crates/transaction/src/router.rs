@@ -246,7 +246,13 @@ impl Router {
                 probe!("transaction: a slice is unavailable");
                 return Err(error);
             }
-            for route in self.routes(&map, slice, request) {
+            // A large answer that nobody awaits any longer is outside its gateway's limit on them.
+            let has_failed = retry_state.was_refused || retry_state.damage.is_some();
+            let is_overdue =
+                started.elapsed() >= SILENCE || self.is_silent(map.roles(slice).acting);
+            let hedges =
+                request.is_read() && (!request.is_large_read() || has_failed || is_overdue);
+            for route in self.routes(&map, slice, hedges) {
                 if under_way.insert(route) {
                     let reply = self.send(&map, route, &[(slice, request)]);
                     attempts.push(reply.map(move |mut answers| (route, answers.pop())).boxed());
@@ -309,10 +315,10 @@ impl Router {
         self.host.silence_of(member.worker.into()) >= SILENCE
     }
 
-    fn routes(&self, map: &Map, slice: SliceId, request: &Request) -> Vec<Route> {
+    fn routes(&self, map: &Map, slice: SliceId, hedges: bool) -> Vec<Route> {
         let roles = map.roles(slice);
         let mut routes = vec![Route::direct(roles.acting)];
-        routes.extend(roles.standby.filter(|_| request.is_read()).map(Route::direct));
+        routes.extend(roles.standby.filter(|_| hedges).map(Route::direct));
         if self.is_silent(roles.acting) {
             self.refresh(slice);
             // An evicted peer may be the very worker that cannot reach it, and the third worker

@@ -99,7 +99,7 @@ impl AggregateUDFImpl for Gather {
         };
         let is_window = self.is_window;
         Ok(if counts_itself {
-            inner
+            Box::new(Compacting(inner))
         } else {
             Box::new(OneGroup { inner, is_window, rows: 0, bytes: 0 })
         })
@@ -136,6 +136,43 @@ fn with_keys_apart(arguments: &AccumulatorArgs) -> Result<Option<(Schema, Vec<Ph
 
 fn key_at(position: usize) -> Column {
     Column::new("key", position)
+}
+
+/// DataFusion builds each group's texts in a new buffer of several kilobytes, and holds those of
+/// all the groups until it has joined them.
+#[derive(Debug)]
+struct Compacting(Box<dyn Accumulator>);
+
+impl Accumulator for Compacting {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.retract_batch(values)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.0.supports_retract_batch()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.0.merge_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        crate::checkpoint()?;
+        Ok(self.0.evaluate()?.compacted())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        crate::checkpoint()?;
+        Ok(self.0.state()?.into_iter().map(ScalarValue::compacted).collect())
+    }
+
+    fn size(&self) -> usize {
+        self.0.size()
+    }
 }
 
 #[derive(Debug)]

@@ -8,6 +8,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
+use foldhash::{HashMap, HashSet};
 use understudy_dialect::{Result, SqlText, ast, identifier, name_parts};
 
 use super::Scope;
@@ -28,6 +29,7 @@ struct TableReference {
 #[derive(Default)]
 struct References {
     found: Vec<TableReference>,
+    spans: HashSet<Span>,
     /// For each enclosing query, its `WITH` queries and the place from which each is in scope.
     common_tables: Vec<Vec<(String, Location)>>,
     /// How many of the enclosing joins have column aliases.
@@ -70,9 +72,7 @@ impl ast::Visitor for References {
             let name = name_parts(name);
             let mut in_scope =
                 self.common_tables.iter().flatten().filter(|(_, start)| *start <= span.start);
-            if !in_scope.any(|(common, _)| name == [common.as_str()])
-                && self.found.iter().all(|earlier| earlier.span != span)
-            {
+            if !in_scope.any(|(common, _)| name == [common.as_str()]) && self.spans.insert(span) {
                 let has_column_aliases = self.renaming_joins > 0
                     || alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
                 self.found.push(TableReference {
@@ -114,23 +114,21 @@ impl Scope {
 
     /// A query that would define the same view in this session.
     pub(super) fn view_text(&self, view: &ViewDefinition) -> Result<SqlText> {
-        let mut changed = Vec::new();
+        let mut changed = HashMap::default();
         for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
             if let Some(relation) = self.peek_relation(binding.oid)?
                 && !(self.still_names(binding, &relation)
                     && relation.column_names() == binding.columns)
             {
-                changed.push((binding, relation));
+                changed.entry(&binding.written).or_insert((binding, relation));
             }
         }
         let mut edits = Vec::new();
         if !changed.is_empty() {
-            let tokens = view.query.tokens()?;
+            let words = Words::of(view.query.tokens()?);
             for reference in references(&view.query)?.found {
-                if let Some((binding, relation)) =
-                    changed.iter().find(|(it, _)| it.written == reference.name)
-                {
-                    edits.extend(self.present_form(&reference, binding, relation, &tokens));
+                if let Some((binding, relation)) = changed.get(&reference.name) {
+                    edits.extend(self.present_form(&reference, binding, relation, &words));
                 }
             }
         }
@@ -140,27 +138,25 @@ impl Scope {
 
     /// Adds the schema to each call of a function that is not in this session's search path.
     fn qualified_calls(&self, view: &ViewDefinition) -> Result<Vec<(Span, SqlText)>> {
-        let mut edits = Vec::new();
+        let mut schemas = HashMap::default();
         for binding in &view.bindings {
-            let Some([name]) = called_name(binding) else { continue };
-            let Some(function) = self.peek_relation(binding.oid)?.filter(|it| !self.is_visible(it))
-            else {
-                continue;
-            };
-            for around in view.query.tokens()?.windows(3) {
-                if let Token::Word(word) = &around[1].token
-                    && identifier(&word.to_ident(Span::empty())) == *name
-                    && around[0].token != Token::Period
-                    && around[2].token == Token::LParen
-                    && edits.iter().all(|(span, _)| *span != around[1].span)
-                {
-                    let qualified =
-                        SqlText::default().name(&function.schema).syntax(".").name(name);
-                    edits.push((around[1].span, qualified));
-                }
+            if let Some([name]) = called_name(binding)
+                && let Some(function) = self.peek_relation(binding.oid)?
+                && !self.is_visible(&function)
+            {
+                schemas.entry(name).or_insert(function.schema);
             }
         }
-        Ok(edits)
+        if schemas.is_empty() {
+            return Ok(Vec::new());
+        }
+        let qualified = |around: &[TokenWithSpan]| {
+            let is_call = around[0].token != Token::Period && around[2].token == Token::LParen;
+            let name = name_of(&around[1]).filter(|_| is_call)?;
+            let schema = SqlText::default().name(schemas.get(&name)?);
+            Some((around[1].span, schema.syntax(".").name(&name)))
+        };
+        Ok(view.query.tokens()?.windows(3).filter_map(qualified).collect())
     }
 
     fn still_names(&self, binding: &Binding, relation: &Relation) -> bool {
@@ -176,12 +172,12 @@ impl Scope {
         reference: &TableReference,
         binding: &Binding,
         relation: &Relation,
-        tokens: &[TokenWithSpan],
+        words: &Words,
     ) -> Option<(Span, SqlText)> {
         let old_name = binding.written.last()?;
         let present = relation.column_names();
         // The name is qualified, because a `WITH` query may have the table's new name.
-        let table = if columns_matter(reference, binding, relation, tokens) {
+        let table = if columns_matter(reference, binding, relation, words) {
             let known = binding.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
             let columns = known.filter_map(|(id, old)| {
                 let Some((_, new)) = present.iter().find(|(other, _)| other == id) else {
@@ -210,38 +206,65 @@ impl Scope {
     }
 }
 
+fn name_of(token: &TokenWithSpan) -> Option<String> {
+    let Token::Word(word) = &token.token else { return None };
+    Some(identifier(&word.to_ident(Span::empty())))
+}
+
+/// What a query's text holds. It is gathered once, since the query may name thousands of tables,
+/// and everybody who lists the catalog waits for this.
+struct Words {
+    tokens: Vec<TokenWithSpan>,
+    /// For each name, how often it is not followed by a period.
+    unqualifying: HashMap<String, usize>,
+    takes_all_columns: bool,
+}
+
+impl Words {
+    fn of(tokens: Vec<TokenWithSpan>) -> Words {
+        let mut words =
+            Words { tokens, unqualifying: HashMap::default(), takes_all_columns: false };
+        for (at, token) in words.tokens.iter().enumerate() {
+            let is_argument = at > 0 && words.tokens[at - 1].token == Token::LParen;
+            words.takes_all_columns |= token.token == Token::Mul && !is_argument;
+            if let Some(name) = name_of(token) {
+                let uses = usize::from(!words.is_qualifier(at));
+                *words.unqualifying.entry(name).or_default() += uses;
+            }
+        }
+        words.takes_all_columns |= words.unqualifying.contains_key("natural");
+        words
+    }
+
+    fn is_qualifier(&self, at: usize) -> bool {
+        self.tokens.get(at + 1).is_some_and(|next| next.token == Token::Period)
+    }
+}
+
 /// Whether the query might mean something else over the relation's present columns. It errs toward
 /// true, which costs only a longer text.
 fn columns_matter(
     reference: &TableReference,
     binding: &Binding,
     relation: &Relation,
-    tokens: &[TokenWithSpan],
+    words: &Words,
 ) -> bool {
-    let present = relation.column_names();
-    let gone = binding.columns.iter().filter(|column| !present.contains(column));
-    let new = present.iter().filter(|column| !binding.columns.contains(column));
-    let changed: Vec<&str> = gone.chain(new).map(|(_, name)| name.as_str()).collect();
-    let name_at = |at: usize| match &tokens.get(at)?.token {
-        Token::Word(word) => Some(identifier(&word.to_ident(Span::empty()))),
-        _ => None,
-    };
+    let (present, known) = (relation.column_names(), HashSet::from_iter(&binding.columns));
+    let present = HashSet::from_iter(&present);
+    let mut changed = present.symmetric_difference(&known).map(|(_, name)| name).peekable();
+    let name_at = |at: usize| name_of(words.tokens.get(at)?);
     // What the query calls the table: its alias, or else its own name.
-    let after = tokens.partition_point(|token| token.span.start < reference.span.end);
+    let after = words.tokens.partition_point(|token| token.span.start < reference.span.end);
     let alias_at = match reference.has_alias {
         true => after + usize::from(name_at(after).as_deref() == Some("as")),
         false => after - 1,
     };
-    let takes_all_columns = |at: usize| match &tokens[at].token {
-        Token::Mul => at == 0 || tokens[at - 1].token != Token::LParen,
-        _ => {
-            let is_qualifier = tokens.get(at + 1).is_some_and(|next| next.token == Token::Period);
-            name_at(at).as_deref() == Some("natural")
-                || (at != alias_at && !is_qualifier && name_at(at) == name_at(alias_at))
-        }
-    };
-    let is_changed = |at: usize| name_at(at).is_some_and(|name| changed.contains(&name.as_str()));
-    !changed.is_empty()
+    let takes_whole_row = name_at(alias_at).is_none_or(|alias| {
+        words.unqualifying[&alias] > usize::from(!words.is_qualifier(alias_at))
+    });
+    changed.peek().is_some()
         && (reference.has_column_aliases
-            || (0..tokens.len()).any(|at| takes_all_columns(at) || is_changed(at)))
+            || words.takes_all_columns
+            || takes_whole_row
+            || changed.any(|name| words.unqualifying.contains_key(name)))
 }

@@ -58,6 +58,7 @@ struct Shared {
     /// With the moment at which it was asked for.
     newest_timestamp: Mutex<Option<(Timestamp, Instant)>>,
     last_lock_order: AtomicU64,
+    large_reads: tokio::sync::Semaphore,
 }
 
 impl Coordinator {
@@ -70,6 +71,7 @@ impl Coordinator {
             unsettled: settling::Queue::default(),
             newest_timestamp: Mutex::default(),
             last_lock_order: AtomicU64::default(),
+            large_reads: tokio::sync::Semaphore::new(reading::MAX_LARGE_READS),
         }));
         host.answer_pings();
         host.spawn(coordinator.clone().settle_in_batches());

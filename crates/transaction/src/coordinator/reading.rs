@@ -111,6 +111,41 @@ impl<'k> KeysBySlice<'k> {
     }
 }
 
+/// Any number of reads may be fetching this much text and binary data, from all their slices.
+const SMALL_READ_BYTES: usize = 32 << 10;
+const MIN_BYTES_FOR_A_SLICE: usize = 2 << 10;
+pub(super) const MAX_LARGE_READS: usize = 16;
+
+impl super::Coordinator {
+    /// An answer in flight is outside every budget, both at its worker and here, and nobody knows
+    /// its size beforehand. So each slice is first asked for a small one. A read that proves larger
+    /// asks again once it has a turn, by when it has no decision left to wait for.
+    async fn read_rows(
+        &self,
+        mut requests: BTreeMap<SliceId, Request>,
+    ) -> Result<Vec<(SliceId, Answer)>> {
+        let allow = |requests: &mut BTreeMap<SliceId, Request>, bytes| {
+            for request in requests.values_mut() {
+                if let Request::Get { max_bytes, .. } | Request::Scan { max_bytes, .. } = request {
+                    *max_bytes = bytes;
+                }
+            }
+        };
+        let share = SMALL_READ_BYTES / requests.len().max(1);
+        allow(&mut requests, Some(share.max(MIN_BYTES_FOR_A_SLICE)));
+        let mut answers = self.router().gather(&requests).await?;
+        let is_refused = |(_, answer): &(SliceId, Answer)| matches!(answer, Answer::Refused);
+        if answers.iter().any(is_refused) {
+            answers.retain(|answer| !is_refused(answer));
+            answers.iter().for_each(|(slice, _)| drop(requests.remove(slice)));
+            allow(&mut requests, None);
+            let _turn = self.0.large_reads.acquire().await;
+            answers.extend(Box::pin(self.router().gather(&requests)).await?);
+        }
+        Ok(answers)
+    }
+}
+
 impl Transaction {
     /// The rows with these keys at the snapshot, under all of this transaction's changes so far.
     pub async fn get(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
@@ -137,11 +172,11 @@ impl Transaction {
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let get = |(slice, keys)| {
             let view = self.view_before(self.statement.next(), Some(slice));
-            (slice, Request::Get { view, table: table.clone(), keys })
+            (slice, Request::Get { view, table: table.clone(), keys, max_bytes: None })
         };
         let requests = keys_by_slice.parts().map(get).collect();
         let mut rows = vec![None; keys.len()];
-        for (slice, answer) in self.coordinator.router().gather(&requests).await? {
+        for (slice, answer) in self.coordinator.read_rows(requests).await? {
             let Answer::Found(found) = answer else { return Err(unexpected(answer)) };
             keys_by_slice.copy_rows(slice, found, &mut rows);
         }
@@ -170,12 +205,13 @@ impl Transaction {
                     table: table.clone(),
                     filter: filter.clone(),
                     limit,
+                    max_bytes: None,
                 },
             )
         };
         let requests = slices.into_iter().map(scan).collect();
         let mut rows = Vec::new();
-        for (_, answer) in self.coordinator.router().gather(&requests).await? {
+        for (_, answer) in self.coordinator.read_rows(requests).await? {
             match answer {
                 Answer::Scanned(Some(found)) => rows.extend(found),
                 Answer::Scanned(None) => return Ok(None),

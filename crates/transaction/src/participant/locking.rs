@@ -268,13 +268,25 @@ impl SliceRequest<'_> {
             let held = state.locks.held_by_others(caller.transaction, table.id).map(|(key, _)| key);
             held.filter(|key| range.filter.may_pass_key(table, key)).cloned().collect()
         };
-        let mut lookup = Lookup::new(table.clone(), &keys);
+        // Wide rows are tested a few at a time. The range is already locked, so a row can enter it
+        // meanwhile only by an earlier change, which the last view shows.
+        let (mut rest, mut at_once, mut earlier) = (&keys[..], keys.len(), Vec::new());
         let RangeConflicts { mut holders, possible_conflicts, view } = loop {
-            match self.range_conflicts(request, table, &keys, &mut lookup)? {
-                Attempt::Ready(range_conflicts) => break range_conflicts,
-                Attempt::Cold => lookup = self.fetch(lookup, keys.len()).await?,
+            let (some, later) = rest.split_at(at_once.min(rest.len()));
+            match self.conflicts_among(request, some).await {
+                Ok(found) if later.is_empty() => break found,
+                Ok(found) => {
+                    earlier.extend(found.holders);
+                    rest = later;
+                }
+                Err(TransactionError::FetchTooLarge) if some.len() > 1 => {
+                    at_once = some.len().div_ceil(4);
+                }
+                Err(error) => return Err(error),
             }
+            tokio::task::yield_now().await;
         };
+        holders.extend(earlier);
         let (filter, is_small) = (range.filter.clone(), self.has_only_small_writes(table.id)?);
         self.read(is_small && possible_conflicts.is_empty(), move || {
             holders.extend(view.undecided(&filter)?.into_iter().map(Blocker::holder));
@@ -284,6 +296,20 @@ impl SliceRequest<'_> {
             Ok(holders)
         })
         .await
+    }
+
+    async fn conflicts_among(
+        &self,
+        request: &RangeRequest,
+        keys: &[Key],
+    ) -> Result<RangeConflicts> {
+        let mut lookup = Lookup::new(request.table.clone(), keys).limited();
+        loop {
+            match self.range_conflicts(request, &request.table, keys, &mut lookup)? {
+                Attempt::Ready(range_conflicts) => return Ok(range_conflicts),
+                Attempt::Cold => lookup = self.fetch(lookup, keys.len()).await?,
+            }
+        }
     }
 
     fn range_conflicts(

@@ -276,11 +276,11 @@ impl Participant {
                 mark.into_iter().for_each(|mark| self.0.router.council.overhear(mark));
                 slice_request.settle(settlement).await
             }
-            Request::Get { view, table, keys } => {
-                Box::pin(slice_request.get(view, table, keys)).await
+            Request::Get { view, table, keys, max_bytes } => {
+                Box::pin(slice_request.get(view, table, keys, max_bytes)).await
             }
-            Request::Scan { view, table, filter, limit } => {
-                Box::pin(slice_request.scan(view, table, filter, limit)).await
+            Request::Scan { view, table, filter, limit, max_bytes } => {
+                Box::pin(slice_request.scan(view, table, filter, limit, max_bytes)).await
             }
             Request::Check { checker, after, upto, outcomes, reads } => {
                 let view = ReadView { snapshot: upto, own: None, outcomes };

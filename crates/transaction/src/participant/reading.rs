@@ -31,19 +31,24 @@ impl SliceRequest<'_> {
         view: ReadView,
         table: Arc<TableShape>,
         keys: Vec<Key>,
+        max_bytes: Option<usize>,
     ) -> Result<Answer> {
         let filters: Vec<_> = keys.iter().map(|key| Filter::for_key(&table, key)).collect();
         let view = self.view(view, &table, &filters).await?;
         let is_small = keys.len() <= FEW_KEYS;
-        let mut bytes = FetchedBytes::default();
-        let find = move |(key, filter): (Key, Filter)| {
-            let row = view.rows(&filter)?.into_iter().find(|row| table.key_of(row) == key);
-            row.iter().try_for_each(|row| bytes.add(row))?;
-            Ok(row)
+        let find = move || {
+            let (mut rows, mut bytes) = (Vec::with_capacity(keys.len()), FetchedBytes::default());
+            for (key, filter) in keys.into_iter().zip(filters) {
+                let row = view.rows(&filter)?.into_iter().find(|row| table.key_of(row) == key);
+                row.iter().try_for_each(|row| bytes.add(row))?;
+                if bytes.exceed(max_bytes) {
+                    return Ok(Answer::Refused);
+                }
+                rows.push(row);
+            }
+            Ok(Answer::Found(rows))
         };
-        self.read(is_small, move || keys.into_iter().zip(filters).map(find).collect())
-            .await
-            .map(Answer::Found)
+        self.read(is_small, find).await
     }
 
     pub async fn scan(
@@ -52,6 +57,7 @@ impl SliceRequest<'_> {
         table: Arc<TableShape>,
         filter: Filter,
         limit: usize,
+        max_bytes: Option<usize>,
     ) -> Result<Answer> {
         let view = self.view(view, &table, std::slice::from_ref(&filter)).await?;
         let is_small = names_few_keys(&table, &filter);
@@ -60,20 +66,22 @@ impl SliceRequest<'_> {
             for batch in view.scan(&(0..table.columns.len()).collect::<Vec<_>>(), &filter) {
                 let batch = batch?;
                 if rows.len() + batch.num_rows() > limit {
-                    return Ok(None);
+                    return Ok(Answer::Scanned(None));
                 }
                 for index in 0..batch.num_rows() {
                     let values = batch.columns().iter().map(|column| value_at(column, index));
                     let row = values.collect::<Result<Row, _>>()?;
                     if bytes.add(&row).is_err() {
-                        return Ok(None);
+                        return Ok(Answer::Scanned(None));
+                    } else if bytes.exceed(max_bytes) {
+                        return Ok(Answer::Refused);
                     }
                     rows.push(row);
                 }
             }
-            Ok(Some(rows))
+            Ok(Answer::Scanned(Some(rows)))
         };
-        self.read(is_small, scan).await.map(Answer::Scanned)
+        self.read(is_small, scan).await
     }
 
     pub async fn check(

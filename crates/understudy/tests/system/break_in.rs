@@ -535,3 +535,15 @@ async fn lists_that_cost_more_than_their_length_are_bounded() {
         format!("SELECT grouping({}) FROM generate_series(1, 2) g GROUP BY g", listed(32, "g"));
     error_text(&ann, &grouping, "54023").await;
 }
+
+#[tokio::test]
+async fn a_view_with_many_calls_leaves_the_catalog_to_others() {
+    let (_system, root, ann) = start().await;
+    let setup = "SET search_path = lab; CREATE FUNCTION f() RETURNS int RETURN 1";
+    rows(&ann, setup).await;
+    rows(&ann, &format!("CREATE VIEW v AS SELECT ARRAY[{}] AS x", ["f()"; 8000].join(", "))).await;
+    // Work that is quadratic in the calls takes minutes.
+    rows(&root, "SET statement_timeout = '30s'").await;
+    let shown = rows(&root, "SELECT pg_get_viewdef('lab.v')").await.concat();
+    assert_eq!(shown.matches("lab.f(").count(), 8000);
+}

@@ -513,3 +513,60 @@ async fn a_load_that_repeats_a_long_value_goes_a_few_rows_at_a_time() {
         rows(&client, "DROP TABLE wide").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_reads_of_wide_rows_by_key_take_turns() {
+    let (system, client) = start().await;
+    let create = "CREATE TABLE wide (k int PRIMARY KEY, v text);
+        INSERT INTO wide VALUES (1, repeat('x', 2000000))";
+    rows(&client, create).await;
+    let mut readers = Vec::new();
+    for _ in 0..400 {
+        readers.push(system.connect().await);
+    }
+    let sql = "SELECT length(v) FROM wide WHERE k = 1";
+    for _ in 0..2 {
+        let reads = readers.iter().map(|reader| rows(reader, sql));
+        assert!(futures::future::join_all(reads).await.iter().all(|found| found == &["2000000"]));
+    }
+    system.assert_within_memory(sql);
+}
+
+#[tokio::test]
+async fn a_range_lock_tests_wide_locked_rows_a_few_at_a_time() {
+    let (system, holder) = start().await;
+    let create = "CREATE TABLE wide (d int, k int, kind int, v text, PRIMARY KEY (d, k))
+        DISTRIBUTED BY (d)";
+    rows(&holder, create).await;
+    for first in (0..1000).step_by(20) {
+        let values = "SELECT 1, n, n, n || repeat('x', 300000) FROM generate_series";
+        rows(&holder, &format!("INSERT INTO wide {values}({first}, {first} + 19) n")).await;
+    }
+    rows(&holder, "BEGIN").await;
+    for key in 0..1000 {
+        rows(&holder, &format!("SELECT k FROM wide WHERE d = 1 AND k = {key} FOR UPDATE")).await;
+    }
+    let other = system.connect().await;
+    rows(&other, "UPDATE wide SET kind = -2 WHERE kind = -1").await;
+    system.assert_within_memory("a range lock");
+    // The first of the rows counts as much as the last.
+    rows(&other, "SET lock_timeout = '100ms'").await;
+    assert_eq!(refusal(&other, "UPDATE wide SET kind = -2 WHERE kind = 0").await.0, "55P03");
+}
+
+#[tokio::test]
+async fn ordered_aggregates_of_text_take_little_for_a_small_group() {
+    let (system, client) = start().await;
+    let create = "CREATE TABLE word AS SELECT n, n / 2 AS pair, md5(n::text) AS word
+        FROM generate_series(0, 99999) n";
+    rows(&client, create).await;
+    for gathered in [
+        "string_agg(word, ',' ORDER BY n)",
+        "array_agg(DISTINCT word)",
+        "array_agg(n ORDER BY word)",
+    ] {
+        let sql = format!("SELECT count(x) FROM (SELECT {gathered} x FROM word GROUP BY pair) s");
+        assert_eq!(rows(&client, &sql).await, ["50000"]);
+        system.assert_within_memory(&sql);
+    }
+}

@@ -178,6 +178,8 @@ async fn define_view(
             bindings.push(Binding { written: Vec::new(), oid, columns: Vec::new() });
         }
     }
+    let mut seen = foldhash::HashSet::default();
+    bindings.retain(|binding| seen.insert((binding.written.clone(), binding.oid)));
     Ok((planned, ViewDefinition { query, columns, bindings }))
 }
 
