@@ -4,33 +4,52 @@
 //! a healthy transaction would lose its locks. So it asks through the workers of its cluster, and
 //! then through the council's members. The gateway is taken to be silent only if they report that.
 //! If they are silent too, it is the asker that is cut off.
+//!
+//! A refused connection is no better evidence, since a firewall may have refused it. A node is
+//! taken for dead only if others are refused too.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
-use understudy_host::{Host, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{CouncilId, NodeId, WorkerId};
 
 /// Time for the messages to and from the intermediary.
 const SLACK: Duration = Duration::from_secs(1);
 
-/// Passes questions on to gateways, and pings on to workers. Answers `None` for one that does not
-/// answer in time.
+/// For how long intermediaries that are themselves silent may put off the news of a death.
+const SECOND_OPINION_WAIT: Duration = Duration::from_millis(200);
+
+/// What came of a question that was passed on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hearsay {
+    /// The node's own.
+    Answer(Bytes),
+    /// The connection was refused.
+    Refused,
+    /// No answer came in time.
+    Nothing,
+}
+
+/// Passes questions on to gateways, and pings, which are empty, on to any node.
 pub(crate) fn serve(host: &Host) {
     let network = host.network.clone();
     host.serve(
         Service::Coordinator,
         move |_, (node, question, max_wait): (NodeId, Bytes, Duration)| {
-            let service = if matches!(node, NodeId::Worker(_)) {
-                Service::Ping
-            } else {
-                Service::Coordinator
-            };
+            let service = if question.is_empty() { Service::Ping } else { Service::Coordinator };
             let answer = network.call(node, service, question);
-            async move { timeout(max_wait, answer).await.ok()?.ok() }
+            async move {
+                match timeout(max_wait, answer).await {
+                    Ok(Ok(answer)) => Hearsay::Answer(answer),
+                    Ok(Err(NetworkError::Refused(_))) => Hearsay::Refused,
+                    _ => Hearsay::Nothing,
+                }
+            }
         },
     );
 }
@@ -47,7 +66,7 @@ pub(crate) async fn ask(
     let through = async |intermediary: NodeId, after: Duration, weight: u32| {
         sleep(after).await;
         let request = (node, &question, max_wait - after);
-        let reply = host.call::<_, Option<Bytes>>(intermediary, Service::Coordinator, &request);
+        let reply = host.call::<_, Hearsay>(intermediary, Service::Coordinator, &request);
         (timeout(max_wait - after + SLACK, reply).await.ok().and_then(Result::ok), weight)
     };
     loop {
@@ -61,8 +80,8 @@ pub(crate) async fn ask(
             tokio::select! {
                 biased;
                 Some((reply, weight)) = replies.next() => match reply {
-                    Some(Some(answer)) => return Some(answer),
-                    Some(None) => silences += weight,
+                    Some(Hearsay::Answer(answer)) => return Some(answer),
+                    Some(_) => silences += weight,
                     None => {}
                 },
                 () = &mut deadline, if !is_over => is_over = true,
@@ -70,6 +89,39 @@ pub(crate) async fn ask(
             if is_over && silences >= majority {
                 return None;
             }
+        }
+    }
+}
+
+/// Puts a question that `node` has refused to it again, through `workers` and the members.
+///
+/// It counts as refused only if none of them gets an answer, and the refusal has been seen from
+/// another machine or by most of the members.
+pub(crate) async fn second_opinion(
+    host: &Host,
+    (workers, members): (&[WorkerId], u32),
+    (node, question): (NodeId, Bytes),
+) -> Hearsay {
+    let majority = members / 2 + 1;
+    let through = async |intermediary: NodeId| {
+        let request = (node, &question, SECOND_OPINION_WAIT);
+        let reply = host.call::<_, Hearsay>(intermediary, Service::Coordinator, &request).await;
+        let is_member = matches!(intermediary, NodeId::Council(_));
+        (reply, if host.is_remote(intermediary) { majority } else { is_member.into() })
+    };
+    let members = (0..members).map(|member| NodeId::from(CouncilId(member)));
+    let intermediaries = workers.iter().copied().map(NodeId::from).chain(members);
+    let mut replies: FuturesUnordered<_> = intermediaries.map(through).collect();
+    let (began, mut refusals) = (Instant::now(), 0);
+    loop {
+        // Over a long distance the first replies take longer than the wait for the last.
+        let limit = SECOND_OPINION_WAIT + if refusals < majority { SLACK } else { Duration::ZERO };
+        match timeout_at(began + limit, replies.next()).await {
+            Ok(Some((Ok(answer @ Hearsay::Answer(_)), _))) => return answer,
+            Ok(Some((Ok(Hearsay::Refused), weight))) => refusals += weight,
+            Ok(Some(_)) => {}
+            _ if refusals >= majority => return Hearsay::Refused,
+            _ => return Hearsay::Nothing,
         }
     }
 }

@@ -42,6 +42,7 @@ pub use catalog::{
 };
 pub use client::{Client, Hold};
 pub use error::CouncilError;
+pub use indirect::Hearsay;
 pub use member::{Config, fuzzing, serve, serve_with_history};
 pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
 pub use state::{

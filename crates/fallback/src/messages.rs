@@ -29,6 +29,8 @@ pub struct HeartbeatReply {
     pub busy: bool,
     pub disk_space: DiskSpace,
     pub leaving: bool,
+    /// Its own calls get through neither to the asker nor to anybody else.
+    pub cannot_call: bool,
 }
 
 /// A request to the `Replication` service, with everything that one worker has for another. The

@@ -26,7 +26,7 @@ use understudy_sql::Database;
 
 pub use access::Access;
 pub use failures::errors_by_class;
-pub use listener::{Arrival, ConnectionPool, LoginLimits, accept_clients};
+pub use listener::{Arrival, LoginLimits, accept_clients};
 pub use throttle::Throttle;
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}

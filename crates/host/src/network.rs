@@ -78,7 +78,8 @@ impl Service {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NetworkError {
-    /// Nothing listens at the node's address: good evidence that its process is dead.
+    /// Nothing listens at the node's address, or a firewall says so. It takes the word of other
+    /// nodes to tell which.
     #[error("{0} refused the connection")]
     Refused(NodeId),
     #[error("the connection to {0} broke")]

@@ -1,12 +1,15 @@
 //! The real host's promises to the code above it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 use understudy_host::real::{self, AddressBook, OpenError, Peers};
-use understudy_host::{Host, NetworkError, Service, SystemId};
+use understudy_host::{Host, NetworkError, Service, SystemId, Unanswered};
 use understudy_placement::{NodeId, WorkerId};
 
 const WORKER: NodeId = NodeId::Worker(WorkerId(0));
@@ -95,7 +98,6 @@ async fn a_directory_and_a_port_have_one_owner() {
 
 #[tokio::test]
 async fn a_node_that_cannot_be_reached_is_called_through_another_machine() {
-    const RELAY: NodeId = NodeId::Worker(WorkerId(1));
     let (address, relay_address) = (free_address(), free_address());
     let peers = |worker: &str| {
         let addresses = [(WORKER, worker.to_owned()), (RELAY, relay_address.clone())];
@@ -168,4 +170,106 @@ async fn a_node_of_another_system_of_the_same_name_is_no_longer_heard() {
     assert!(is_heard(&theirs).await);
     worker.network.join(SystemId(7));
     assert!(is_heard(&ours).await && !is_heard(&theirs).await && !is_heard(&theirs).await);
+}
+
+/// A worker, and a relay that can always reach it. Callers may be given other addresses for both.
+struct Detour {
+    worker: String,
+    relay: String,
+    _running: [(Host, tempfile::TempDir); 2],
+}
+
+const RELAY: NodeId = NodeId::Worker(WorkerId(1));
+const NEVER: Duration = Duration::from_secs(60);
+
+fn with_relay(worker: &str, relay: &str) -> Peers {
+    let addresses = [(WORKER, worker.to_owned()), (RELAY, relay.to_owned())];
+    Peers { system: 1, addresses: Arc::new(addresses.into()), tls: None }
+}
+
+fn free_address_on_another_machine() -> String {
+    let address = free_address();
+    let (second, rest) = address["127.".len()..].split_once('.').unwrap();
+    format!("127.{}.{rest}", second.parse::<u8>().unwrap() + 128)
+}
+
+impl Detour {
+    async fn start() -> Detour {
+        let (worker, relay) = (free_address(), free_address());
+        let open = async |node, address: &str| {
+            let directory = tempfile::tempdir().unwrap();
+            let host = real::open(node, directory.path(), address, with_relay(&worker, &relay));
+            let host = host.await.unwrap();
+            host.answer_pings();
+            host.serve(Service::Admin, |_, ()| async {});
+            (host, directory)
+        };
+        let _running = [open(WORKER, &worker).await, open(RELAY, &relay).await];
+        Detour { worker, relay, _running }
+    }
+}
+
+fn caller(peers: Peers) -> Host {
+    real::operator(&std::env::temp_dir(), peers).unwrap()
+}
+
+/// Passes bytes from `address` on to `to`. A connection stands still from the first time that more
+/// than `most_bytes` come at once.
+async fn bottleneck(address: &str, to: &str, most_bytes: Arc<AtomicUsize>) {
+    let (listener, to) = (TcpListener::bind(address).await.unwrap(), to.to_owned());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (mut far, most_bytes) =
+                (TcpStream::connect(&to).await.unwrap(), most_bytes.clone());
+            tokio::spawn(async move {
+                let ((mut requests, mut back), (mut replies, mut on)) = (near.split(), far.split());
+                let forward = async {
+                    let mut bytes = vec![0; 1 << 16];
+                    while let Ok(count @ 1..) = requests.read(&mut bytes).await {
+                        if count > most_bytes.load(Relaxed) {
+                            std::future::pending::<()>().await;
+                        }
+                        _ = on.write_all(&bytes[..count]).await;
+                    }
+                };
+                _ = tokio::join!(forward, tokio::io::copy(&mut replies, &mut back));
+            });
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_node_that_refuses_only_this_machine_is_called_through_another() {
+    let detour = Detour::start().await;
+    let caller = caller(with_relay(&free_address_on_another_machine(), &detour.relay));
+    // A relay that is slow to answer is not waited for, and is asked again later.
+    let answered =
+        async { while caller.call::<_, ()>(WORKER, Service::Admin, &()).await.is_err() {} };
+    timeout(NEVER, answered).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_call_does_not_wait_for_a_proxy_that_has_stopped() {
+    let (detour, relay) = (Detour::start().await, free_address());
+    let most_bytes = Arc::new(AtomicUsize::new(usize::MAX));
+    bottleneck(&relay, &detour.relay, most_bytes.clone()).await;
+    let caller = caller(with_relay("224.0.0.1:7400", &relay));
+    while caller.call::<_, ()>(WORKER, Service::Admin, &()).await.is_err() {}
+
+    most_bytes.store(0, Relaxed);
+    let answer = timeout(NEVER, caller.call::<_, ()>(WORKER, Service::Admin, &())).await;
+    assert_eq!(answer, Ok(Err(NetworkError::Broken(WORKER))));
+}
+
+#[tokio::test]
+async fn a_node_that_gets_only_small_packets_answers_no_ping() {
+    let (detour, worker) = (Detour::start().await, free_address());
+    let most_bytes = Arc::new(AtomicUsize::new(usize::MAX));
+    bottleneck(&worker, &detour.worker, most_bytes.clone()).await;
+    let caller = caller(peers(1, &worker));
+    caller.round_trip(WORKER, NEVER).await.unwrap();
+
+    most_bytes.store(1_400, Relaxed);
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(caller.round_trip(WORKER, Duration::from_secs(1)).await, Err(Unanswered::Silent));
 }

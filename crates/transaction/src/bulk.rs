@@ -360,11 +360,13 @@ impl BatchSender {
     ) -> Result<u64> {
         let BulkGrant { transaction, statement, mut start_order, once_only, ref table, .. } =
             self.grant;
-        let blocked = |blockers| GatewayRequest::Blocked {
+        let blocked = |blockers, waited| GatewayRequest::Blocked {
             transaction,
             writer: self.writer ^ u64::from(slice.0),
             blockers,
+            waited,
         };
+        let advice = async |blocked| self.ask_gateway::<Result<Advice>>(&blocked).await?;
         let (mut waited, began) = (false, Instant::now());
         let is_overdue = || self.grant.lock_timeout.is_some_and(|limit| began.elapsed() >= limit);
         loop {
@@ -384,18 +386,20 @@ impl BatchSender {
                 Answer::Written(count, position) => {
                     self.delivered.lock().note(slice, position);
                     if waited {
-                        self.ask_gateway::<Advice>(&blocked(Vec::new())).await?;
+                        advice(blocked(Vec::new(), Duration::ZERO)).await?;
                     }
                     return Ok(count);
                 }
                 Answer::Waiting(blockers) if !blockers.is_empty() && is_overdue() => {
                     return Err(TransactionError::LockTimeout);
                 }
-                Answer::Waiting(blockers) => match self.ask_gateway(&blocked(blockers)).await? {
-                    Advice::Wait | Advice::AskAgainSoon => waited = true,
-                    Advice::PassBarriers => start_order = LockOrder::default(),
-                    Advice::GiveUp => return Err(TransactionError::Deadlock),
-                },
+                Answer::Waiting(blockers) => {
+                    match advice(blocked(blockers, began.elapsed())).await? {
+                        Advice::Wait | Advice::AskAgainSoon => waited = true,
+                        Advice::PassBarriers => start_order = LockOrder::default(),
+                        Advice::GiveUp => return Err(TransactionError::Deadlock),
+                    }
+                }
                 other => return Err(unexpected(other)),
             }
         }

@@ -327,7 +327,8 @@ pub struct Blocker {
 /// A question to a gateway about its transactions.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum GatewayRequest {
-    /// Answered, for each, with whether the gateway will still see it through.
+    /// Answered, for each, with whether the gateway will still see it through. The answer is `None`
+    /// if the gateway can call nobody, and so can see nothing through.
     Knows(Vec<TransactionId>),
     /// Somebody is waiting for these, so they are to be settled as soon as they have ended.
     Hurry(Vec<TransactionId>),
@@ -349,8 +350,9 @@ pub enum GatewayRequest {
     /// A bulk writer's rows so far are durable at these positions. Answered with whether the
     /// statement is still running.
     Delivered { transaction: TransactionId, statement: Statement, positions: Positions },
-    /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
-    Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
+    /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`],
+    /// or with the error that is to end the wait.
+    Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker>, waited: Duration },
 }
 
 /// A transaction that is waiting for others.

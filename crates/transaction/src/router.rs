@@ -311,6 +311,13 @@ impl Router {
         self.council.outage().map(TransactionError::from).or_else(hung)
     }
 
+    /// For a request that waits for another transaction. That may be in doubt, or an orphan, and
+    /// then only the council can end it.
+    pub fn require_council_after(&self, waited: Duration) -> Result<()> {
+        let outage = (waited >= MIN_OUTAGE_WAIT).then(|| self.council.outage()).flatten();
+        outage.map_or(Ok(()), |outage| Err(outage.into()))
+    }
+
     fn is_silent(&self, member: Member) -> bool {
         self.host.silence_of(member.worker.into()) >= SILENCE
     }

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, codec, probe};
-use understudy_placement::{CouncilId, WorkerId};
+use understudy_placement::{CouncilId, NodeId, WorkerId};
 
 use super::seen::Seen;
 use crate::protocol::{Question, Reply, Request};
@@ -30,6 +30,10 @@ use crate::{Config, CouncilError, MemberStatus};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const WATCH_AFTER: Duration = Duration::from_secs(3);
+/// A gateway reports to the council more often than this.
+const OVERDUE_AFTER: Duration = Duration::from_millis(600);
+/// Longer than a node counts silence before it checks whether its own network loses packets.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1_200);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(300);
 const ASK_PEERS_AFTER: Duration = Duration::from_millis(600);
 const PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -59,13 +63,19 @@ struct Route {
     rerouted_until: Instant,
     /// Until then a peer is asked at once, since one has lately been quicker than any member.
     through_peers_until: Instant,
+    answered_at: Instant,
 }
 
 impl Link {
     pub fn new(host: &Host, &Config { members, ref layout }: &Config) -> Link {
         assert!(members > 0, "a council has members");
         let now = Instant::now();
-        let route = Route { first: CouncilId(0), rerouted_until: now, through_peers_until: now };
+        let route = Route {
+            first: CouncilId(0),
+            rerouted_until: now,
+            through_peers_until: now,
+            answered_at: now,
+        };
         let cluster = layout
             .clusters()
             .iter()
@@ -197,7 +207,7 @@ impl Link {
 
     fn note_answer(&self, member: CouncilId, leader: CouncilId, leader_is_silent: bool) {
         let (mut route, now) = (self.route.lock(), Instant::now());
-        route.through_peers_until = now;
+        (route.through_peers_until, route.answered_at) = (now, now);
         if member != leader && leader_is_silent {
             probe!("council: a client asked through a follower");
             (route.first, route.rerouted_until) = (member, now + REROUTE_PERIOD);
@@ -240,6 +250,17 @@ impl Link {
     pub fn outage(&self) -> Option<CouncilError> {
         let down = self.members_down();
         (2 * down.len() >= self.members as usize).then_some(CouncilError::Unavailable { down })
+    }
+
+    /// See [`Client::can_call_nobody`](super::Client::can_call_nobody).
+    pub fn can_call_nobody(&self, caller: NodeId) -> bool {
+        // This spares a gateway that is well from pinging all who call it.
+        if self.route.lock().answered_at.elapsed() < OVERDUE_AFTER {
+            return false;
+        }
+        let is_silent = |node| self.host.silence_of(node) >= CUT_OFF_AFTER;
+        let silent = (0..self.members).filter(|&it| is_silent(CouncilId(it).into())).count();
+        is_silent(caller) && 2 * silent > self.members as usize
     }
 
     /// A member answers pings only once it can vote.

@@ -45,7 +45,7 @@ use crate::state::updates::Subscription;
 use crate::state::{Command, GatewayProcess, Registration, fingerprint};
 use crate::{
     CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Counter, Decision,
-    IssuedTimestamp, Mark, MemberStatus, Positions, Suspicion,
+    Hearsay, IssuedTimestamp, Mark, MemberStatus, Positions, Suspicion,
 };
 
 /// A node's connection to the council. Clones share everything.
@@ -300,6 +300,12 @@ impl Client {
         crate::indirect::ask(host, (peers, *members), (gateway.into(), question), max_wait).await
     }
 
+    /// Puts a question that a gateway has refused to it again, through other nodes.
+    pub async fn ask_after_refusal(&self, gateway: GatewayId, question: Bytes) -> Hearsay {
+        let Link { host, peers, members, .. } = &*self.link;
+        crate::indirect::second_opinion(host, (peers, *members), (gateway.into(), question)).await
+    }
+
     /// Whether a majority of the members get no answer from the worker either, within `max_wait`.
     /// No single bad link can make this true. While the members themselves cannot be heard, it does
     /// not return.
@@ -370,6 +376,12 @@ impl Client {
     /// nothing.
     pub async fn outcome(&self, transaction: TransactionId) -> Result<Decision, CouncilError> {
         self.ask(Question::Outcome(transaction)).await
+    }
+
+    /// Whether this gateway, which `caller` has just called, can itself call neither that node nor
+    /// most of the council. Like silence, it counts from the first asking.
+    pub fn can_call_nobody(&self, caller: NodeId) -> bool {
+        self.link.can_call_nobody(caller)
     }
 
     /// The error to give if no majority has answered pings for some seconds, counted from the first

@@ -17,7 +17,10 @@ use crate::state::{Command, State};
 // In reviews, of which there are two a second.
 const MISSING_AFTER: u32 = 3;
 const EXPIRED_AFTER: u32 = 20;
-const SNAPSHOTS_RELEASED_AFTER: u32 = 60;
+/// An hour. A silent gateway may only be paused, and the workers give up old snapshots by
+/// themselves when those cost too much. But its machine may be gone for good, and until the horizon
+/// moves no dropped table is deleted.
+const SNAPSHOTS_RELEASED_AFTER: u32 = 7_200;
 
 #[derive(Default)]
 struct Watch {

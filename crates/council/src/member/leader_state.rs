@@ -35,16 +35,20 @@ use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 
 use super::detector::Detector;
 use super::gateways::Gateways;
-use super::handover::hand_over_if_lossy;
+use super::handover::hand_over_if_unfit;
 use super::machine::Raft;
 use super::peers::Message;
 use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
+use crate::indirect::{Hearsay, second_opinion};
 use crate::protocol::{Question, REPORT_PERIOD, Reply, TimestampReply, TimestampRequest};
 use crate::raft::{Commands, Vote, on_host};
 use crate::state::updates::{Cursor, Subscription};
 use crate::state::{Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE, Witness};
 use crate::{Change, ChangeResult, CouncilError, Refusal, Suspicion};
+
+/// On how many machines a worker is asked to call a gateway that refuses the leader.
+const MACHINES_ASKED: usize = 4;
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -105,7 +109,7 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
             leader_state.proposals.call(Command::NewTimestampRange).await;
         }
     };
-    let handover = hand_over_if_lossy(context.sender(), &raft, context.remote_members().collect());
+    let handover = hand_over_if_unfit(context.sender(), &raft, context.remote_members().collect());
     futures::future::join4(review, renew, leader_state.detector.review_quarantine(), handover)
         .await;
 }
@@ -390,10 +394,21 @@ impl LeaderState {
         })
     }
 
-    /// `None` if the node stays silent.
-    async fn ping(&self, node: NodeId) -> Option<Result<(), NetworkError>> {
-        let reply = self.context.host.network.call(node, Service::Ping, Bytes::new());
-        timeout(PING_TIMEOUT, reply).await.ok().map(|reply| reply.map(drop))
+    /// Whether the gateway refuses connections, from here and from elsewhere.
+    async fn is_dead(&self, gateway: NodeId) -> bool {
+        let MemberContext { host, members, .. } = &*self.context;
+        let reply = timeout(PING_TIMEOUT, host.network.call(gateway, Service::Ping, Bytes::new()));
+        if !matches!(reply.await, Ok(Err(NetworkError::Refused(_)))) {
+            return false;
+        }
+        // The whole council may be behind one firewall.
+        let mut by_machine = BTreeMap::new();
+        for worker in self.context.machine.state().slices.layout().workers() {
+            by_machine.entry(host.network.machine_of(worker.into())).or_insert(worker);
+        }
+        let workers = Vec::from_iter(by_machine.into_values().take(MACHINES_ASKED));
+        second_opinion(host, (&workers, *members), (gateway, Bytes::new())).await
+            == Hearsay::Refused
     }
 
     async fn review_gateways(self: &Arc<LeaderState>) {
@@ -410,8 +425,7 @@ impl LeaderState {
         for (gateway, incarnation) in review.missing {
             let leader_state = self.clone();
             self.context.host.spawn(async move {
-                if let Some(Err(NetworkError::Refused(_))) = leader_state.ping(gateway.into()).await
-                {
+                if leader_state.is_dead(gateway.into()).await {
                     leader_state.gateways.lock().note_dead(gateway, incarnation);
                 }
             });

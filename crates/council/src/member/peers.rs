@@ -48,6 +48,8 @@ pub(super) enum Message {
     Fetch,
     /// Gives whether the member has a steady link to some other, and so would make a good leader.
     HasSteadyLink,
+    /// Gives whether the sender answers the member's ping within this time.
+    CanCallBack(Duration),
     TransferLeader(TransferLeaderRequest<Types>),
     /// Gives the member's own clock, in microseconds since 1970.
     TimeOfDay,
@@ -129,7 +131,12 @@ pub(super) async fn answer(
         Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
             let members = Vec::from_iter(context.remote_members().map(NodeId::from));
-            encode(&(context.has_recovered() && context.host.has_any_steady_link(&members).await))
+            // Among many links that are all unsteady, one now and then passes for steady by chance.
+            let is_steady = async || context.host.has_any_steady_link(&members).await;
+            encode(&(context.has_recovered() && is_steady().await && is_steady().await))
+        }
+        Message::CanCallBack(limit) => {
+            encode(&context.host.round_trip(from.into(), limit).await.is_ok())
         }
         Message::TransferLeader(request) if !admits(request.from_leader()).await? => return None,
         Message::TransferLeader(request) => {

@@ -5,6 +5,7 @@ use understudy_council::{
     CatalogChange, CatalogEntry, Client, CommitDecision, CouncilError, Decision, Positions,
     Proposal, Settled, Stamp, When,
 };
+use understudy_host::simulated::Firewall;
 use understudy_placement::{GatewayId, Outcome, SliceId, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
 
@@ -186,6 +187,8 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         sleep(seconds(10)).await;
         assert!(worker.is_orphan(transaction(1)) && worker.horizon() <= snapshot);
         assert_eq!(worker.abort(transaction(1)).await, Ok(Outcome::Aborted));
+        sleep(seconds(3_580)).await;
+        assert!(worker.horizon() <= snapshot);
         sleep(seconds(25)).await;
         assert!(worker.horizon() > snapshot);
 
@@ -198,6 +201,28 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         system.world.kill(GatewayId(0));
         sleep(seconds(4)).await;
         assert!(worker.is_orphan(transaction(2)));
+    });
+}
+
+#[test]
+fn a_gateway_that_refuses_only_the_council_keeps_its_snapshots() {
+    simulate(3, 3, |system| async move {
+        let host = system.world.boot(GatewayId(0));
+        host.answer_pings();
+        let gateway = Client::new(&host, system.config.clone());
+        gateway.register().await.unwrap();
+        let ((worker, _), snapshot) = (system.worker(0).await, now(&gateway).await);
+        let _hold = gateway.hold(snapshot);
+        for member in system.members() {
+            system.world.block_calls(member, GatewayId(0), Firewall::Refuses);
+            system.world.block_calls(GatewayId(0), member, Firewall::Refuses);
+        }
+        now(&system.operator).await;
+        sleep(seconds(20)).await;
+        assert!(worker.horizon() <= snapshot);
+        system.world.kill(GatewayId(0));
+        sleep(seconds(4)).await;
+        assert!(worker.horizon() > snapshot);
     });
 }
 

@@ -15,6 +15,8 @@ pub enum Fault {
     Dead,
     /// It has not answered a heartbeat in time.
     Silent,
+    /// It can be called, but its own calls get through to nobody.
+    CannotCall,
     /// Its process runs, but its tasks do not.
     Stuck,
     /// A later incarnation of its worker is running.
@@ -36,7 +38,10 @@ pub enum Fault {
 impl Fault {
     /// Whether the fault could as well be the observer's, so that the council must look for itself.
     pub fn needs_corroboration(self) -> bool {
-        matches!(self, Fault::Dead | Fault::Silent | Fault::Stuck | Fault::Stalled)
+        matches!(
+            self,
+            Fault::Dead | Fault::Silent | Fault::CannotCall | Fault::Stuck | Fault::Stalled
+        )
     }
 }
 
@@ -53,6 +58,7 @@ impl fmt::Display for Fault {
         formatter.write_str(match self {
             Fault::Dead => "refuses connections",
             Fault::Silent => "does not answer heartbeats",
+            Fault::CannotCall => "answers heartbeats but can call nobody",
             Fault::Stuck => "answers heartbeats but does nothing else",
             Fault::Restarted => "has restarted",
             Fault::SlowDisk => "reports that its disk has stalled",

@@ -129,8 +129,15 @@ impl Node {
     }
 
     fn take_heartbeat_reply(&self, worker: WorkerId, reply: HeartbeatReply) {
-        let HeartbeatReply { incarnation, sync_latency, stuck_for, busy, disk_space, leaving } =
-            reply;
+        let HeartbeatReply {
+            incarnation,
+            sync_latency,
+            stuck_for,
+            busy,
+            disk_space,
+            leaving,
+            cannot_call,
+        } = reply;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up
         // sooner.
         let own = self.log.sync_latency().max(self.stall_detector.max_recent_delay());
@@ -150,6 +157,7 @@ impl Node {
         let faults = [
             (is_full, Fault::DiskFull),
             (leaving, Fault::Leaving),
+            (cannot_call, Fault::CannotCall),
             (is_stuck, Fault::Stuck),
             (is_slow, Fault::SlowDisk),
             (is_quarantined, Fault::Quarantined),
@@ -169,6 +177,19 @@ impl Node {
         self.log.sync_latency().max(self.stall_detector.max_recent_delay())
             < self.settings.stall_timeout() / 4
             && !self.is_disk_full()
+    }
+
+    /// A primary that can call nobody can neither send its log nor tell the council so, and only
+    /// its peers can act. Workers on its own machine do not count, since they share its network.
+    fn cannot_call(&self, asker: WorkerId) -> bool {
+        let health = self.health.borrow();
+        let is_lost = |it: &WorkerHealth| matches!(it.fault, Some(Fault::Dead | Fault::Silent));
+        let is_remote = |worker: WorkerId| self.host.is_remote(worker.into());
+        health.0.get(&asker).is_some_and(is_lost)
+            && health
+                .0
+                .iter()
+                .all(|(&worker, known)| is_lost(known) || (is_remote(asker) && !is_remote(worker)))
     }
 
     fn ping_reply(&self) -> PingReply {
@@ -213,6 +234,7 @@ impl Node {
                     busy,
                     disk_space,
                     leaving,
+                    cannot_call: node.cannot_call(from.worker),
                 }))
             };
             answering.boxed()

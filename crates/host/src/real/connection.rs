@@ -2,28 +2,35 @@
 //! the next call opens another.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use understudy_placement::NodeId;
 
 use super::AddressBook;
-use super::frame::{Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, call_number};
+use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, call_number};
+use super::network::TcpNetwork;
 use super::outbox::Outbox;
-use super::proxy::{self, Opened, Source, Stream};
+use super::proxy::{self, Opened, Source, Stream, Way};
 use crate::network::Channel;
-use crate::{NetworkError, Service};
+use crate::{Network, NetworkError, Service};
 
 const TEST_AFTER: Duration = Duration::from_millis(500);
 /// Longer than any heartbeat lingers.
 const TEST_HEARTBEAT_AFTER: Duration = Duration::from_millis(900);
+/// Pings are small, and would pass where work does not if only large packets were lost. So a full
+/// packet goes ahead of them this often. If it or its echo is lost, they are held up behind it.
+const FULL_PACKET_PERIOD: Duration = Duration::from_millis(250);
+const PROXY_WAIT: Duration = Duration::from_millis(200);
+/// Several short waits, so that one pause of this process is not held against the proxy.
+const PROXY_WAITS_PER_PING: usize = 3;
 
 type Reply = Result<Bytes, NetworkError>;
 
@@ -43,6 +50,8 @@ struct Calls {
     latest_at: Option<Instant>,
     waiting: HashMap<u64, oneshot::Sender<Reply>>,
     failure: Option<NetworkError>,
+    /// For heartbeats to another machine: the size of a full packet, and when one was last sent.
+    full_packet: Option<(usize, Instant)>,
 }
 
 /// Keeps the connection open for a call. It forgets the call if its caller gives up, so that calls
@@ -68,19 +77,14 @@ impl Drop for Connection {
 }
 
 impl Connection {
-    /// The connections to one node share `cut_off`. When one times out they all end, so that the
-    /// rest need not each take as long to find out.
-    pub fn open(
-        runtime: &Handle,
-        book: AddressBook,
-        greeting: Greeting,
-        cut_off: Arc<Notify>,
-    ) -> Arc<Connection> {
+    pub fn open(network: &TcpNetwork, greeting: Greeting, way: Arc<Way>) -> Arc<Connection> {
         let (to, calls, called) = (greeting.to, Mutex::default(), Notify::new());
         let shared = Arc::new(Shared { to, outbox: Outbox::new(), calls, called });
         let connection = Connection(shared.clone());
-        runtime.spawn(async move {
-            let failure = match shared.run(&book, &greeting, &cut_off).await {
+        // The network owns its connections, and dropping it must close them.
+        let (book, owner) = (network.book.clone(), network.itself.clone());
+        network.runtimes.of(greeting.channel).spawn(async move {
+            let failure = match shared.run(&owner, &book, &greeting, &way).await {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                     NetworkError::Refused(to)
                 }
@@ -138,7 +142,13 @@ impl Shared {
         calls.latest_at = Some(Instant::now());
         let call = call_number(calls.latest, service);
         calls.waiting.insert(call, caller);
+        let is_due = |(_, sent_at): &&mut (_, Instant)| sent_at.elapsed() >= FULL_PACKET_PERIOD;
+        let full_packet = calls.full_packet.as_mut().filter(is_due).map(|(bytes, sent_at)| {
+            *sent_at = Instant::now();
+            *bytes
+        });
         drop(calls);
+        full_packet.into_iter().for_each(|bytes| self.send_test(bytes));
         self.outbox.send(room, Frame { call, status: Status::Ok, body });
         self.called.notify_one();
         Ok((call, reply))
@@ -147,12 +157,17 @@ impl Shared {
     /// Opens the connection, and returns when it has ended.
     async fn run(
         self: &Arc<Self>,
+        network: &Weak<TcpNetwork>,
         book: &AddressBook,
         greeting: &Greeting,
-        cut_off: &Notify,
+        way: &Way,
     ) -> io::Result<()> {
         let peers = book.peers();
-        let Opened { stream, is_proxied } = proxy::open(&peers, greeting).await?;
+        let Opened { mut stream, packet_bytes, proxy } = proxy::open(&peers, greeting, way).await?;
+        if greeting.channel == Channel::Heartbeats && peers.are_apart(greeting.from, self.to) {
+            frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
+            self.calls.lock().full_packet = Some((packet_bytes, Instant::now()));
+        }
         let testing = async {
             match greeting.channel {
                 Channel::Council => std::future::pending().await,
@@ -161,7 +176,7 @@ impl Shared {
             }
         };
         let detour_ends = async {
-            proxy::direct_way_reopens(&peers, self.to).await;
+            proxy::direct_way_reopens(&peers, greeting, way).await;
             // One broken call may cost a long query all its work.
             while greeting.channel == Channel::Queries && !self.calls.lock().waiting.is_empty() {
                 sleep(TEST_AFTER).await;
@@ -172,14 +187,43 @@ impl Shared {
         let ended = tokio::select! {
             ended = AbortOnDropHandle::new(exchanging) => ended?,
             () = testing => Ok(()),
-            () = detour_ends, if is_proxied => Ok(()),
+            () = detour_ends, if proxy.is_some() => Ok(()),
+            () = self.until_proxy_stops(network, proxy) => Ok(()),
             () = book.moved(self.to, &peers) => Ok(()),
-            () = cut_off.notified(), if !is_proxied => Ok(()),
+            () = way.cut_off.notified(), if proxy.is_none() => Ok(()),
         };
-        if ended.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
-            cut_off.notify_waiters();
+        let failure = ended.as_ref().err().map(io::Error::kind).filter(|_| proxy.is_none());
+        // A reset is how this end learns that the other has timed out.
+        if matches!(failure, Some(io::ErrorKind::TimedOut | io::ErrorKind::ConnectionReset)) {
+            way.is_in_doubt.store(true, Ordering::Relaxed);
+        }
+        if failure == Some(io::ErrorKind::TimedOut) {
+            way.cut_off.notify_waiters();
         }
         ended
+    }
+
+    /// A paused proxy's kernel goes on acknowledging, so TCP would never time out.
+    async fn until_proxy_stops(&self, network: &Weak<TcpNetwork>, proxy: Option<NodeId>) {
+        let Some(proxy) = proxy else { return std::future::pending().await };
+        'alive: loop {
+            sleep(PROXY_WAIT).await;
+            if self.calls.lock().waiting.is_empty() {
+                continue;
+            }
+            let ping = |network: Arc<TcpNetwork>| network.call(proxy, Service::Ping, Bytes::new());
+            let Some(mut reply) = network.upgrade().map(ping) else { continue };
+            for _ in 0..PROXY_WAITS_PER_PING {
+                match timeout(PROXY_WAIT, &mut reply).await {
+                    // That is how a worker answers whose tasks hang.
+                    Ok(Err(NetworkError::Garbled(_))) => return,
+                    // If it has died, this connection is about to break too.
+                    Ok(_) => continue 'alive,
+                    Err(_) => {}
+                }
+            }
+            return;
+        }
     }
 
     async fn exchange_frames(self: Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
@@ -203,7 +247,7 @@ impl Shared {
             sleep(TEST_AFTER).await;
             let is_quiet = |calls: &Calls| calls.latest == latest && !calls.waiting.is_empty();
             if is_quiet(&self.calls.lock()) {
-                self.send_test();
+                self.send_test(0);
             }
         }
     }
@@ -218,15 +262,14 @@ impl Shared {
             if self.calls.lock().waiting.is_empty() {
                 self.called.notified().await;
             } else {
-                self.send_test();
+                self.send_test(0);
             }
         }
     }
 
-    fn send_test(&self) {
+    fn send_test(&self, bytes: usize) {
         if let Some(room) = self.outbox.try_reserve() {
-            self.outbox
-                .queue(room, Frame { call: NO_CALL, status: Status::Ok, body: Bytes::new() });
+            self.outbox.queue(room, Frame::test(bytes));
         }
     }
 

@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,9 +22,12 @@ pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
 const HEADER_BYTES: usize = 4 + 8 + 1;
 
-/// Calls are numbered from 1. A request with this number only tests the connection, and gets no
-/// reply.
+/// Calls are numbered from 1. A request with this number only tests the connection. It is sent
+/// back if it has a body.
 pub const NO_CALL: u64 = 0;
+
+/// Enough to fill a jumbo frame. Only a loopback interface has larger packets.
+static FILLING: [u8; 9 << 10] = [0; 9 << 10];
 
 /// The number of a connection's `nth` call.
 pub fn call_number(nth: u64, service: Service) -> u64 {
@@ -78,6 +81,11 @@ pub struct Frame {
 }
 
 impl Frame {
+    pub fn test(bytes: usize) -> Frame {
+        let body = Bytes::from_static(&FILLING[..bytes.min(FILLING.len())]);
+        Frame { call: NO_CALL, status: Status::Ok, body }
+    }
+
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.body.len()
     }
@@ -111,6 +119,11 @@ pub fn tune(socket: &TcpStream) -> io::Result<()> {
     setsockopt(socket, sockopt::TcpKeepIdle, &30)?;
     setsockopt(socket, sockopt::TcpKeepInterval, &5)?;
     Ok(())
+}
+
+/// How many bytes fill one of the socket's packets.
+pub fn packet_bytes(socket: &TcpStream) -> io::Result<usize> {
+    Ok(getsockopt(socket, sockopt::TcpMaxSeg)? as usize)
 }
 
 pub struct FrameReader<R> {

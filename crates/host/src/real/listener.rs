@@ -1,23 +1,28 @@
 //! The answering end of a connection.
 
 use std::io;
+use std::net::IpAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::io::{AsyncRead, AsyncWrite};
+use nix::sys::resource::{Resource, getrlimit};
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Peers;
 use super::frame::{self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status};
 use super::movable::Movable;
 use super::network::TcpNetwork;
 use super::outbox::Outbox;
+use super::pool::ConnectionPool;
 use super::proxy;
 use super::threads::halt;
 use crate::Service;
@@ -27,30 +32,64 @@ const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// logs.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
+/// Each of the two pools of callers who have not greeted may have one in this many of the files
+/// that the process may open. A node that cannot open a file of its own halts.
+const FILES_PER_STRANGER: u64 = 8;
+const MAX_STRANGERS: u64 = 16 << 10;
+
+/// Sockets that have sent nothing have a pool of their own, so that no number of them displaces a
+/// handshake that has begun.
 pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
+    let silent = ConnectionPool::new("to this node that have sent nothing", 1);
+    let greeting = ConnectionPool::new("to this node that have not greeted", 1);
     loop {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let network = network.clone();
-                tokio::spawn(async move {
-                    if let Err(error) = answer(socket, network).await
-                        && error.kind() == io::ErrorKind::InvalidData
-                    {
-                        tracing::warn!(%address, %error, "closed a connection");
-                    }
-                });
-            }
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                silent.evict_half();
                 sleep(Duration::from_millis(100)).await;
+                continue;
             }
+        };
+        // An operator may change the limit of a running process.
+        let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+        for pool in [&silent, &greeting] {
+            pool.resize((files / FILES_PER_STRANGER).min(MAX_STRANGERS) as usize);
         }
+        let (mut slot, greeting, network) =
+            (silent.enter(address.ip()), greeting.clone(), network.clone());
+        tokio::spawn(async move {
+            let mut first_byte = [0];
+            tokio::select! {
+                biased;
+                _ = socket.peek(&mut first_byte) => drop(slot),
+                () = slot.evicted() => return,
+                () = sleep(GREETING_LIMIT) => return,
+            }
+            if let Err(error) = answer(socket, address.ip(), &greeting, network).await
+                && error.kind() == io::ErrorKind::InvalidData
+            {
+                tracing::warn!(%address, %error, "closed a connection");
+            }
+        });
+        // Those that were evicted must get to close their sockets before many more are opened.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
+/// A caller that has greeted this node as one of its system.
+struct Admitted {
+    requests: FrameReader<ReadHalf<Stream>>,
+    sink: WriteHalf<Stream>,
+    greeting: frame::Greeting,
+}
+
+type Stream = Either<Box<TlsStream<Movable>>, Movable>;
+
+async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Result<Admitted> {
     frame::tune(&socket)?;
-    let (socket, peers) = (Movable::new(socket), network.book.peers());
+    let socket = Movable::new(socket);
     let stream = match &peers.tls {
         Some(tls) => Either::Left(Box::new(
             timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??,
@@ -74,8 +113,24 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         // with one vote.
         return turn_away(sink, format!("the topology has {from} at another address")).await;
     }
-    let runtime = network.runtimes.of(greeting.channel).clone();
-    if to_relay {
+    Ok(Admitted { requests, sink, greeting })
+}
+
+async fn answer(
+    socket: TcpStream,
+    address: IpAddr,
+    strangers: &ConnectionPool,
+    network: Arc<TcpNetwork>,
+) -> io::Result<()> {
+    let (mut slot, peers) = (strangers.enter(address), network.book.peers());
+    let Admitted { requests, sink, greeting } = tokio::select! {
+        biased;
+        admitted = admit(socket, &network, &peers) => admitted?,
+        () = slot.evicted() => return Ok(()),
+    };
+    drop(slot);
+    let (from, runtime) = (greeting.from, network.runtimes.of(greeting.channel).clone());
+    if greeting.to != network.node {
         let caller = requests.into_source().unsplit(sink);
         return runtime
             .spawn(async move { proxy::forward(caller, &peers, &greeting).await })
@@ -96,7 +151,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
     }
 }
 
-async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Result<()> {
+async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Result<Admitted> {
     let refusal = Frame { call: NO_CALL, status: Status::Unwelcome, body: reason.clone().into() };
     frame::write_one(&mut sink, refusal).await?;
     sleep(REFUSAL_PAUSE).await;
@@ -118,6 +173,9 @@ async fn dispatch(
             return Ok(());
         }
         if call == NO_CALL {
+            if !body.is_empty() {
+                replies.queue(replies.reserve().await, Frame::test(body.len()));
+            }
             continue;
         }
         let (service, room) = (frame::service_of(call), replies.reserve().await);

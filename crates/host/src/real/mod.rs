@@ -8,6 +8,7 @@ mod listener;
 mod movable;
 mod network;
 mod outbox;
+mod pool;
 mod priority;
 mod proxy;
 mod threads;
@@ -23,6 +24,7 @@ use understudy_placement::NodeId;
 
 pub use frame::exercise_frames;
 pub use network::{AddressBook, Peers, Tls};
+pub use pool::{ConnectionPool, Slot};
 pub use priority::Priority;
 
 use crate::Host;

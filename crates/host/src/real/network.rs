@@ -5,17 +5,18 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use understudy_placement::NodeId;
 
 use super::connection::Connection;
 use super::frame::Greeting;
+use super::proxy::Way;
 use super::threads::RuntimeHandles;
 use crate::network::Channel;
 use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId};
@@ -40,6 +41,10 @@ impl Peers {
 
     pub(super) fn machine_of(&self, node: NodeId) -> Option<&str> {
         Some(self.addresses.get(&node)?.rsplit_once(':')?.0)
+    }
+
+    pub(super) fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        self.machine_of(one) != self.machine_of(other)
     }
 
     /// How many nodes its machine has.
@@ -97,14 +102,15 @@ pub struct TcpNetwork {
     identity: OnceLock<SystemId>,
     connections: RwLock<Connections>,
     most_connections: usize,
-    cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
+    ways: Mutex<HashMap<NodeId, Arc<Way>>>,
+    pub itself: Weak<TcpNetwork>,
     handlers: RwLock<foldhash::HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
     pub fn new(node: NodeId, book: AddressBook, runtimes: RuntimeHandles) -> Arc<TcpNetwork> {
-        let (connections, cut_off, handlers) = Default::default();
-        Arc::new(TcpNetwork {
+        let (connections, ways, handlers) = Default::default();
+        Arc::new_cyclic(|itself| TcpNetwork {
             node,
             book,
             runtimes,
@@ -112,7 +118,8 @@ impl TcpNetwork {
             connections,
             most_connections: getrlimit(RLIMIT_NOFILE)
                 .map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
-            cut_off,
+            ways,
+            itself: itself.clone(),
             handlers,
         })
     }
@@ -141,9 +148,8 @@ impl TcpNetwork {
         let (peers, from) = (self.book.peers(), self.node);
         let (system, identity) = (peers.system, self.identity.get().copied());
         let greeting = Greeting { system, identity, from, seat: peers.seat_of(from), to, channel };
-        let cut_off = self.cut_off.lock().entry(to).or_default().clone();
-        let opened =
-            Connection::open(self.runtimes.of(channel), self.book.clone(), greeting, cut_off);
+        let way = self.ways.lock().entry(to).or_default().clone();
+        let opened = Connection::open(self, greeting, way);
         connections.insert(key, opened.clone());
         opened
     }

@@ -4,21 +4,28 @@
 //! A proxy only passes bytes along, so to everything above it a proxied connection is a connection
 //! like any other. That is how a partial partition is survived without each protocol having to know
 //! of it, even when the only current copy of a slice lies behind it.
+//!
+//! A firewall may refuse one machine's calls and take another's, so a proxy is tried after a
+//! refusal too. And a path with the wrong MTU lets a connection open and then loses its data, so
+//! after one has failed the direct way must first carry a full packet there and back.
 
 use std::io;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
-use futures::FutureExt;
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use understudy_placement::NodeId;
 
-use super::frame::{self, Greeting};
+use super::frame::{self, Frame, FrameReader, Greeting};
 use super::outbox::Sink;
 use super::{Peers, Tls};
 use crate::network::Channel;
@@ -28,6 +35,11 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const PROXY_AFTER: Duration = Duration::from_millis(250);
 const PROXIES_TRIED: usize = 3;
 const DIRECT_RETRY: Duration = Duration::from_secs(5);
+/// A dead node is called again and again, so the proxies are asked about it no more often than
+/// this.
+const REFUSAL_STANDS: Duration = Duration::from_secs(1);
+/// For how long proxies that do not answer may put off the news of a death.
+const REFUSAL_CHECK_LIMIT: Duration = Duration::from_millis(200);
 
 pub type Source = Box<dyn AsyncRead + Send + Unpin>;
 
@@ -50,50 +62,107 @@ impl Stream for tokio_rustls::client::TlsStream<TcpStream> {
     }
 }
 
-pub struct Opened {
-    pub stream: Box<dyn Stream>,
-    pub is_proxied: bool,
+/// What the connections to one node share.
+#[derive(Default)]
+pub struct Way {
+    /// When one times out all the direct ones end, so that they need not each take as long to find
+    /// out.
+    pub cut_off: Notify,
+    /// A direct connection has lost data, and no full packet has been seen to pass since.
+    pub is_in_doubt: AtomicBool,
+    refused_at: Mutex<Option<Instant>>,
 }
 
-/// The greeting has been sent. A refusal is believed only from the node's own machine.
+pub struct Opened {
+    pub stream: Box<dyn Stream>,
+    /// How many bytes fill a packet.
+    pub packet_bytes: usize,
+    pub proxy: Option<NodeId>,
+}
+
+/// The greeting has been sent.
 ///
-/// Once that machine has accepted the socket the way is open, and a slow handshake means only a
-/// busy process. Detours would then multiply the handshakes just when there are too many.
-pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
+/// Once the node's machine has accepted the socket the way is open, and a slow handshake means only
+/// a busy process. Detours would then multiply the handshakes just when there are too many.
+pub async fn open(peers: &Peers, greeting: &Greeting, way: &Way) -> io::Result<Opened> {
     let direct = async {
-        match connect(peers, greeting.to).await {
+        let connecting = async {
+            if way.is_in_doubt.load(Ordering::Relaxed) && !proxies(peers, greeting).is_empty() {
+                pass_full_packets(peers, greeting).await?;
+            }
+            way.is_in_doubt.store(false, Ordering::Relaxed);
+            connect(peers, greeting.to).await
+        };
+        match connecting.await {
             Err(error) if is_unreachable(&error) => std::future::pending().await,
             opened => opened,
         }
     };
     let proxied = async {
         sleep(PROXY_AFTER).await;
-        let proxies = (0..).zip(proxies(peers, greeting)).map(|(nth, proxy)| {
-            sleep(PROXY_AFTER * nth).then(move |()| through(proxy, peers, greeting)).boxed()
-        });
-        let proxies: Vec<_> = proxies.chain([std::future::pending().boxed()]).collect();
-        select_ok(proxies).await
+        through_any(peers, greeting, PROXY_AFTER).await
     };
     let socket = tokio::select! {
         biased;
-        socket = direct => socket?,
-        Ok((stream, _)) = proxied => return Ok(Opened { stream, is_proxied: true }),
+        socket = direct => socket,
+        Some(opened) = proxied => return Ok(opened),
         () = sleep(CONNECT_LIMIT) => return Err(io::ErrorKind::TimedOut.into()),
+    };
+    let socket = match socket {
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+            return despite_refusal(peers, greeting, way).await.ok_or(error);
+        }
+        socket => socket?,
     };
     let limit =
         if greeting.channel == Channel::Heartbeats { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
-    let stream = timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await??;
-    Ok(Opened { stream, is_proxied: false })
+    timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await?
 }
 
-/// Ends when a proxied connection to `node` is no longer needed.
-pub async fn direct_way_reopens(peers: &Peers, node: NodeId) {
+/// No firewall stands inside a machine, so a refusal there is believed.
+async fn despite_refusal(peers: &Peers, greeting: &Greeting, way: &Way) -> Option<Opened> {
+    let stands = way.refused_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_STANDS);
+    if stands || !peers.are_apart(greeting.from, greeting.to) {
+        return None;
+    }
+    let opened = timeout(REFUSAL_CHECK_LIMIT, through_any(peers, greeting, Duration::ZERO)).await;
+    let opened = opened.ok().flatten();
+    *way.refused_at.lock() = opened.is_none().then(Instant::now);
+    opened
+}
+
+/// Tries a few proxies, each `gap` after the one before.
+async fn through_any(peers: &Peers, greeting: &Greeting, gap: Duration) -> Option<Opened> {
+    let attempt = async |(nth, proxy)| {
+        sleep(gap * nth).await;
+        through(proxy, peers, greeting).await
+    };
+    let mut attempts =
+        FuturesUnordered::from_iter((0..).zip(proxies(peers, greeting)).map(attempt));
     loop {
-        sleep(DIRECT_RETRY).await;
-        if let Ok(Ok(_)) = timeout(CONNECT_LIMIT, connect(peers, node)).await {
-            return;
+        if let Ok(opened) = attempts.next().await? {
+            return Some(opened);
         }
     }
+}
+
+/// Ends when a proxied connection is no longer needed.
+pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting, way: &Way) {
+    loop {
+        sleep(DIRECT_RETRY).await;
+        if let Ok(Ok(())) = timeout(CONNECT_LIMIT, pass_full_packets(peers, greeting)).await {
+            return way.is_in_doubt.store(false, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Sends a full packet directly, and waits for the one that answers it. They go to the heartbeats'
+/// thread, where no work queues.
+async fn pass_full_packets(peers: &Peers, greeting: &Greeting) -> io::Result<()> {
+    let greeting = Greeting { channel: Channel::Heartbeats, ..*greeting };
+    let Opened { mut stream, packet_bytes, .. } = greet(peers, greeting.to, &greeting).await?;
+    frame::write_one(&mut stream, Frame::test(packet_bytes)).await?;
+    FrameReader::new(stream).frame().await.map(drop)
 }
 
 /// On a proxy, for a caller whose greeting is for another node.
@@ -102,20 +171,20 @@ pub async fn forward(
     peers: &Peers,
     greeting: &Greeting,
 ) -> io::Result<()> {
-    let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??;
+    let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??.stream;
     caller.write_u8(0).await?;
     caller.flush().await?;
     tokio::io::copy_bidirectional(&mut caller, &mut callee).await.map(drop)
 }
 
 /// Nothing more is sent until the proxy says that it is through.
-async fn through(proxy: NodeId, peers: &Peers, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
-    let mut stream = greet(peers, proxy, greeting).await?;
-    if stream.read_u8().await? != 0 {
+async fn through(proxy: NodeId, peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
+    let mut opened = greet(peers, proxy, greeting).await?;
+    if opened.stream.read_u8().await? != 0 {
         return Err(io::Error::other(format!("{proxy} refuses this process")));
     }
     tracing::info!(to = %greeting.to, channel = ?greeting.channel, "connected through {proxy}");
-    Ok(stream)
+    Ok(Opened { proxy: Some(proxy), ..opened })
 }
 
 /// Nodes on neither end's machine. On a single machine there are none.
@@ -131,7 +200,7 @@ fn is_unreachable(error: &io::Error) -> bool {
     matches!(error.kind(), HostUnreachable | NetworkUnreachable | PermissionDenied | TimedOut)
 }
 
-async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
+async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Opened> {
     shake_hands(connect(peers, node).await?, peers, node, greeting).await
 }
 
@@ -147,12 +216,13 @@ async fn shake_hands(
     peers: &Peers,
     node: NodeId,
     greeting: &Greeting,
-) -> io::Result<Box<dyn Stream>> {
+) -> io::Result<Opened> {
+    let packet_bytes = frame::packet_bytes(&socket)?;
     let name = ServerName::try_from(Tls::NAME).expect("a valid name");
     let mut stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?),
         None => Box::new(socket),
     };
     frame::write_one(&mut stream, greeting.frame(node != greeting.to)).await?;
-    Ok(stream)
+    Ok(Opened { stream, packet_bytes, proxy: None })
 }

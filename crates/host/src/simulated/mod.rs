@@ -81,6 +81,8 @@ struct State {
     /// A node that is not here is on machine 0.
     machines: BTreeMap<NodeId, MachineId>,
     packet_loss: BTreeMap<MachineId, PacketLoss>,
+    /// By caller and callee.
+    firewalls: BTreeMap<(NodeId, NodeId), Firewall>,
     scheduling: Scheduling,
     planted: Option<Bug>,
     eavesdropper: Option<Eavesdropper>,
@@ -93,6 +95,13 @@ pub struct PacketLoss {
     pub outgoing_percent: u64,
     /// Of those that are sent to it.
     pub incoming_percent: u64,
+}
+
+/// What becomes of one node's calls to another. Calls the other way still get their replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Firewall {
+    Drops,
+    Refuses,
 }
 
 type Eavesdropper = Box<dyn FnMut(Service, &Bytes) + Send>;
@@ -119,6 +128,7 @@ impl World {
             loss_percent: 0,
             machines: BTreeMap::new(),
             packet_loss: BTreeMap::new(),
+            firewalls: BTreeMap::new(),
             scheduling: Scheduling::default(),
             planted: None,
             eavesdropper: None,
@@ -211,7 +221,12 @@ impl World {
         others.into_iter().for_each(|other| self.cut(node, other));
     }
 
+    pub fn block_calls(&self, from: impl Into<NodeId>, to: impl Into<NodeId>, how: Firewall) {
+        self.state.lock().firewalls.insert((from.into(), to.into()), how);
+    }
+
     pub fn heal(&self) {
+        self.state.lock().firewalls.clear();
         self.cuts.send_modify(BTreeSet::clear);
     }
 

@@ -12,9 +12,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use understudy_placement::NodeId;
 
-use super::World;
 use super::process::{Process, reporting};
-use super::tcp::{Connection, Delivery, Direction};
+use super::tcp::{self, Connection, Delivery, Direction};
+use super::{Firewall, World};
 use crate::{Handler, MachineId, Network, NetworkError, Service, SystemId, Tasks};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
@@ -158,7 +158,12 @@ async fn carry(
         if is_lost || !passes(&world, from, to, arrival).await {
             continue;
         }
-        let Some(listener) = listener else {
+        let firewall = world.state.lock().firewalls.get(&(from, to)).copied();
+        if firewall == Some(Firewall::Drops) {
+            sleep_until(arrival + tcp::DATA_LIMIT).await;
+            continue;
+        }
+        let Some(listener) = listener.filter(|_| firewall.is_none()) else {
             drop(caller.send(Err(NetworkError::Refused(to))));
             continue;
         };

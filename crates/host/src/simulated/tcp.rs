@@ -15,7 +15,7 @@ use super::Dice;
 const DATA_TIMEOUT: Duration = Duration::from_millis(200);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 /// As the real network's sockets are set: how long data, and a SYN, may go unacknowledged.
-const DATA_LIMIT: Duration = Duration::from_secs(2);
+pub const DATA_LIMIT: Duration = Duration::from_secs(2);
 const SYN_LIMIT: Duration = Duration::from_secs(3);
 /// The round trips of a TLS handshake.
 const HANDSHAKE_ROUND_TRIPS: usize = 2;

@@ -31,7 +31,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use understudy_council::{CouncilError, Resource};
+use understudy_council::{CouncilError, Hearsay, Resource};
+use understudy_host::codec::{decode, encode};
 use understudy_host::{Bug, NetworkError, Service, probe};
 use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
 use understudy_rows::TableId;
@@ -308,7 +309,11 @@ impl Coordinator {
                     self.host().call(gateway.into(), Service::Coordinator, &question).await;
                 match answer {
                     Ok(answer) => return unread(answer),
-                    Err(NetworkError::Refused(_)) => return Err(()),
+                    Err(NetworkError::Refused(_)) => {
+                        let again = self.council().ask_after_refusal(gateway, encode(&question));
+                        let Hearsay::Answer(answer) = again.await else { return Err(()) };
+                        return unread(decode(&answer).map_err(drop)?);
+                    }
                     Err(_) => sleep(INQUIRY_RETRY_INTERVAL).await,
                 }
             }

@@ -25,6 +25,7 @@ use understudy_placement::{GatewayId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Wait;
+use crate::Result;
 use crate::protocol::{Advice, Blocker, GatewayRequest, Waiter};
 
 const MAX_TRANSACTIONS_FOLLOWED: usize = 10_000;
@@ -35,8 +36,22 @@ type Graph = BTreeMap<TransactionId, Waiter>;
 
 impl Coordinator {
     /// Notes whom a transaction's coordinator, or one of its bulk writers, waits for, and says what
-    /// to do.
+    /// to do. It fails if the waiter has `waited` long and the council is down.
     pub(super) async fn advise(
+        &self,
+        waiter: TransactionId,
+        writer: Option<u64>,
+        blockers: Vec<Blocker>,
+        waited: Duration,
+    ) -> Result<Advice> {
+        if let Err(outage) = self.router().require_council_after(waited) {
+            self.stop_waiting(waiter, writer);
+            return Err(outage);
+        }
+        Ok(self.look_for_deadlock(waiter, writer, blockers).await)
+    }
+
+    async fn look_for_deadlock(
         &self,
         waiter: TransactionId,
         writer: Option<u64>,

@@ -79,9 +79,9 @@ impl Coordinator {
         let serving = coordinator.clone();
         host.network.serve(
             Service::Coordinator,
-            Arc::new(move |_, question| {
+            Arc::new(move |from, question| {
                 let coordinator = serving.clone();
-                async move { Some(coordinator.answer(codec::decode(&question).ok()?).await) }
+                async move { Some(coordinator.answer(from, codec::decode(&question).ok()?).await) }
                     .boxed()
             }),
         );
@@ -129,15 +129,17 @@ impl Coordinator {
         self.0.registry.lock()
     }
 
-    async fn answer(&self, question: GatewayRequest) -> Bytes {
+    async fn answer(&self, from: NodeId, question: GatewayRequest) -> Bytes {
         match question {
             GatewayRequest::Hurry(transactions) => {
                 self.hurry(&transactions);
                 codec::encode(&())
             }
             GatewayRequest::Knows(transactions) => {
+                let can_work = !self.council().can_call_nobody(from);
                 let registry = self.registry();
-                codec::encode(&Vec::from_iter(transactions.iter().map(|&it| registry.knows(it))))
+                let known = Vec::from_iter(transactions.iter().map(|&it| registry.knows(it)));
+                codec::encode(&can_work.then_some(known))
             }
             GatewayRequest::LastRead { incarnation, resources, except } => {
                 codec::encode(&self.last_read_here(incarnation, &resources, except).await)
@@ -151,8 +153,8 @@ impl Coordinator {
             GatewayRequest::Delivered { transaction, statement, positions } => {
                 codec::encode(&self.registry().note_delivery(transaction, statement, &positions))
             }
-            GatewayRequest::Blocked { transaction, writer, blockers } => {
-                codec::encode(&self.advise(transaction, Some(writer), blockers).await)
+            GatewayRequest::Blocked { transaction, writer, blockers, waited } => {
+                codec::encode(&self.advise(transaction, Some(writer), blockers, waited).await)
             }
         }
     }

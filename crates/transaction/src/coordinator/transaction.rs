@@ -350,7 +350,7 @@ impl Transaction {
                 return Err(TransactionError::LockTimeout);
             }
             waiting.get_or_insert_with(|| Waiting(&coordinator, id));
-            match coordinator.advise(id, None, blockers).await {
+            match coordinator.advise(id, None, blockers, began.elapsed()).await? {
                 Advice::Wait => max_wait = MAX_WAIT_TIMEOUT.min(2 * max_wait),
                 Advice::AskAgainSoon => max_wait = MIN_WAIT_TIMEOUT,
                 Advice::GiveUp => return Err(TransactionError::Deadlock),

@@ -24,8 +24,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout_at};
-use understudy_council::CouncilError;
+use understudy_council::{CouncilError, Hearsay};
 use understudy_fallback::Role;
 use understudy_host::{HUNG_AFTER, NetworkError, Service, codec, probe};
 use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, TransactionId};
@@ -169,20 +170,32 @@ impl Participant {
         });
     }
 
-    /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a
-    /// while, to others too.
+    /// Fails at once if the gateway refuses others too, and otherwise only after it has been silent
+    /// for a while, to others too. One that says that it can call nobody is as good as silent.
     async fn ask_which_are_known(
         &self,
         gateway: GatewayId,
         transactions: Vec<TransactionId>,
     ) -> Result<Vec<bool>, NetworkError> {
         let question = GatewayRequest::Knows(transactions);
+        let council = &self.0.router.council;
+        let decode = |answer: Bytes| {
+            codec::decode(&answer).map_err(|_| NetworkError::Garbled(gateway.into()))
+        };
         let asking = async {
             loop {
                 match self.host().call(gateway.into(), Service::Coordinator, &question).await {
-                    answer @ (Ok(_) | Err(NetworkError::Refused(_))) => return answer,
-                    Err(_) => sleep(SWEEP_EVERY).await,
+                    Ok(known) => return Ok(known),
+                    Err(refusal @ NetworkError::Refused(_)) => {
+                        match council.ask_after_refusal(gateway, codec::encode(&question)).await {
+                            Hearsay::Answer(answer) => return decode(answer),
+                            Hearsay::Refused => return Err(refusal),
+                            Hearsay::Nothing => {}
+                        }
+                    }
+                    Err(_) => {}
                 }
+                sleep(SWEEP_EVERY).await;
             }
         };
         // The fault may be in this worker's own links, which must cost no transaction its locks.
@@ -193,7 +206,6 @@ impl Participant {
                 let silence = self.host().until_silent(gateway.into(), ASK_OTHERS_AFTER);
                 let is_hung = timeout_at(hung_at, silence).await.is_err();
                 let max_wait = GATEWAY_SILENCE - WATCH_AFTER - ASK_OTHERS_AFTER;
-                let council = &self.0.router.council;
                 let indirect =
                     council.ask_through_others(gateway, codec::encode(&question), max_wait);
                 tokio::select! {
@@ -204,13 +216,18 @@ impl Participant {
             };
             let answer = answer.ok_or(NetworkError::Broken(gateway.into()))?;
             probe!("transaction: a gateway is asked through a peer");
-            codec::decode(&answer).map_err(|_| NetworkError::Garbled(gateway.into()))
+            decode(answer)
         };
-        tokio::select! {
+        let known: Option<Vec<bool>> = tokio::select! {
             biased;
-            known = asking => known,
-            known = through_others => known,
+            known = asking => known?,
+            known = through_others => known?,
+        };
+        if known.is_none() {
+            probe!("transaction: a gateway can call nobody");
+            sleep(SILENT_SWEEP_EVERY).await;
         }
+        known.ok_or(NetworkError::Broken(gateway.into()))
     }
 }
 

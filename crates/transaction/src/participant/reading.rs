@@ -8,7 +8,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::{Instant, timeout};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::{FetchedBytes, Filter, Key, Row, TableId, TableShape, value_at};
@@ -17,6 +19,8 @@ use understudy_storage::TableView;
 use super::slice_request::{FEW_KEYS, SliceRequest};
 use crate::protocol::{Answer, ReadView, TableReads};
 use crate::{Result, TransactionError};
+
+const OUTAGE_CHECK_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 struct Reader<'v> {
@@ -189,6 +193,7 @@ impl SliceRequest<'_> {
     }
 
     async fn await_resolution(&self, writer: TransactionId) -> Result<()> {
+        let began = Instant::now();
         loop {
             let mut change = {
                 let mut state = self.current()?;
@@ -197,7 +202,8 @@ impl SliceRequest<'_> {
                 }
                 state.watch(writer)
             };
-            _ = change.changed().await;
+            self.participant.0.router.require_council_after(began.elapsed())?;
+            _ = timeout(OUTAGE_CHECK_PERIOD, change.changed()).await;
         }
     }
 }

@@ -9,7 +9,8 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
-use understudy_gateway::{Arrival, ConnectionPool, LoginLimits, Socket, accept_clients};
+use understudy_gateway::{Arrival, LoginLimits, Socket, accept_clients};
+use understudy_host::real::ConnectionPool;
 
 /// How long a connection may wait between requests.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

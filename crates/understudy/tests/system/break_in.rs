@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio_postgres::Client;
 
 use crate::roles::url_for;
-use crate::support::{System, connect, refusal, rows};
+use crate::support::{System, connect, refusal, rows, succeed};
 
 const SECRET: &str = "hunter2";
 
@@ -27,6 +27,35 @@ async fn error_text(client: &Client, sql: &str, state: &str) -> String {
     let error = error.as_db_error().expect(sql);
     assert_eq!(error.code().code(), state, "{sql}: {error:?}");
     format!("{error:?}")
+}
+
+#[tokio::test]
+async fn strangers_at_a_nodes_port_get_few_of_its_file_descriptors() {
+    use std::io::{ErrorKind, Read, Write};
+    use std::net::TcpStream;
+
+    let system = System::start(&["--workers", "2"]);
+    let pid = system.node("council-0")["pid"].to_string();
+    succeed(std::process::Command::new("prlimit").args(["--nofile=256", "--pid", &pid]));
+    let topology = std::fs::read_to_string(system.directory.path().join("topology.toml")).unwrap();
+    let machine = &topology.parse::<toml::Table>().unwrap()["machine"][0];
+    let address = format!("{}:{}", machine["node_host"].as_str().unwrap(), machine["node_port"]);
+    let send = |bytes: &[u8]| {
+        let mut socket = TcpStream::connect(&address).unwrap();
+        socket.write_all(bytes).unwrap();
+        socket
+    };
+    let strangers = Vec::from_iter((0..400).map(|nth| send(&[0][..nth % 2])));
+    // Once this one has been turned away, all the others have been accepted.
+    _ = send(&[u8::MAX; 100]).read(&mut [0]);
+
+    let is_open = |mut socket: &TcpStream| {
+        socket.set_nonblocking(true).unwrap();
+        socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    let open = strangers.iter().filter(|socket| is_open(socket)).count();
+    assert!(open <= 128, "{open} are still open");
+    rows(&system.connect().await, "CREATE TABLE t (k int)").await;
 }
 
 #[tokio::test]

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use understudy_host::simulated::DiskFaults;
-use understudy_placement::{GatewayId, NodeId, WorkerId};
+use understudy_host::simulated::{DiskFaults, Firewall};
+use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
 use understudy_rows::Filter;
+use understudy_transaction::BulkAction;
 
 use crate::locking::tills;
 use crate::system::*;
@@ -236,5 +237,42 @@ fn no_reader_waits_for_a_commit_that_is_on_its_way_to_the_councils_disks() {
         writer.join().await.unwrap();
         disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
         assert_eq!(system.balances(&[1, 2]).await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_worker_whose_calls_to_a_live_gateway_are_refused_aborts_nothing() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        system.world.block_calls(system.slice_of(1).primary, GatewayId(0), Firewall::Refuses);
+        let mut transaction = system.begin(0).await;
+        transaction.add(&[(1, -10), (2, 10)]).await.unwrap();
+        let mut rival = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 1)]));
+        rival.assert_waits().await;
+        transaction.commit().await.unwrap();
+        rival.join().await.unwrap();
+        assert_eq!(system.balances(&[1, 2]).await, [91, 110]);
+    });
+}
+
+#[test]
+fn without_a_council_nobody_waits_for_ever_behind_a_commit_in_doubt() {
+    transcript(async |system| {
+        let mut holder = system.begin(0).await;
+        holder.add(&[(1, 1), (2, 1)]).await.unwrap();
+        let (mut writer, mut loader) = (system.begin(1).await, system.begin(1).await);
+        writer.add(&[(3, 1)]).await.unwrap();
+        let grant = loader.bulk_grant(&accounts()).await.unwrap();
+        let members = [0, 1].map(CouncilId);
+        members.into_iter().for_each(|member| system.world.pause(member));
+
+        let loading = system.write_bulk(&grant, BulkAction::Insert, vec![account(2, 0)]);
+        let all = async { tokio::join!(holder.commit(), writer.add(&[(1, 1)]), loading) };
+        let (committed, written, loaded) = timeout(Duration::from_secs(10), all).await.unwrap();
+        assert_eq!(
+            [sqlstate(committed), sqlstate(written), sqlstate(loaded)],
+            ["40003", "58000", "58000"]
+        );
+        members.into_iter().for_each(|member| system.world.resume(member));
     });
 }

@@ -12,6 +12,7 @@ use crate::bulk::{load, lock_all, many};
 use crate::system::*;
 
 const SMALL_BUDGET: Options = Options {
+    is_spread: false,
     undo_budget: Some(48 << 10),
     scrub_rest: None,
     bug: None,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use understudy_host::MachineId;
+use understudy_host::simulated::Firewall;
 use understudy_placement::{CouncilId, GatewayId, Roles, WorkerId};
 use understudy_transaction::CatalogEntry;
 
@@ -208,8 +209,13 @@ fn a_snapshot_that_outlives_a_dropped_table_gets_an_error_and_not_an_empty_table
         sleep(Duration::from_secs(30)).await;
         let mut sleeper = system.begin(0).await;
         system.world.pause(GatewayId(0));
+        // It is taken for dead, and so loses its snapshots.
+        for node in system.world.running() {
+            system.world.block_calls(node, GatewayId(0), Firewall::Refuses);
+        }
         name(None).await;
         sleep(Duration::from_secs(45)).await;
+        system.world.heal();
         system.world.resume(GatewayId(0));
         assert_eq!(sqlstate(sleeper.balances(&[1]).await), "72000");
     });

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_host::simulated::World;
+use understudy_host::simulated::{Firewall, World};
 use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
 
 use crate::system::*;
@@ -41,7 +41,11 @@ fn all_but(world: &World, nodes: &[NodeId]) -> Vec<NodeId> {
 }
 
 fn assert_stall_is_under(limit: Duration, fault: impl Fn(&World, CouncilId)) {
-    transcript(async |system| {
+    assert_stall_with(Options::default(), limit, fault);
+}
+
+fn assert_stall_with(options: Options, limit: Duration, fault: impl Fn(&World, CouncilId)) {
+    transcript_with(options, async |system| {
         system.open(0..ACCOUNTS as i64).await;
         let (end, longest) = (Instant::now() + Duration::from_secs(6), Arc::<Mutex<_>>::default());
         let client = |id| {
@@ -109,6 +113,36 @@ fn any_two_machines_lose_touch() {
         assert_stall_is_under(AFTER_SILENCE, |world, leader| {
             let nth = |nth| machine(if nth == 3 { 3 } else { (leader.0 + nth) % 3 }, leader);
             cut(world, &nth(one), &nth(other));
+        });
+    }
+}
+
+fn spread() -> Options {
+    Options { is_spread: true, ..Options::default() }
+}
+
+fn block_calls(world: &World, from: &[NodeId], to: &[NodeId], how: Firewall) {
+    from.iter().for_each(|&from| to.iter().for_each(|&to| world.block_calls(from, to, how)));
+}
+
+#[test]
+fn the_leaders_machine_can_call_but_not_be_called() {
+    for how in [Firewall::Drops, Firewall::Refuses] {
+        assert_stall_with(spread(), AFTER_SILENCE, |world, leader| {
+            let nodes = machine(leader.0, leader);
+            block_calls(world, &all_but(world, &nodes), &nodes, how);
+        });
+    }
+}
+
+#[test]
+fn a_machine_can_be_called_but_can_call_nobody() {
+    for (how, nth) in
+        [Firewall::Drops, Firewall::Refuses].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        assert_stall_with(spread(), AFTER_SILENCE, |world, leader| {
+            let nodes = machine((leader.0 + nth) % 3, leader);
+            block_calls(world, &nodes, &all_but(world, &nodes), how);
         });
     }
 }

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use understudy_council::{Client, Config};
 use understudy_host::simulated::{self, World};
-use understudy_host::{Bug, Host};
+use understudy_host::{Bug, Host, MachineId};
 use understudy_placement::{CouncilId, GatewayId, Layout, Slice, WorkerId};
 use understudy_rows::{
     Column, ColumnId, ColumnType, Condition, Filter, Key, Row, TableId, TableShape, Test, Value,
@@ -35,6 +35,8 @@ pub struct Options {
     pub scrub_rest: Option<Duration>,
     pub bug: Option<Bug>,
     pub history_retention: Duration,
+    /// Worker `n` and member `n` are on machine `n`, and the gateways on the last.
+    pub is_spread: bool,
 }
 
 /// Runs a transcript under several seeds, and checks that each run leaves nothing behind.
@@ -82,6 +84,11 @@ impl<T> Task<T> {
 impl System {
     async fn start(world: World, options: Options) -> System {
         options.bug.into_iter().for_each(|bug| world.plant(bug));
+        for n in (0..WORKERS).filter(|_| options.is_spread) {
+            world.place(WorkerId(n), MachineId(n.into()));
+            world.place(CouncilId(n), MachineId(n.into()));
+            world.place(GatewayId(n), MachineId((WORKERS - 1).into()));
+        }
         let layout = Layout::even(WORKERS as usize, 4).unwrap();
         let council = Config { members: 3, layout: Arc::new(layout) };
         for member in 0..council.members {
