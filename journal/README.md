@@ -145,6 +145,7 @@ These four entries were written after the fact.
 | [Does it keep them on real machines?](fault-tests.md) | Independent audits of what clients saw under faults | No loss or wrong answer in 3.0, 2.8 and 3.8 million transactions; cases written by hand found two | Yes; each audit covers only the commit that it names |
 | [Does the new commit path keep them?](audit-of-the-new-commit-path.md) | An independent audit on ten machines, with 21 lossy ones that then died | No loss or wrong answer in 1.1 million transactions; a full disk ends all history, and one seed in 103,000 failed | Only for the commits that it names |
 | [How does the benchmark check live answers?](bench-answer-checks.md) | It finds a snapshot that explains each one | 18,000 answers checked in 4.5 s | Yes |
+| [What do the optimizer's rules assume?](optimizer-rules.md) | Run only those that have been read, and guard their false premises | 16 of 25 run; reading them found four more bugs | Yes |
 | [Are the answers PostgreSQL's?](differential-fuzzer.md) | Random statements on both, with distributed plans forced | 4 differences in 100,000 unforced, and 98 in 150,000 forced; now none in 441,340 | Yes, with more kinds of SQL and 40 workers |
 | [What is the reference for TPC-DS and TPC-H?](standard-queries.md) | DuckDB | All 99 and all 22 agreed | Yes |
 | [Can any input crash a node?](fuzzing.md) | libFuzzer on our own crates, around a whole system | Eight findings, by this and other means | Yes |

@@ -90,7 +90,7 @@ fn is_leakproof_column(column: &Column, plan: &LogicalPlan) -> bool {
 }
 
 /// A whitelist. No function is on it but that for `IN`, and no arithmetic, which can overflow.
-fn is_leakproof_node(part: &Expr, schema: &DFSchema) -> bool {
+pub(crate) fn is_leakproof_node(part: &Expr, schema: &DFSchema) -> bool {
     use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
     match part {
         Expr::BinaryExpr(binary) => {

@@ -9,6 +9,7 @@
 
 mod barrier;
 mod bind;
+mod copied_tests;
 mod error;
 mod functions;
 mod inlined_depth;

@@ -18,6 +18,8 @@ use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::Barrier;
+use crate::bind::{can_fail, guarded};
+use crate::copied_tests::copying_only_safe_tests;
 use crate::functions::{
     EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };
@@ -26,6 +28,28 @@ use crate::lists::keeping_lists_apart;
 use crate::parameters::test_both_sides;
 use crate::repeatability::{has_effect, is_volatile_call};
 use crate::zeros::{node_with_equal_zeros, with_equal_zeros};
+
+/// The rules of DataFusion that run. Each has been read for what it assumes, and
+/// `journal/optimizer-rules.md` has the findings. The others serve forms that the binder never
+/// makes, such as subqueries.
+const RULES: [&str; 16] = [
+    "optimize_unions",
+    "simplify_expressions",
+    "replace_distinct_aggregate",
+    "eliminate_join",
+    "extract_equijoin_predicate",
+    "eliminate_duplicated_expr",
+    "eliminate_filter",
+    "eliminate_cross_join",
+    "eliminate_limit",
+    "propagate_empty_relation",
+    "eliminate_outer_join",
+    "push_down_limit",
+    "push_down_filter",
+    "single_distinct_aggregation_to_group_by",
+    "common_sub_expression_eliminate",
+    "optimize_projections",
+];
 
 /// Registers the functions and rules that plans from [`Binder`](crate::Binder) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
@@ -60,6 +84,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         }
     }
     let rules = &mut builder.optimizer().get_or_insert_default().rules;
+    rules.retain(|rule| RULES.contains(&rule.name()));
+    assert_eq!(rules.len(), RULES.len(), "one of DataFusion's rules has another name");
     for position in (0..rules.len()).rev() {
         if RULES_THAT_USE_KEYS.contains(&rules[position].name()) {
             rules.insert(position, Arc::new(ForgetKeys));
@@ -344,9 +370,32 @@ impl OptimizerRule for KeepFiltersAboveTotals {
             {
                 Ok(Transformed::no(plan))
             }
-            _ => self.0.rewrite(test_both_sides(with_plain_comparisons(plan)?)?, config),
+            _ => {
+                let plan = test_both_sides(with_plain_comparisons(with_guards(plan))?)?;
+                copying_only_safe_tests(plan, |plan| self.0.rewrite(plan, config))
+            }
         }
     }
+}
+
+/// Filters that lie on one another are about to become one, whose tests are all made of every row.
+/// A subquery's `b <> 0` must still protect the `a / b > 1` of the query around it.
+fn with_guards(plan: LogicalPlan) -> LogicalPlan {
+    let LogicalPlan::Filter(mut upper) = plan else { return plan };
+    if matches!(*upper.input, LogicalPlan::Filter(_)) {
+        upper.input = Arc::new(with_guards(Arc::unwrap_or_clone(upper.input)));
+        let (mut earlier, mut node) = (Vec::new(), &*upper.input);
+        while let LogicalPlan::Filter(lower) = node {
+            earlier.extend(split_conjunction(&lower.predicate));
+            node = &lower.input;
+        }
+        if upper.predicate.exists(|part| Ok(can_fail(part))).unwrap_or(false) {
+            let tests = split_conjunction_owned(upper.predicate).into_iter();
+            upper.predicate = conjunction(tests.map(|it| guarded(&earlier, Operator::And, it)))
+                .expect("it had a test");
+        }
+    }
+    LogicalPlan::Filter(upper)
 }
 
 /// Of several comparisons of one column with constants DataFusion keeps the strictest, which it
@@ -385,7 +434,8 @@ fn plain_comparison(test: &Expr) -> Option<Expr> {
 }
 
 /// Shares common expressions as DataFusion does, unless one window repeats a call of the window
-/// beneath it. That call would be replaced by a column, which a window cannot hold.
+/// beneath it, or uses its result. The call would be replaced by a column, which a window cannot
+/// hold, and an expression of the result would be computed beneath both windows.
 #[derive(Debug)]
 struct KeepRepeatedWindows(CommonSubexprEliminate);
 
@@ -400,12 +450,14 @@ impl OptimizerRule for KeepRepeatedWindows {
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
         let repeats = |mut node: &LogicalPlan| {
-            let mut calls = Vec::new();
+            let mut calls: Vec<Expr> = Vec::new();
             while let LogicalPlan::Window(window) = node {
                 calls.extend(window.window_expr.iter().map(|call| call.clone().unalias()));
                 node = &window.input;
             }
-            Ok((0..calls.len()).any(|at| calls[..at].contains(&calls[at])))
+            let mut used = calls.iter().flat_map(Expr::column_refs);
+            Ok(used.any(|column| !node.schema().has_column(column))
+                || (0..calls.len()).any(|at| calls[..at].contains(&calls[at])))
         };
         if plan.exists(repeats)? { Ok(Transformed::no(plan)) } else { self.0.rewrite(plan, config) }
     }

@@ -42,7 +42,7 @@ const COMMUTATIVE_AGGREGATES: [&str; 13] = [
 ];
 
 /// Window functions that give every row of a tie the same result.
-const RANKINGS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
+pub(crate) const RANKINGS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
 
 /// Columns of a plan, by position.
 pub(crate) type Positions = BTreeSet<usize>;

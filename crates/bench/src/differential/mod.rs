@@ -8,12 +8,14 @@
 //! Every statement has one right answer. In most, any order that could matter is total, and floats
 //! are multiples of a quarter, so that their sums are exact. The others are built on inputs with
 //! several right answers, and ask whether an invariant holds (`invariants.rs`). Some are sent
-//! again with other values, so that their plans are reused (`repeats.rs`).
+//! again with other values, so that their plans are reused (`repeats.rs`). Chains of sorts,
+//! groupings and windows test what the optimizer infers about rows (`pipelines.rs`).
 
 mod definitions;
 mod expression;
 mod frames;
 mod invariants;
+mod pipelines;
 mod repeats;
 mod spellings;
 mod statement;
@@ -37,6 +39,7 @@ const STATEMENTS_IN_ROUND: u64 = 200;
 /// Tables this small would never be sifted, exchanged or relayed, so some rounds ask for that.
 const PLAN_SHAPES: [&str; 7] =
     ["none", "sifting", "exchanging", "none", "sifting", "relaying", "spooling"];
+const LITTLE_MEMORY: [&str; 2] = ["worker_memory=128MiB", "gateway_memory=128MiB"];
 const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// A statement that takes this many times as long as on PostgreSQL is printed. That never fails a
@@ -66,6 +69,9 @@ pub struct Options {
     /// Workers in the temporary system. Past 32, small tables are read from the gateway's cache.
     #[arg(long, value_name = "N", default_value_t = Profile::SMALL.workers, conflicts_with = "url")]
     workers: u32,
+    /// Send only chains of steps, over a large table, to nodes that have the least memory allowed.
+    #[arg(long, conflicts_with = "url")]
+    little_memory: bool,
     /// A running PostgreSQL whose collation is C [default: a temporary one]
     #[arg(long, value_name = "URL")]
     postgres_url: Option<String>,
@@ -85,10 +91,12 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into()
     });
     let defaults = TargetOptions::default();
+    let set = LITTLE_MEMORY.iter().filter(|_| options.little_memory).map(|&it| it.to_owned());
+    let ours = TargetOptions { set: set.collect(), ..defaults.clone() };
     let (our_url, _system) = match &options.url {
         Some(url) => (url.clone(), None),
         None => {
-            let system = System::temporary(&defaults, options.workers)?;
+            let system = System::temporary(&ours, options.workers)?;
             (system.status().await?.sql.remove(0), Some(system))
         }
     };
@@ -215,8 +223,9 @@ async fn run_round(
     for pair in &pairs {
         pair.set_up(["SET TimeZone = 'UTC'"; 2]).await?;
     }
-    for [ours, theirs] in
-        [[drop_tables.clone(), drop_tables.clone()]].into_iter().chain(generator.set_up())
+    for [ours, theirs] in [[drop_tables.clone(), drop_tables.clone()]]
+        .into_iter()
+        .chain(generator.set_up(options.little_memory))
     {
         echo(&ours);
         pair.set_up([&ours, &theirs]).await?;
@@ -228,7 +237,10 @@ async fn run_round(
     let mut tally = Tally::default();
     let mut statements = Vec::new();
     while statements.len() < STATEMENTS_IN_ROUND as usize {
-        statements.extend(generator.statements());
+        statements.extend(match options.little_memory {
+            true => vec![generator.pipeline()],
+            false => generator.statements(),
+        });
     }
     for statement in statements {
         echo(&format!("/* {:?} session */ {}", statement.session, statement.text));
@@ -236,7 +248,10 @@ async fn run_round(
         // there.
         let outcome = pairs[statement.session as usize].compare(&statement).await;
         let is_broken = outcome.is_err();
-        let verdict = outcome.unwrap_or_else(|error| Verdict::Different(error.to_string()));
+        let verdict = match outcome.unwrap_or_else(|error| Verdict::Different(error.to_string())) {
+            Verdict::OutOfMemory(how) if !options.little_memory => Verdict::Different(how),
+            verdict => verdict,
+        };
         *tally.counts.entry(verdict.name()).or_default() += 1;
         let described =
             |how: &str| format!("-- round {round}, {}: {how}\n{};", verdict.name(), statement.text);

@@ -119,6 +119,7 @@ impl Generator {
             27..35 => return vec![self.framed_window()],
             35..43 => return vec![self.spelling()],
             43..48 => return self.dashboard(),
+            48..58 => return vec![self.pipeline()],
             _ => {
                 let (kinds, ordered) = (self.kinds(4), self.random.chance(0.3));
                 let text = self.top_query(&kinds);

@@ -1,6 +1,7 @@
 //! The tables of a round, and the constants that fill them. Values come from small domains, mostly
 //! from their start, so that joins match, groups repeat and some keys are hot.
 
+use super::pipelines::{CREATE_FUNCTIONS, DROP_FUNCTIONS};
 use super::statement::Generator;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,8 +59,8 @@ pub enum Key {
 }
 
 /// The tables that templates name in braces: many rows with ties and awkward floats, three rows, an
-/// empty table, and a name that is free for a definition.
-const NAMED_IN_TEMPLATES: [&str; 4] = ["m", "o", "spare", "new"];
+/// empty table, a name that is free for a definition, and the random table that has no key.
+const NAMED_IN_TEMPLATES: [&str; 5] = ["m", "o", "spare", "new", "keyless"];
 
 const FIXED_TABLES: &str = "
     CREATE TABLE {o} AS SELECT id, ''::text blank FROM generate_series(1, 3) id;
@@ -82,12 +83,14 @@ const FIXED_TABLES: &str = "
 
 /// More rows than a gateway will cache of one table, even in a system of many workers.
 const TOO_MANY_TO_CACHE: u32 = 60_000;
+/// Enough for sorts and groupings to spill on nodes that have little memory.
+const ENOUGH_TO_SPILL: u32 = 300_000;
 
 impl Generator {
     pub fn drop_tables(&self) -> String {
         let names: Vec<&str> = self.tables.iter().map(|table| table.name.as_str()).collect();
         self.with_table_names(&format!(
-            "DROP TABLE IF EXISTS {}, {{m}}, {{o}}, {{spare}} CASCADE",
+            "DROP TABLE IF EXISTS {}, {{m}}, {{o}}, {{spare}} CASCADE; {DROP_FUNCTIONS}",
             names.join(", ")
         ))
     }
@@ -99,10 +102,11 @@ impl Generator {
     }
 
     /// The statements that make the tables: for Understudy, and for PostgreSQL.
-    pub fn set_up(&mut self) -> Vec<[String; 2]> {
+    pub fn set_up(&mut self, is_large: bool) -> Vec<[String; 2]> {
         let rows =
             if self.random.chance(0.03) { TOO_MANY_TO_CACHE } else { self.pick(&[40, 300, 2000]) };
-        let fixed = (self.with_table_names(FIXED_TABLES))
+        let rows = if is_large { ENOUGH_TO_SPILL } else { rows };
+        let fixed = (self.with_table_names(&format!("{FIXED_TABLES}; {CREATE_FUNCTIONS}")))
             .replace("{rows}", &rows.to_string())
             .replace("{stride}", &self.random.within(1..=1000).to_string());
         let mut statements = vec![[fixed.clone(), fixed]];
@@ -136,6 +140,14 @@ impl Generator {
                 statements.push(
                     [(); 2].map(|()| format!("INSERT INTO {name} VALUES {}", rows.join(", "))),
                 );
+            }
+            // Only a primary key keeps nulls out of the columns that place a row.
+            if self.tables[index].key != Key::Primary {
+                let nulls = format!(
+                    "INSERT INTO {name} (store, id, n) \
+                     VALUES (NULL, 1, 0), (NULL, 1, 2), (0, NULL, 1), (NULL, NULL, NULL)"
+                );
+                statements.extend(self.random.chance(0.5).then(|| [nulls.clone(), nulls]));
             }
         }
         statements

@@ -25,6 +25,8 @@ pub enum Verdict {
     SameError,
     /// The kind of cause, and the details.
     Explained(&'static str, String),
+    /// Understudy refused for lack of memory, which is right only if it was given little.
+    OutOfMemory(String),
     Different(String),
 }
 
@@ -157,6 +159,7 @@ impl Verdict {
                     .any(|(one, other)| one.state().starts_with("23") && other.is_success());
                 match (ours.state(), theirs.state()) {
                     ("XX000", _) => Verdict::Different(how),
+                    ("53200", _) if theirs.state() != "0A000" => Verdict::OutOfMemory(how),
                     (_, "0A000") => Verdict::Explained("not supported by PostgreSQL", how),
                     ("0A000", _) => Verdict::Explained("not supported by Understudy", how),
                     _ if depends_on_plan(&ours)
@@ -176,6 +179,7 @@ impl Verdict {
             Verdict::Same => "the same answer",
             Verdict::SameError => "the same error",
             Verdict::Explained(kind, _) => kind,
+            Verdict::OutOfMemory(_) => "refused for lack of memory",
             Verdict::Different(_) => "DIFFERENT",
         }
     }

@@ -48,6 +48,12 @@ fn built_in(name: &str) -> Arc<AggregateUDF> {
         .expect("DataFusion has this aggregate")
 }
 
+/// With an operand, the optimizer does not turn a boolean `CASE` into `AND` and `OR`.
+fn only_if(condition: &Expr, value: Expr) -> Expr {
+    let branch = (Box::new(condition.clone()), Box::new(value));
+    Expr::Case(Case::new(Some(Box::new(lit(true))), vec![branch], None))
+}
+
 /// The clauses of one call, which apply to every aggregate that it is made of.
 #[derive(Clone, Default)]
 pub struct Gathering {
@@ -67,15 +73,8 @@ impl Gathering {
             (Some(window), None) => window.over(function.into(), arguments),
             // A window's own filter is lost when DataFusion sends its plan to a worker.
             (Some(window), Some(filter)) => {
-                let only_if = |argument| {
-                    Expr::Case(Case::new(
-                        None,
-                        vec![(Box::new(filter.clone()), Box::new(argument))],
-                        None,
-                    ))
-                };
-                let gathered = window
-                    .over(function.clone().into(), arguments.into_iter().map(only_if).collect());
+                let arguments = arguments.into_iter().map(|argument| only_if(&filter, argument));
+                let gathered = window.over(function.clone().into(), arguments.collect());
                 match gathers {
                     true => call(
                         "array_where",
@@ -86,6 +85,9 @@ impl Gathering {
             }
             (None, filter) => {
                 let filter = filter.map(Box::new);
+                let arguments = arguments.into_iter().map(|it| self.guarded(it)).collect();
+                let order =
+                    order.iter().map(|key| key.with_expr(self.guarded(key.expr.clone()))).collect();
                 Expr::AggregateFunction(AggregateFunction::new_udf(
                     function,
                     arguments,
@@ -98,12 +100,28 @@ impl Gathering {
         }
     }
 
+    /// DataFusion computes an aggregate's arguments even for the rows that its filter rejects,
+    /// where they may fail or have an effect.
+    fn guarded(&self, value: Expr) -> Expr {
+        let is_computed = |part: &Expr| {
+            !matches!(part, Expr::Column(_) | Expr::Literal(..) | Expr::Placeholder(_))
+        };
+        // Some aggregates must be able to see that an argument is a constant.
+        let varies = value.any_column_refs() || value.contains_outer() || value.is_volatile();
+        match &self.filter {
+            Some(filter) if varies && nodes::contains(&value, is_computed) => {
+                only_if(filter, value)
+            }
+            _ => value,
+        }
+    }
+
     pub(super) fn is_window(&self) -> bool {
         self.window.is_some()
     }
 
     pub(super) fn without_nulls(&self, value: &Expr) -> Gathering {
-        let tests = self.filter.iter().cloned().chain([value.clone().is_not_null()]);
+        let tests = self.filter.iter().cloned().chain([self.guarded(value.clone()).is_not_null()]);
         Gathering { filter: Some(nodes::all(tests.collect())), ..self.clone() }
     }
 

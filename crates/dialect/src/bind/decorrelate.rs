@@ -12,6 +12,9 @@
 //! volatile function must be computed for each, so the outer rows are first made to differ by a
 //! tag.
 //!
+//! Neither way keeps the order of rows, so whatever relies on it is first [told to
+//! sort](super::row_order).
+//!
 //! References to queries further out are left alone; their turn comes when the enclosing subquery
 //! is joined.
 
@@ -26,6 +29,7 @@ use datafusion::logical_expr::{
 use super::Binder;
 use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
+use super::query::sorted;
 use crate::materialization::{Shared, reads_last_round};
 use crate::repeatability::is_volatile_call;
 use crate::{Result, SqlError};
@@ -115,6 +119,7 @@ impl Binder<'_> {
         outer: &mut LogicalPlan,
     ) -> Result<Freed> {
         let plan = self.decorrelate_shared(plan, outer)?;
+        let plan = self.with_explicit_order(plan, outer.schema())?;
         let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
         if row_tag.is_none()
             && let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())?
@@ -136,8 +141,9 @@ impl Binder<'_> {
         only_tests: bool,
     ) -> Result<Freed> {
         let plan = self.decorrelate_shared(LogicalPlan::Aggregate(aggregate.clone()), outer)?;
+        let plan = self.with_explicit_order(plan, outer.schema())?;
         let LogicalPlan::Aggregate(aggregate) = &plan else {
-            unreachable!("only its input has changed")
+            unreachable!("only its input and its calls have changed")
         };
         let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
         if row_tag.is_none()
@@ -189,21 +195,25 @@ impl Binder<'_> {
                 return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
             }
             if !self.decorrelated.contains_key(id) {
-                let (rows, mut conditions) = self.decorrelate(input.clone(), outer)?;
+                let rows = self.decorrelate_shared(input.clone(), outer)?;
+                let (rows, order) = self.ordered(&rows)?;
+                let (rows, mut conditions) = self.decorrelate(rows, outer)?;
                 nodes::rewrite_each(&mut conditions, |condition| {
                     correlated(condition, outer.schema())
                 })?;
-                self.decorrelated.insert(*id, (Shared::over(rows), conditions));
+                self.decorrelated.insert(*id, ((Shared::over(rows), conditions), order));
             }
-            let (rows, mut conditions) = self.decorrelated[id].clone();
+            let ((rows, mut conditions), mut order) = self.decorrelated[id].clone();
             let (mut columns, mut pairs) = (nodes::columns_of(input), Vec::new());
-            for key in nodes::find_all(&conditions, |part| matches!(part, Expr::Column(_))) {
+            let used = conditions.iter().chain(order.iter().map(|key| &key.expr));
+            for key in nodes::find_all(used, |part| matches!(part, Expr::Column(_))) {
                 let own = self.fresh("key");
                 columns.push(named(key.clone(), &own));
                 pairs.push((key, Expr::Column(own)));
             }
-            nodes::rewrite_each(&mut conditions, |condition| nodes::substitute(condition, &pairs))?;
-            let picked = nodes::filter(nodes::project(rows, columns)?, conditions)?;
+            let used = conditions.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr));
+            nodes::rewrite_each(used, |expr| nodes::substitute(expr, &pairs))?;
+            let picked = sorted(nodes::filter(nodes::project(rows, columns)?, conditions)?, order)?;
             Ok(Transformed::new(
                 nodes::project(picked, nodes::columns_of(input))?,
                 true,

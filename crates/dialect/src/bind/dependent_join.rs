@@ -154,6 +154,12 @@ impl Binder<'_> {
             LogicalPlan::Sort(_) => input,
             LogicalPlan::Limit(limit) => self.limit_each(input, columns.clone(), limit)?,
             LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
+            // It only records the order of the rounds, which a sort by the domain would lose.
+            LogicalPlan::Window(window)
+                if matches!(*window.input, LogicalPlan::RecursiveQuery(_)) =>
+            {
+                super::windows::window_node(input, window.window_expr.clone())?
+            }
             LogicalPlan::Window(window) => {
                 let mut calls = domain.bind_all(&window.window_expr, &columns)?;
                 for call in &mut calls {

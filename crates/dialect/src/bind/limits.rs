@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Limit, LogicalPlan, cast, lit};
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, cast, lit};
 
 use super::casts::Coercion;
 use super::decorrelate::order_of;
@@ -13,6 +13,17 @@ use super::subquery::has_subquery;
 use super::{Binder, nodes};
 use crate::functions::{call, evaluate};
 use crate::{Result, SqlError, SqlState, SqlType, ast};
+
+/// More rows than any query has. The optimizer adds limits and offsets up, and would overflow.
+const MAX_ROWS: i64 = 1 << 55;
+
+/// A query's `ORDER BY`, even if its set-returning functions are computed after the sort.
+fn order_before_sets(plan: &LogicalPlan) -> Vec<SortExpr> {
+    match plan {
+        LogicalPlan::Unnest(unnest) => order_of(unnest.input.inputs()[0]),
+        _ => order_of(plan),
+    }
+}
 
 impl Binder<'_> {
     pub(super) fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
@@ -62,7 +73,7 @@ impl Binder<'_> {
         fetch: Option<Expr>,
         with_ties: bool,
     ) -> Result<LogicalPlan> {
-        let order = order_of(&input);
+        let (mut order, tying) = (order_of(&input), order_before_sets(&input));
         let count = |given: Option<Expr>, clause, otherwise: i64| {
             let checked = |given| {
                 nodes::coalesce(
@@ -76,7 +87,8 @@ impl Binder<'_> {
         let (mut plan, position) = self.numbered(input, Vec::new(), order.clone())?;
         let mut place = position.clone();
         if with_ties {
-            (plan, place) = self.ranked(plan, order.clone())?;
+            (plan, place) = self.ranked(plan, tying)?;
+            order = vec![Expr::Column(position.clone()).sort(true, false)];
         }
         let past_skipped =
             |column| cast(Expr::Column(column), SqlType::Int8.arrow()) - skip.clone();
@@ -108,7 +120,11 @@ impl Binder<'_> {
             return Ok(Some(count));
         }
         evaluate(&call("row_count_int8_text", [count.clone(), nodes::text(clause)])).transpose()?;
-        Ok((!matches!(evaluate(&count), Some(Ok(ScalarValue::Int64(None))))).then_some(count))
+        Ok(match evaluate(&count) {
+            Some(Ok(ScalarValue::Int64(None))) => None,
+            Some(Ok(ScalarValue::Int64(Some(MAX_ROWS..)))) => Some(lit(MAX_ROWS)),
+            _ => Some(count),
+        })
     }
 
     /// `SYSTEM` may choose whole pages, and so may as well choose single rows.

@@ -23,11 +23,18 @@ pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
 }
 
 /// `left AND right`, or `OR`.
-pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
-    let earlier = || split_binary(&left, operator).into_iter();
-    // Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect
-    // the division. A right side that can fail is therefore put under the earlier tests of its own
-    // columns.
+pub fn connect(left: Expr, operator: Operator, right: Expr) -> Expr {
+    let right = match nodes::contains(&right, can_fail) {
+        true => guarded(&split_binary(&left, operator), operator, right),
+        false => right,
+    };
+    binary_expr(left, operator, right)
+}
+
+/// Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect the
+/// division. A right side that can fail is therefore put under the earlier tests of its own
+/// columns.
+pub fn guarded(earlier: &[&Expr], operator: Operator, mut right: Expr) -> Expr {
     if nodes::contains(&right, can_fail) {
         let columns = right.column_refs();
         let protects = |test: &&Expr| {
@@ -39,7 +46,7 @@ pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
                 && !nodes::contains(test, can_fail)
         };
         let deciding = operator == Operator::Or;
-        let decided: Vec<Expr> = earlier()
+        let decided: Vec<Expr> = (earlier.iter().copied())
             .filter(protects)
             .cloned()
             .map(if deciding { Expr::is_true } else { Expr::is_false })
@@ -48,11 +55,11 @@ pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
             right = lazy_case(vec![(nodes::any(decided), lit(deciding))], right);
         }
     }
-    binary_expr(left, operator, right)
+    right
 }
 
 /// The failures that people write a test against.
-fn can_fail(expr: &Expr) -> bool {
+pub fn can_fail(expr: &Expr) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
     let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
     let divides =

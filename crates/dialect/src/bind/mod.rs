@@ -35,6 +35,7 @@ mod overloads;
 mod postgres_signatures;
 mod query;
 mod records;
+mod row_order;
 mod scales;
 mod scope;
 mod select;
@@ -65,6 +66,7 @@ pub use comparison::sort_key;
 pub(crate) use constants::looks_constant;
 pub use expression::check_collation;
 pub(crate) use expression::unparenthesized;
+pub(crate) use logic::{can_fail, guarded};
 pub use scope::without_table;
 pub use select::column_name;
 pub use session_literals::SessionLiteral;
@@ -150,7 +152,7 @@ pub struct Binder<'a> {
     /// The positions of those that are the volatile bodies of functions.
     volatile_calls: Vec<usize>,
     /// What became of each shared subplan that referred to an outer query, by its id.
-    decorrelated: HashMap<u64, decorrelate::Freed>,
+    decorrelated: HashMap<u64, (decorrelate::Freed, Vec<datafusion::logical_expr::SortExpr>)>,
     /// The volatile operands so far of the form that is being bound, if one is.
     operands: Option<Vec<volatility::Operand>>,
     qualifiers: BTreeSet<String>,

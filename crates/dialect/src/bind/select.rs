@@ -212,9 +212,9 @@ impl Binder<'_> {
         }
         plan = self.join_subqueries(plan, &mut exprs)?;
         plan = self.compute_windows(plan, &mut exprs)?;
-        // As in PostgreSQL, `DISTINCT ON` comes first if there is an order, and no key needs the
-        // sets.
-        let postpones_sets = !distinct_on.is_empty()
+        // As in PostgreSQL, `DISTINCT ON` and the sort come first if no key needs the sets. Each
+        // row's elements then stay in order.
+        let postpones_sets = select.distinct != Some(ast::Distinct::Distinct)
             && !order.is_empty()
             && exprs[..columns.len()].iter().any(has_set)
             && !exprs[columns.len()..].iter().any(has_set);
@@ -252,13 +252,14 @@ impl Binder<'_> {
             let (numbered, position) = self.numbered(plan, partition, keys.clone())?;
             plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
         }
+        plan = self.sort_columns(plan, keys, &mut columns)?;
         if postpones_sets {
             let mut results =
                 Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
             plan = self.expand_sets(plan, &mut results)?;
             columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
         }
-        Ok(Rows { plan: self.sort_columns(plan, keys, &mut columns)?, columns })
+        Ok(Rows { plan, columns })
     }
 
     /// Sorts by columns, so that no key is computed again where sorted streams merge or as a

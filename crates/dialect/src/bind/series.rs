@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::ScalarValue;
-use datafusion::datasource::provider_as_source;
+use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, lit};
 
 use super::{Binder, Relation, RelationColumn, nodes};
 use crate::functions::{call, evaluate};
@@ -88,6 +88,10 @@ impl Binder<'_> {
         )?;
         Ok((plan, scope.columns[0].value().expr))
     }
+}
+
+pub fn is_streamed(scan: &TableScan) -> bool {
+    source_as_provider(&scan.source).is_ok_and(|table| table.is::<GenerateSeriesTable>())
 }
 
 pub fn is_one_row(plan: &LogicalPlan) -> bool {

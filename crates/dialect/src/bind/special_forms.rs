@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator, lit};
 
 use super::casts::{Coercion, can_cast};
-
+use super::logic::lazy_case;
 use super::nodes::{self, case, text, witness};
 use super::overloads::{no_function, no_operator};
 use super::volatility::is_volatile;
@@ -33,7 +33,11 @@ impl Binder<'_> {
             });
         }
         let (otherwise, results, sql_type) = self.case_results(branches, otherwise)?;
-        let choose = if sql_type == SqlType::Bool { super::logic::lazy_case } else { case };
+        // A choice among constants becomes boolean if the optimizer moves a comparison into it.
+        let is_constant = |result: &Expr| !result.any_column_refs();
+        let may_be_boolean = sql_type == SqlType::Bool
+            || (results.len() > 1 && results.iter().chain([&otherwise]).all(is_constant));
+        let choose = if may_be_boolean { lazy_case } else { case };
         Ok(Typed::new(choose(conditions.into_iter().zip(results).collect(), otherwise), sql_type))
     }
 
@@ -108,8 +112,9 @@ impl Binder<'_> {
             ("coalesce", [_, ..]) => {
                 let (mut values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
                 let last = values.pop().expect("there is at least one");
+                let choose = if sql_type == SqlType::Bool { lazy_case } else { case };
                 Typed::new(
-                    case(
+                    choose(
                         values
                             .into_iter()
                             .map(|value| (value.clone().is_not_null(), value))

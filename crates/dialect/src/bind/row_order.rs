@@ -1,0 +1,279 @@
+//! Keeping the order of a correlated subquery's rows.
+//!
+//! A limit, `array_agg` or `row_number() OVER ()` takes rows in the order in which they come: that
+//! of a sorted derived table, of an array's elements, or of a list of `VALUES`. Once a subquery is
+//! [decorrelated](super::decorrelate), the rows for all outer rows are mixed by joins and sorts. So
+//! beforehand that order is put into columns, and each node that depends on it sorts by them.
+
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{
+    Aggregate, Expr, JoinType, Limit, LogicalPlan, SortExpr, SubqueryAlias, Unnest, Window,
+    WindowFrameUnits, lit,
+};
+
+use super::Binder;
+use super::decorrelate::is_correlated;
+use super::nodes::{self, named};
+use super::query::sorted;
+use super::windows::window_node;
+use crate::functions::{EXCLUDING, GATHER};
+use crate::materialization::Shared;
+use crate::repeatability::RANKINGS;
+use crate::{Barrier, Result};
+
+/// A plan with perhaps more columns than it had, and those of its columns that give its rows'
+/// order. There are none if its rows come in no particular order.
+pub type Ordered = (LogicalPlan, Vec<SortExpr>);
+
+impl Binder<'_> {
+    /// The same plan, in which no node that refers to `outer` relies on the order of its input.
+    pub(super) fn with_explicit_order(
+        &mut self,
+        plan: LogicalPlan,
+        outer: &DFSchema,
+    ) -> Result<LogicalPlan> {
+        let rewrite = |node: LogicalPlan| {
+            if !relies_on_order(&node) || !is_correlated(&node, outer) {
+                return Ok(Transformed::no(node));
+            }
+            let (input, order) = self.ordered(node.inputs()[0])?;
+            if order.is_empty() {
+                return Ok(Transformed::no(node));
+            }
+            let explicit = match &node {
+                LogicalPlan::Aggregate(aggregate) => {
+                    return Ok(Transformed::yes(gathering_in_order(aggregate, input, &order)?));
+                }
+                LogicalPlan::Window(window) => window_in_order(window, input, &order)?,
+                LogicalPlan::Limit(limit) => limited(limit, sorted(input, order)?),
+                _ => unreachable!("no other node relies on an order"),
+            };
+            Ok(Transformed::yes(nodes::project(explicit, nodes::columns_of(&node))?))
+        };
+        Ok(plan.transform_up(rewrite)?.data)
+    }
+
+    #[recursive::recursive]
+    pub(super) fn ordered(&mut self, plan: &LogicalPlan) -> Result<Ordered> {
+        let unordered = || Ok((plan.clone(), Vec::new()));
+        let input = match (plan, plan.inputs().as_slice()) {
+            (LogicalPlan::Sort(sort), _) => return self.by_columns(plan.clone(), &sort.expr),
+            (LogicalPlan::Window(window), _) if !arrangement(window).is_empty() => {
+                return self.by_columns(plan.clone(), &arrangement(window));
+            }
+            (LogicalPlan::Unnest(unnest), _) => return self.ordered_elements(unnest),
+            (LogicalPlan::Union(_), inputs) => return self.ordered_union(plan, inputs),
+            // These are made at the gateway, in order.
+            (LogicalPlan::Values(values), _) if values.values.len() > 1 => {
+                return self.by_position(plan.clone(), Vec::new());
+            }
+            (LogicalPlan::TableScan(scan), _) if super::series::is_streamed(scan) => {
+                return self.by_position(plan.clone(), Vec::new());
+            }
+            (LogicalPlan::RecursiveQuery(_), _) => {
+                return self.by_position(plan.clone(), Vec::new());
+            }
+            (LogicalPlan::SubqueryAlias(view), _) => return self.ordered_view(view),
+            // Its copies must stay alike, so no column can be added within it.
+            (_, [input]) if Shared::of(plan).is_some() => {
+                return match self.ordered(input)?.1.is_empty() {
+                    true => unordered(),
+                    false => self.by_position(plan.clone(), Vec::new()),
+                };
+            }
+            // Subqueries are joined on the right, and must not disturb the order.
+            (LogicalPlan::Join(join), _)
+                if !matches!(join.join_type, JoinType::Right | JoinType::Full) =>
+            {
+                &*join.left
+            }
+            (LogicalPlan::Aggregate(_), _) => return unordered(),
+            (_, [input]) => input,
+            _ => return unordered(),
+        };
+        let (input, mut order) = self.ordered(input)?;
+        let plan = match plan {
+            _ if order.is_empty() => return unordered(),
+            LogicalPlan::Projection(projection) => {
+                let mut exprs = projection.expr.clone();
+                for key in &mut order {
+                    let column = self.fresh("order");
+                    exprs.push(named(key.expr.clone(), &column));
+                    key.expr = Expr::Column(column);
+                }
+                nodes::project(input, exprs)?
+            }
+            LogicalPlan::Filter(filter) => nodes::filter(input, vec![filter.predicate.clone()])?,
+            LogicalPlan::Limit(limit) if matches!(input, LogicalPlan::Sort(_)) => {
+                limited(limit, input)
+            }
+            LogicalPlan::Limit(limit) => limited(limit, sorted(input, order.clone())?),
+            LogicalPlan::Window(window) => window_in_order(window, input, &order)?,
+            LogicalPlan::Join(join) => {
+                let conditions = Vec::from_iter(join.filter.clone());
+                nodes::join(input, join.right.as_ref().clone(), join.join_type, conditions)?
+            }
+            _ if Barrier::of(plan).is_some() => Barrier::over(input),
+            _ => return unordered(),
+        };
+        Ok((plan, order))
+    }
+
+    fn by_columns(&mut self, plan: LogicalPlan, keys: &[SortExpr]) -> Result<Ordered> {
+        let (mut keys, mut computed) = (keys.to_vec(), Vec::new());
+        for key in keys.iter_mut().filter(|key| key.expr.try_as_col().is_none()) {
+            let column = self.fresh("order");
+            computed.push(named(key.expr.clone(), &column));
+            key.expr = Expr::Column(column);
+        }
+        Ok((nodes::extend(plan, computed)?, keys))
+    }
+
+    /// Gives a single key, in which no two rows tie.
+    fn by_position(&mut self, plan: LogicalPlan, order: Vec<SortExpr>) -> Result<Ordered> {
+        let (plan, position) = self.numbered(plan, Vec::new(), order)?;
+        Ok((plan, vec![ascending(Expr::Column(position))]))
+    }
+
+    fn ordered_view(&mut self, view: &SubqueryAlias) -> Result<Ordered> {
+        // Another binder has named its columns, and no new name may be one of those.
+        view.input.apply(|node| {
+            let names = node.schema().fields().iter().map(|field| field.name());
+            let numbers = names.filter_map(|name| name.rsplit_once('#')?.1.parse::<u32>().ok());
+            self.names_made = self.names_made.max(numbers.max().unwrap_or(0) as usize);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let (input, mut order) = self.ordered(&view.input)?;
+        let view = SubqueryAlias::try_new(input.into(), view.alias.clone())?;
+        for key in &mut order {
+            let column = key.expr.try_as_col().expect("an order is made of columns");
+            let position = view.input.schema().index_of_column(column)?;
+            key.expr = view.schema.qualified_field(position).into();
+        }
+        Ok((LogicalPlan::SubqueryAlias(view), order))
+    }
+
+    /// Each row's elements stay together, in the order of its arrays.
+    fn ordered_elements(&mut self, unnest: &Unnest) -> Result<Ordered> {
+        let (input, mut order) = match self.ordered(&unnest.input)? {
+            _ if is_single_row(&unnest.input) => (unnest.input.as_ref().clone(), Vec::new()),
+            (input, order) => self.by_position(input, order)?,
+        };
+        let (mut arrays, mut computed) = (unnest.exec_columns.clone(), Vec::new());
+        for array in &unnest.exec_columns {
+            let (column, array) = (self.fresh("ordinal"), Expr::Column(array.clone()));
+            computed.push(named(crate::functions::call("array_ordinals", [array]), &column));
+            order.push(ascending(Expr::Column(column.clone())));
+            arrays.push(column);
+        }
+        Ok((nodes::unnest(nodes::extend(input, computed)?, arrays)?, order))
+    }
+
+    /// The branches come one after another.
+    fn ordered_union(&mut self, union: &LogicalPlan, inputs: &[&LogicalPlan]) -> Result<Ordered> {
+        let (keys, mut branches) = ([self.fresh("branch"), self.fresh("position")], Vec::new());
+        for (number, input) in inputs.iter().enumerate() {
+            let (branch, position) = match self.ordered(input)? {
+                (branch, order) if order.is_empty() => (branch, lit(0u64)),
+                (branch, order) => {
+                    let (branch, position) = self.numbered(branch, Vec::new(), order)?;
+                    (branch, Expr::Column(position))
+                }
+            };
+            let place = vec![named(lit(number as u64), &keys[0]), named(position, &keys[1])];
+            branches.push(nodes::project(branch, [nodes::columns_of(union), place].concat())?);
+        }
+        Ok((nodes::union_all(branches)?, keys.map(|key| ascending(Expr::Column(key))).into()))
+    }
+}
+
+fn relies_on_order(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::Limit(limit) => !matches!(*limit.input, LogicalPlan::Sort(_)),
+        LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.iter().any(gathers_as_given),
+        LogicalPlan::Window(window) => window.window_expr.iter().any(counts_rows_as_given),
+        _ => false,
+    }
+}
+
+fn unaliased(expr: &Expr) -> &Expr {
+    if let Expr::Alias(alias) = expr { &alias.expr } else { expr }
+}
+
+fn gathers_as_given(call: &Expr) -> bool {
+    matches!(unaliased(call), Expr::AggregateFunction(call)
+        if call.func == *GATHER && !call.params.distinct && call.params.order_by.is_empty())
+}
+
+fn window_call(call: &Expr) -> Option<&WindowFunction> {
+    if let Expr::WindowFunction(call) = unaliased(call) { Some(call) } else { None }
+}
+
+/// Without an order all rows are peers, and must remain so for a function that looks at peers.
+fn counts_rows_as_given(call: &Expr) -> bool {
+    window_call(call).is_some_and(|WindowFunction { fun, params }| {
+        params.order_by.is_empty()
+            && params.window_frame.units == WindowFrameUnits::Rows
+            && !RANKINGS.contains(&fun.name())
+            && EXCLUDING.iter().all(|function| function.name() != fun.name())
+    })
+}
+
+fn gathering_in_order(
+    aggregate: &Aggregate,
+    input: LogicalPlan,
+    order: &[SortExpr],
+) -> Result<LogicalPlan> {
+    // The nodes above know an aggregate by its derived name.
+    let in_order = |written: &Expr| match unaliased(written).clone() {
+        Expr::AggregateFunction(mut call) if gathers_as_given(written) => {
+            call.params.order_by = order.to_vec();
+            Expr::AggregateFunction(call).alias(written.schema_name().to_string())
+        }
+        _ => written.clone(),
+    };
+    let calls = aggregate.aggr_expr.iter().map(in_order).collect();
+    nodes::aggregate(input, aggregate.group_expr.clone(), calls)
+}
+
+/// The calls of one node must have the same order, so this may make two.
+fn window_in_order(window: &Window, input: LogicalPlan, order: &[SortExpr]) -> Result<LogicalPlan> {
+    let (mut in_order, others): (Vec<_>, Vec<_>) =
+        window.window_expr.iter().cloned().partition(counts_rows_as_given);
+    for call in &mut in_order {
+        if let Expr::Alias(alias) = call
+            && let Expr::WindowFunction(call) = &mut *alias.expr
+        {
+            call.params.order_by = order.to_vec();
+        }
+    }
+    [others, in_order].into_iter().filter(|calls| !calls.is_empty()).try_fold(input, window_node)
+}
+
+/// The keys by which a window sorts its rows.
+fn arrangement(window: &Window) -> Vec<SortExpr> {
+    let Some(call) = window.window_expr.first().and_then(window_call) else { return Vec::new() };
+    let partition = call.params.partition_by.iter().cloned().map(ascending);
+    partition.chain(call.params.order_by.iter().cloned()).collect()
+}
+
+fn ascending(key: Expr) -> SortExpr {
+    key.sort(true, false)
+}
+
+fn limited(limit: &Limit, input: LogicalPlan) -> LogicalPlan {
+    LogicalPlan::Limit(Limit { input: input.into(), ..limit.clone() })
+}
+
+/// Whether it has one row at most.
+fn is_single_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::EmptyRelation(_) => true,
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
+        LogicalPlan::Projection(projection) => is_single_row(&projection.input),
+        LogicalPlan::Filter(filter) => is_single_row(&filter.input),
+        _ => false,
+    }
+}

@@ -1,0 +1,32 @@
+# Which of DataFusion's rules run, and what do they assume?
+
+**The problem.** Random queries found few of the worst wrong answers. Those came from rules whose
+premises are false for some plan of ours. So each logical rule of DataFusion 55.3 was read, and
+queries were written against its premises.
+
+**The decision.** Only the rules that `RULES` names in `crates/dialect/src/optimizer.rs` run, so a
+new release adds none unread. Nine are off. They serve subqueries, which the binder never leaves in
+a plan, fields of structs, computed grouping keys, or options that are off. No physical rule of
+DataFusion runs, and what its operators infer about order is [not
+trusted](bugs/rollup-keeps-its-inputs-order.md).
+
+| rule | what it assumes | where that is false |
+| --- | --- | --- |
+| `simplify_expressions` | that no operand fails; that lists are sets; that `0` and `-0` differ; what is never null | guarded `CASE`, `IN` lists and zeros, which are all corrected. No column was found to be wrongly taken for never null |
+| `eliminate_join` | unique keys; that `DISTINCT` is blind to repeated rows | keys are forgotten, and plans with volatile calls keep their joins |
+| `replace_distinct_aggregate`, `eliminate_duplicated_expr`, `optimize_projections` | unique keys; that two equal projections are one | keys are forgotten, and the binder's names are fresh |
+| `extract_equijoin_predicate`, `eliminate_cross_join` | that all joins treat nulls alike; that each key finds a join | no join matches nulls, and wide keys stop the rule |
+| `eliminate_outer_join` | that a strict function gives null for null | nowhere that was found |
+| `push_down_filter` | that a test neither fails nor varies; that a grouping of no rows has none | [tests copied across a join](bugs/test-copied-across-a-join.md), [merged filters](bugs/subquery-test-does-not-guard.md), volatile tests and grand totals, which are all corrected |
+| `push_down_limit`, `eliminate_limit` | that a projection has no effect; that counts do not overflow | `nextval` beneath `OFFSET`, and [huge limits](bugs/limit-and-offset-overflow.md) |
+| `common_sub_expression_eliminate` | that adjacent windows are independent; that an aggregate's argument is always needed | [`DISTINCT ON`](bugs/distinct-on-a-window-fails.md) and [`FILTER`](bugs/filter-does-not-guard-its-aggregate.md), both corrected |
+| `single_distinct_aggregation_to_group_by` | that a sum of sums has the same type | the type of a decimal sum is pinned |
+| `optimize_unions`, `eliminate_filter`, `propagate_empty_relation` | that a union's branches name their columns alike | nowhere that was found |
+
+**What remains.** A test is still pushed into a subquery that has `OFFSET 0` or is `MATERIALIZED`,
+and beneath a join there. It may then fail for a row that the join would have dropped, where
+PostgreSQL gives an answer.
+
+**The fuzzer** now also writes chains of sorts, groupings, windows, set-returning functions and SQL
+functions, and puts nulls in the columns that place the rows of a table without a primary key. With
+`--little-memory` it sends only such chains, over 300,000 rows, to nodes of 128 MiB.
