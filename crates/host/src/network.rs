@@ -44,6 +44,8 @@ pub enum Service {
     Admin,
     /// To a worker, files to load. To a gateway, the progress of a `COPY`.
     Files,
+    /// How often a worker has lately crashed. See [`Losses`](crate::Losses).
+    Crashes,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -70,7 +72,9 @@ impl Service {
             Service::Raft | Service::Replication | Service::Transaction | Service::Coordinator => {
                 Channel::Commits
             }
-            Service::Query | Service::Lookup | Service::Admin => Channel::Queries,
+            Service::Query | Service::Lookup | Service::Admin | Service::Crashes => {
+                Channel::Queries
+            }
             Service::Bulk | Service::Transfer | Service::Files => Channel::Bulk,
         }
     }

@@ -5,7 +5,7 @@ use std::error::Error;
 use datafusion::common::DataFusionError;
 use serde::{Deserialize, Serialize};
 use understudy_dialect::{SqlError, SqlState};
-use understudy_placement::WorkerId;
+use understudy_placement::{NodeId, WorkerId};
 use understudy_transaction::TransactionError;
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -13,7 +13,8 @@ pub(crate) enum Failure {
     /// The worker is dead or silent, or has forgotten the task.
     #[error("{0} does not answer")]
     Lost(WorkerId),
-    /// The worker is alive, but its copy of a slice is stale or damaged.
+    /// The worker is alive, but its copy of a slice is stale or damaged, or it has not heard the
+    /// gateway.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
     /// The worker has not been sent a cached broadcast, or no longer keeps it.
@@ -47,6 +48,17 @@ impl Failure {
             Failure::Refused(worker, error)
         } else {
             Failure::Transaction(error)
+        }
+    }
+
+    /// An error of a bulk writer on `node`. The gateway can read it, so it was silent only for a
+    /// while, or only to that worker.
+    pub fn writing(node: NodeId, error: TransactionError) -> Failure {
+        match (node, &error) {
+            (NodeId::Worker(worker), TransactionError::GatewayUnreachable(_)) => {
+                Failure::Refused(worker, error)
+            }
+            _ => Failure::Transaction(error),
         }
     }
 

@@ -22,6 +22,9 @@ use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::spill::Spills;
 use crate::transport::{BroadcastCache, BroadcastHash, HedgeBudget, Peers};
 
+/// A sort merges at most so many spilled runs at once, or it would take all the memory that it can.
+const MAX_MERGED_RUNS: usize = 16;
+
 /// Broadcast rows are kept in up to this fraction more than a node's memory for queries.
 const BROADCAST_CACHE_SHARE: usize = 8;
 
@@ -193,8 +196,9 @@ impl Node {
     fn session(&self) -> &(SessionState, Arc<TaskContext>) {
         self.session.get_or_init(|| {
             let memory_bytes = self.settings.memory_bytes;
-            let disk =
-                DiskManagerBuilder::default().with_temp_file_factory(Arc::new(self.spills.clone()));
+            let disk = DiskManagerBuilder::default()
+                .with_max_spill_merge_fan_in(MAX_MERGED_RUNS)
+                .with_temp_file_factory(Arc::new(self.spills.clone()));
             let runtime = RuntimeEnvBuilder::new()
                 .with_memory_pool(Arc::new(QueryMemory::new(self.host.node, memory_bytes)))
                 .with_disk_manager_builder(disk)

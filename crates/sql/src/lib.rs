@@ -36,6 +36,7 @@ mod monitor;
 mod plan;
 mod query;
 mod results;
+mod rounds;
 mod scope;
 mod sequences;
 mod services;
@@ -55,6 +56,7 @@ pub use database::{Database, Image, Login, NamedTable, Settings, TableChoice, Ta
 pub use interrupt::HANG_UP_GRACE;
 pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use results::{Notice, Rows};
+pub use rounds::{Rounds, TaskFailure};
 pub use session::{Prepared, SavepointNumber, Session};
 pub use statements::{CopyOut, Response, serve_loads};
 pub use syntax::Parsed;

@@ -11,6 +11,7 @@ mod cli;
 mod closed_pipe;
 mod commands;
 mod console;
+mod crashes;
 mod credentials;
 mod error;
 mod lifecycle;

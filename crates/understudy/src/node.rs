@@ -23,7 +23,7 @@ use crate::predecessor::{self, outwait};
 use crate::runtimes::{NodeRuntimes, cores};
 use crate::system::System;
 use crate::topology::NodeLocation;
-use crate::{admin, console};
+use crate::{admin, console, crashes};
 
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
@@ -64,6 +64,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         let host = outwait(open).await?;
         tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
         admin::serve_starting(&host, lifecycle.clone());
+        crashes::serve(system, &host);
         match node {
             NodeId::Council(_) => understudy_council::serve_with_history(
                 &host,

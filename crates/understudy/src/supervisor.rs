@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use understudy_placement::NodeId;
 
+use crate::crashes;
 use crate::error::{Context, Error, Result};
 use crate::system::{SUPERVISOR, System};
 use crate::waiting::within;
@@ -61,8 +62,15 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         |node| Supervised { node, child: None, launched: now, delay: FIRST_DELAY, due: Some(now) };
     let mut children: Vec<Supervised> =
         system.local_seats().iter().map(|location| supervised(location.node)).collect();
+    // A process takes a while to die, so a kill for memory is remembered for some time.
+    let (mut memory_kills, mut short_until) = (crashes::memory_kills(), now);
     loop {
-        children.iter_mut().for_each(|supervised| supervised.tend(system, restart));
+        let before = std::mem::replace(&mut memory_kills, crashes::memory_kills());
+        if memory_kills > before {
+            short_until = Instant::now() + IDLE_ROUND;
+        }
+        let was_memory_short = Instant::now() < short_until;
+        children.iter_mut().for_each(|child| child.tend(system, restart, was_memory_short));
         if !restart && children.iter().all(|supervised| supervised.child.is_none()) {
             return Ok(());
         }
@@ -99,11 +107,14 @@ pub async fn stop_nodes(system: &System) -> Result<()> {
 }
 
 impl Supervised {
-    fn tend(&mut self, system: &System, restart: bool) {
+    fn tend(&mut self, system: &System, restart: bool, was_memory_short: bool) {
         if let Some(child) = &mut self.child {
             let Ok(Some(exit)) = child.try_wait() else { return };
             tracing::warn!("{} ended with {exit}", self.node);
             self.child = None;
+            if crashes::is_crash(exit, was_memory_short) {
+                crashes::note(system, self.node);
+            }
             // Only a node that was drained ends with success.
             if !exit.success() {
                 _ = std::fs::write(failure_mark(system, self.node), "");

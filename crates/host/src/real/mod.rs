@@ -31,6 +31,7 @@ use crate::Host;
 use crate::codec::DecodeError;
 use directory::Directory;
 use network::TcpNetwork;
+pub use threads::HALT_STATUS;
 use threads::Threads;
 
 #[derive(Debug, thiserror::Error)]

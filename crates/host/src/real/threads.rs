@@ -138,10 +138,13 @@ fn spawn_or_halt(runtime: &Handle, task: BoxFuture<'static, ()>) -> AbortHandle 
         .abort_handle()
 }
 
+/// The exit status of a node that has halted.
+pub const HALT_STATUS: i32 = 70;
+
 /// A panic in protocol code may have left its state half changed, and a node that limps on with a
 /// dead task is worse than one that its peers can replace.
 pub fn halt() -> ! {
-    std::process::exit(70)
+    std::process::exit(HALT_STATUS)
 }
 
 impl Drop for Threads {

@@ -1,12 +1,12 @@
 //! Which worker runs which task, and when to stop trying.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use understudy_dialect::SqlState;
-use understudy_host::HUNG_AFTER;
-use understudy_placement::{Epoch, Incarnation, Map, Roles, SliceId, WorkerId};
+use understudy_host::{HUNG_AFTER, Losses};
+use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 
 use crate::failure::Failure;
@@ -25,12 +25,10 @@ const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
 
-/// A query is sent back to a worker that has died under it only if the other copy has failed it as
-/// often. If it then sees that worker die this many times, it is taken for the cause. A rolling
-/// restart counts once.
-const MAX_DEATHS_OF_A_WORKER: usize = 3;
+/// A query under which workers have crashed this many times is taken for the cause.
+const MAX_CRASHES: usize = 3;
 
-/// A query that is there whenever a worker dies may well be the cause.
+/// So many runs of failures are borne while the map has no news of the workers that fail.
 const MAX_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -44,8 +42,7 @@ pub(crate) struct RetryState {
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
-    /// The processes of each worker that have been lost while they had its tasks.
-    lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
+    losses: Losses,
     /// Whether tasks keep their rows of an exchange, so that each can be replaced alone.
     pub spools_exchanges: bool,
     pub memory_mode: MemoryMode,
@@ -106,15 +103,6 @@ impl RetryState {
         *self.failures.entry(worker).or_default() += 1;
     }
 
-    /// Notes that `worker` has been lost, and gives how many of its processes have been.
-    fn count_deaths(&mut self, node: &Node, worker: WorkerId) -> usize {
-        let map = node.council.map();
-        let mut copies = map.layout.slices().iter().flat_map(|slice| map.roles(slice.id).copies());
-        let lost = self.lost.entry(worker).or_default();
-        lost.extend(copies.find(|copy| copy.worker == worker).map(|copy| copy.incarnation));
-        lost.len()
-    }
-
     /// Returns when it is time to try again. Gives the error for the client instead if that would
     /// not help: above all, if the copies of one of `slices` are down.
     pub async fn recover(
@@ -126,12 +114,15 @@ impl RetryState {
         let Some(failed_worker) = failure.failed_worker() else { return Err(failure) };
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(failed_worker);
+        if self.losses.note(&node.council.map(), failed_worker) {
+            (self.streak, self.streaks) = (None, 0);
+        }
         if matches!(failure, Failure::Lost(_))
-            && self.count_deaths(node, failed_worker) >= MAX_DEATHS_OF_A_WORKER
+            && self.losses.count() >= MAX_CRASHES
+            && self.losses.crashes(&node.host).await >= MAX_CRASHES
         {
-            let message = format!(
-                "{failed_worker} has died {MAX_DEATHS_OF_A_WORKER} times while running this query"
-            );
+            let message =
+                format!("workers have crashed {MAX_CRASHES} times while running this query");
             let detail = "The query may be the cause, so it is not tried again.";
             return Err(Failure::Sql(SqlState::SYSTEM_ERROR.error(message).with_detail(detail)));
         }

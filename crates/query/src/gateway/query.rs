@@ -160,8 +160,9 @@ impl Query {
                 .any(|plan| matches!(plan.exists(is_join), Ok(true)));
             retry_state.memory_mode = match retry_state.memory_mode {
                 MemoryMode::InMemory if has_join || was_crowded_out(error) => MemoryMode::Spilling,
-                MemoryMode::Spilling if was_crowded_out(error) => MemoryMode::Exclusive,
-                _ => return Err(failure),
+                // Nothing but running it alone shows whether it fits.
+                MemoryMode::InMemory | MemoryMode::Spilling => MemoryMode::Exclusive,
+                MemoryMode::Exclusive => return Err(failure),
             };
             return Ok(());
         }

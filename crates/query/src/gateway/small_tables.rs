@@ -11,8 +11,8 @@ use datafusion::arrow::array::{BooleanArray, RecordBatch};
 use datafusion::arrow::compute::{concat_batches, filter_record_batch};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::TryStreamExt;
-use understudy_dialect::held_bytes;
+use futures::StreamExt;
+use understudy_dialect::{SqlState, held_bytes};
 use understudy_host::codec;
 use understudy_rows::{Filter, TableId};
 use understudy_storage::passing;
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::pushback::{is_light, suits_gateway};
 use super::{Attempt, direct};
 use crate::batches::{Batches, compact};
+use crate::failure::Failure;
 use crate::operators::{Fragment, Gather, Operation, Plan, Scan, nodes_of, over_rows, relabel};
 use crate::planner::{BroadcastRows, CacheDependency, TableCache, TableSize, Tuning};
 use crate::transport::{CachedBroadcast, encode_batches};
@@ -106,10 +107,21 @@ async fn cached_or_fetched(
     if assignments.len() > max_tasks || !cache.is_unchanged(table) {
         return Ok(None);
     }
+    // The fragment itself may need only slices that can be reached.
+    if assignments.iter().any(|(worker, _)| attempt.caller.node.peers.is_suspect(*worker)) {
+        return Ok(None);
+    }
     let gather = Gather { fragment, order: None };
     let mut fetching = direct::from_workers(attempt, &gather, assignments, context)?;
     let (mut batches, mut bytes) = (Vec::new(), 0);
-    while let Some(batch) = fetching.try_next().await? {
+    while let Some(batch) = fetching.next().await {
+        let batch = match batch.map_err(Failure::from) {
+            Ok(batch) => batch,
+            Err(Failure::Sql(error)) if error.state != SqlState::SYSTEM_ERROR => {
+                return Err(Failure::Sql(error).into());
+            }
+            Err(_) => return Ok(None),
+        };
         bytes += batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>();
         if bytes > MAX_BYTES {
             cache.bypass(table);

@@ -34,6 +34,7 @@ mod round_trip;
 mod runtime_filter;
 mod scan;
 mod sink;
+mod sort_memory;
 mod spilled_join;
 mod stage_head;
 mod template;
@@ -201,6 +202,7 @@ pub(crate) fn for_this_worker(
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
     let plan = recursion::with_distinct_unions(&order::without_assumed_order(plan)?)?;
     let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(&plan)?)?;
+    let plan = sort_memory::with_sized_batches(&plan)?;
     kept_join::with_kept_hash_tables(&checked::with_checkpoints(&window_memory::within_memory(
         &plan,
     )?)?)

@@ -14,7 +14,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use understudy_placement::Hashing;
+use understudy_placement::{Hashing, NodeId};
 use understudy_rows::{ColumnType, TableShape};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
@@ -127,7 +127,15 @@ impl Operation for Sink {
                 }
             };
             let task = provided::<RunningTask>(&context).ok();
-            let mut run = SinkRun { sink: self, task, batches, computation, key, writer };
+            let mut run = SinkRun {
+                sink: self,
+                task,
+                batches,
+                computation,
+                key,
+                writer,
+                node: node.host.node,
+            };
             let written = if run.write_rows(SMALL_WRITE_ROWS).await? {
                 run.finish().await?
             } else {
@@ -153,6 +161,7 @@ struct SinkRun {
     computation: Computation,
     key: Vec<usize>,
     writer: BulkWriter,
+    node: NodeId,
 }
 
 impl SinkRun {
@@ -176,7 +185,8 @@ impl SinkRun {
                             local_row_ids(task, &self.sink.grant.table, count).await?;
                         rows = RecordBatch::try_new(schema, columns)?;
                     }
-                    self.writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
+                    let written = self.writer.write(output.action, rows).await;
+                    written.map_err(|error| Failure::writing(self.node, error))?;
                 }
             }
         }
@@ -185,7 +195,7 @@ impl SinkRun {
 
     async fn finish(mut self) -> Result<u64, Failure> {
         self.write_rows(usize::MAX).await?;
-        self.writer.finish().await.map_err(Failure::Transaction)
+        self.writer.finish().await.map_err(|error| Failure::writing(self.node, error))
     }
 }
 

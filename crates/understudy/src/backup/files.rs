@@ -124,9 +124,9 @@ impl FileWork {
                 let (read, written) = tokio::select! {
                     biased;
                     both = futures::future::join(reading, writing) => both,
-                    reason = revoked => return Err(database_error(reason)),
+                    reason = revoked => return Err(unwritten(reason)),
                 };
-                match (written.map_err(database_error)?, read?) {
+                match (written.map_err(unwritten)?, read?) {
                     (rows, ()) if rows == expected.rows => Ok(Some(expected)),
                     (rows, ()) => Err(database_error(format!(
                         "{rows} of a file's {} rows arrived",
@@ -135,6 +135,14 @@ impl FileWork {
                 }
             }
         }
+    }
+}
+
+/// The gateway can read this error, so it was silent only for a while, or only to this worker.
+fn unwritten(error: TransactionError) -> BackupError {
+    match error {
+        TransactionError::GatewayUnreachable(_) => BackupError::Unavailable(error.to_string()),
+        other => database_error(other),
     }
 }
 

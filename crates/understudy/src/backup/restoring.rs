@@ -1,16 +1,11 @@
 //! A restore, as its gateway runs it.
 //!
-//! The files are dealt out to the workers, which send each row to the slice where it now belongs.
-//! Nobody knows how far a lost worker had got, so its table is rolled back and read again by the
-//! others.
+//! The files are dealt out in [`Rounds`] to the workers, which send each row to the slice where it
+//! now belongs.
 
-use std::collections::BTreeSet;
-
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use understudy_files::Location;
-use understudy_placement::WorkerId;
-use understudy_sql::{Database, TableChoice, Tables};
+use understudy_sql::{Database, Rounds, TableChoice, Tables, TaskFailure};
 
 use super::files::{Columns, Direction};
 use super::manifest::{Manifest, damaged, within};
@@ -36,7 +31,7 @@ pub async fn run(
     let total_files = manifest.tables.iter().map(|table| table.files.len() as u64).sum();
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
-    let mut lost = BTreeSet::new();
+    let (host, council) = (database.host(), database.council());
     for table in &tables {
         let saved = manifest
             .tables
@@ -45,47 +40,29 @@ pub async fn run(
         let saved =
             saved.ok_or_else(|| damaged(from, format!("lists no files for {}", table.name)))?;
         transaction.next_statement().await.map_err(database_error)?;
-        let (before, progress_before) = (transaction.savepoint(), *progress.lock());
-        loop {
+        let mut rounds = Rounds::new(host.clone(), council.clone(), saved.files.len());
+        while !rounds.is_finished() {
+            let (before, progress_before) = (transaction.savepoint(), *progress.lock());
             let grant = transaction.bulk_grant(&table.shape).await.map_err(database_error)?;
-            let readers = readers(database, &lost)?;
-            let reads = saved.files.iter().zip(readers.into_iter().cycle()).map(
-                |((file, summary), worker)| {
-                    let direction =
-                        Direction::Read { expected: summary.clone(), grant: grant.clone() };
-                    let task = FileTask {
-                        path: within(from, file),
-                        columns: Columns::of(table),
-                        direction,
-                    };
-                    async move {
-                        let read = send_task(database.host(), worker, task).await;
-                        read.map(|file| progress.lock().count(file.as_ref()))
-                            .map_err(|error| (worker, error))
+            let read = |number: usize, worker| {
+                let (file, summary) = &saved.files[number];
+                let direction = Direction::Read { expected: summary.clone(), grant: grant.clone() };
+                let task =
+                    FileTask { path: within(from, file), columns: Columns::of(table), direction };
+                async move {
+                    match send_task(host, worker, task).await {
+                        Ok(file) => progress.lock().count(file.as_ref()),
+                        Err(BackupError::Unavailable(_)) => return Err(TaskFailure::Lost),
+                        Err(error) => return Err(TaskFailure::Final(error)),
                     }
-                },
-            );
-            match try_join_all(reads).await {
-                Ok(_) => break,
-                Err((worker, BackupError::Unavailable(_))) => lost.insert(worker),
-                Err((_, error)) => return Err(error),
+                    Ok(())
+                }
             };
-            transaction.rollback_to(&before).await.map_err(database_error)?;
-            *progress.lock() = progress_before;
+            if !rounds.run_next(read).await? {
+                transaction.rollback_to(&before).await.map_err(database_error)?;
+                *progress.lock() = progress_before;
+            }
         }
     }
     transaction.commit().await.map(drop).map_err(database_error)
-}
-
-/// The workers that hold a current copy of something, and have not let this restore down.
-fn readers(database: &Database, lost: &BTreeSet<WorkerId>) -> Result<Vec<WorkerId>> {
-    let map = database.council().map();
-    let copies = map.layout.slices().iter().flat_map(|slice| map.roles(slice.id).copies());
-    let current: BTreeSet<_> = copies.map(|copy| copy.worker).collect();
-    match Vec::from_iter(current.difference(lost).copied()) {
-        readers if readers.is_empty() => {
-            Err(BackupError::Unavailable("no worker is left to read files".into()))
-        }
-        readers => Ok(readers),
-    }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use understudy_files::Location;
+use understudy_host::Losses;
 use understudy_placement::SliceId;
 use understudy_sql::{Database, NamedTable, Tables};
 use understudy_transaction::ReadView;
@@ -21,8 +22,9 @@ use super::manifest::{Manifest, SavedTable, Summary, within};
 use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
 /// A slice is given up when each copy has been tried twice, and for as long as a statement waits
-/// for a failover.
+/// for a failover, with no news in the map. It is also given up if it seems to be killing them.
 const ATTEMPTS: usize = 4;
+const MAX_CRASHES: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
@@ -96,7 +98,8 @@ async fn save_slice(
     name_of: impl Fn(u64) -> PathBuf,
 ) -> Result<Option<(PathBuf, Summary)>> {
     let (host, council) = (database.host(), database.council());
-    let (mut attempt, began) = (0, Instant::now());
+    let (mut attempt, mut losses) = (0, Losses::default());
+    let (mut repeated, mut began) = (0, Instant::now());
     loop {
         let roles = *council.map().roles(slice);
         let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
@@ -110,12 +113,20 @@ async fn save_slice(
         };
         let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
         attempt += 1;
-        match send_task(host, worker, task).await {
-            Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS || began.elapsed() < TIMEOUT => {
-                tokio::time::sleep(PAUSE).await
-            }
+        let error = match send_task(host, worker, task).await {
+            Err(error @ BackupError::Unavailable(_)) => error,
             saved => return Ok(saved?.map(|summary| (path, summary))),
+        };
+        if losses.note(&council.map(), worker) {
+            (repeated, began) = (0, Instant::now());
         }
+        repeated += 1;
+        if (repeated >= ATTEMPTS && began.elapsed() >= TIMEOUT)
+            || (losses.count() >= MAX_CRASHES && losses.crashes(host).await >= MAX_CRASHES)
+        {
+            return Err(error);
+        }
+        tokio::time::sleep(PAUSE).await;
         council.refresh_map().await.map_err(database_error)?;
     }
 }

@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use crate::roles::url_for;
-use crate::support::{System, connect, fail, refusal, repository, rows, succeed};
+use crate::support::{System, connect, eventually, fail, refusal, repository, rows, succeed};
 
 const SHOP: &str = "
     CREATE SCHEMA shop;
@@ -204,4 +204,27 @@ async fn a_restored_sequence_takes_over_no_lease_of_a_dropped_one() {
     succeed(&mut backup(&old, saved.path()));
     succeed(&mut restore(&new, saved.path()));
     assert_eq!(rows(&target, "INSERT INTO t (v) VALUES (3) RETURNING id > 2").await, ["t"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_outlives_the_death_of_each_worker_in_turn() {
+    let (system, folder) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v text)").await;
+    rows(&client, "INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 4000000) n").await;
+    let saved = folder.path().join("backup");
+    succeed(&mut backup(&system, &saved));
+    let mut command = restore(&system, &saved);
+    command.args(["--table", "t", "--as", "again"]);
+    let is_writing = || system.nodes().iter().any(|it| it["open_transactions"].as_u64() > Some(0));
+    eventually("the insert is settled", || !is_writing());
+    let restoring = tokio::spawn(succeed_aside(command));
+    eventually("the restore writes", || restoring.is_finished() || is_writing());
+    for name in ["worker-0", "worker-1"] {
+        system.kill(name);
+        system.launch(name);
+        system.wait_until_serving();
+    }
+    restoring.await.unwrap();
+    assert_eq!(rows(&client, "SELECT count(*) FROM again").await, ["4000000"]);
 }

@@ -120,6 +120,28 @@ async fn two_down_in_a_cluster_refuses_only_the_rows_on_both() {
     assert_eq!(refusal(&client, "SELECT count(*) FROM t").await.0, "58000");
 }
 
+#[tokio::test]
+async fn with_two_down_a_query_needs_only_the_rows_of_a_small_table_that_it_names() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    rows(&client, TABLE).await;
+    rows(&client, "CREATE TABLE sale (k int, n int, PRIMARY KEY (k, n)) DISTRIBUTED BY (k)").await;
+    rows(&client, "INSERT INTO sale SELECT n % 40, n FROM generate_series(1, 400000) n").await;
+    let mut elsewhere = None;
+    for key in 1..40 {
+        let located = format!("SELECT primary_worker FROM understudy.locate('t', {key})");
+        if rows(&client, &located).await == ["worker-3"] {
+            elsewhere = Some(key);
+        }
+    }
+    let key = elsewhere.unwrap();
+    system.kill("worker-0");
+    system.kill("worker-1");
+    let both =
+        format!("SELECT (SELECT v FROM t WHERE k = {key}), count(*) FROM sale WHERE k = {key}");
+    assert_eq!(rows(&client, &both).await, [format!("{key} 10000")]);
+}
+
 #[test]
 fn misuse_is_named() {
     let directory = TempDir::new().unwrap();

@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -190,6 +191,76 @@ async fn a_load_shows_its_progress_and_outlives_a_worker() {
         assert_eq!(rows(&client, TOTALS).await, ["100000 14999950000 1100000 499500.00"]);
     }
     system.check();
+}
+
+/// A load of one task on two workers, which cannot end before `blocker` does.
+struct BlockedLoad {
+    system: System,
+    blocker: Client,
+    load: tokio::task::JoinHandle<Result<u64, tokio_postgres::Error>>,
+    _folder: TempDir,
+}
+
+impl BlockedLoad {
+    async fn start() -> BlockedLoad {
+        let (system, client, _folder, path) = with_files("2").await;
+        let lines = (0..5_000).map(|id| format!("{id},a\n"));
+        std::fs::write(format!("{path}/few.csv"), String::from_iter(lines)).unwrap();
+        let blocker = system.connect().await;
+        rows(&blocker, "BEGIN; INSERT INTO sale SELECT n, '' FROM generate_series(1, 50) n").await;
+        let load = format!("COPY sale (id, name) FROM '{path}/few.csv' (FORMAT csv)");
+        let load = tokio::spawn(async move { client.execute(&load, &[]).await });
+        let waits = "SELECT count(*) > 0 FROM understudy.lock_waits";
+        until(&system.connect().await, waits, &["t"]).await;
+        BlockedLoad { system, blocker, load, _folder }
+    }
+
+    /// The task moves to the other worker each time, so all but the first of these strike it.
+    fn end_workers_in_turn(&self, signal: Signal, times: usize) {
+        for name in ["worker-0", "worker-1"].into_iter().cycle().take(times) {
+            self.system.end_by(name, signal);
+            self.system.launch(name);
+            self.system.wait_until_serving();
+        }
+    }
+
+    async fn finish(self) -> Result<u64, tokio_postgres::Error> {
+        rows(&self.blocker, "ROLLBACK").await;
+        let count = self.load.await.unwrap()?;
+        let stored = rows(&self.system.connect().await, "SELECT count(*) FROM sale").await;
+        assert_eq!(stored, [count.to_string()]);
+        Ok(count)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_outlives_any_number_of_deaths_that_it_has_not_caused() {
+    let blocked = BlockedLoad::start().await;
+    blocked.end_workers_in_turn(Signal::SIGKILL, 12);
+    assert_eq!(blocked.finish().await.unwrap(), 5_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_under_which_workers_keep_crashing_is_given_up() {
+    let blocked = BlockedLoad::start().await;
+    for _ in 0..6 {
+        if !blocked.load.is_finished() {
+            blocked.end_workers_in_turn(Signal::SIGABRT, 2);
+        }
+    }
+    let error = blocked.finish().await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("keep dying"), "{error:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_outlives_a_pause_of_its_gateway() {
+    let blocked = BlockedLoad::start().await;
+    let gateway = blocked.system.node("gateway-0")["pid"].as_i64().unwrap();
+    let signal = |signal| kill(Pid::from_raw(gateway as i32), signal).unwrap();
+    signal(Signal::SIGSTOP);
+    tokio::time::sleep(3 * understudy_host::DOWN_AFTER).await;
+    signal(Signal::SIGCONT);
+    assert_eq!(blocked.finish().await.unwrap(), 5_000);
 }
 
 #[tokio::test]

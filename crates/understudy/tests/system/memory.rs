@@ -570,3 +570,35 @@ async fn ordered_aggregates_of_text_take_little_for_a_small_group() {
         system.assert_within_memory(&sql);
     }
 }
+
+async fn start_small_workers() -> (System, Client) {
+    let system = System::start(&["--workers", "4", "--set", "worker_memory=128MiB"]);
+    let client = system.connect().await;
+    (system, client)
+}
+
+#[tokio::test]
+async fn a_window_over_small_partitions_of_wide_rows_spills_with_a_worker_down() {
+    let (system, client) = start_small_workers().await;
+    rows(&client, "CREATE TABLE t (id int PRIMARY KEY, g int, note text)").await;
+    let pairs = "SELECT i, i % 150000, repeat(md5(i::text), 8) FROM generate_series(1, 300000) i";
+    rows(&client, &format!("INSERT INTO t {pairs}")).await;
+    system.kill("worker-3");
+    let ranked = "SELECT count(*), max(r), length(max(note))
+        FROM (SELECT note, rank() OVER (PARTITION BY g ORDER BY id) r FROM t) s";
+    for _ in 0..3 {
+        assert_eq!(rows(&client, ranked).await, ["300000 2 256"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_that_fit_one_at_a_time_wait_for_each_other() {
+    let (system, client) = start_small_workers().await;
+    rows(&client, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
+    rows(&client, "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 1100000) i").await;
+    let report = async |n| {
+        let groups = format!("SELECT note, count(*) FROM t WHERE id <> -{n} GROUP BY note");
+        rows(&system.connect().await, &format!("SELECT count(*) FROM ({groups}) g")).await
+    };
+    assert_eq!(futures::future::join_all((0..16).map(report)).await, [["1100000"]; 16]);
+}

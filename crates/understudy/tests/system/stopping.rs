@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use tokio_postgres::{Client, NoTls};
 
@@ -315,9 +316,9 @@ async fn statements_that_never_yield_hold_up_no_login_commit_or_query() {
     }
 }
 
-/// The test plays the part of a query that kills whichever worker runs it.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_query_under_which_workers_keep_dying_is_given_up() {
+/// Sends `signal` to whichever worker runs an endless query, at most twelve times. Gives how often,
+/// and the query's error if it has ended.
+async fn strike_whoever_runs_a_query(signal: Signal) -> (usize, Option<tokio_postgres::Error>) {
     let (system, client, _) = start().await;
     let sql = format!("SELECT {SLOW} FROM kv WHERE v <> ''");
     let query = tokio::spawn(async move { client.batch_execute(&sql).await });
@@ -328,19 +329,34 @@ async fn a_query_under_which_workers_keep_dying_is_given_up() {
             let before = worker.processor_time();
             while !worker.are_idle().await && worker.processor_time() - before < UNDER_WAY {}
             if worker.processor_time() - before >= UNDER_WAY {
-                system.kill(name);
+                if deaths == 12 {
+                    return (deaths, None);
+                }
+                system.end_by(name, signal);
                 system.launch(name);
                 system.wait_until_serving();
                 deaths += 1;
             }
         }
-        assert!(deaths <= 12, "the query is still being tried");
     }
-    let error = query.await.unwrap().unwrap_err();
+    (deaths, query.await.unwrap().err())
+}
+
+/// The test plays the part of a query that overflows the stack of whichever worker runs it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_under_which_workers_keep_crashing_is_given_up() {
+    let (deaths, error) = strike_whoever_runs_a_query(Signal::SIGABRT).await;
+    let error = error.expect("the query is still being tried");
     let error = error.as_db_error().unwrap();
     assert!(
-        error.code().code() == "58000" && error.message().contains("has died 3 times"),
+        error.code().code() == "58000" && error.message().contains("have crashed 3 times"),
         "{error:?}"
     );
     assert!(deaths >= 3, "it was given up after {deaths} failovers");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_outlives_any_number_of_deaths_that_it_has_not_caused() {
+    let (deaths, error) = strike_whoever_runs_a_query(Signal::SIGKILL).await;
+    assert!(deaths == 12 && error.is_none(), "after {deaths} deaths: {error:?}");
 }

@@ -170,7 +170,11 @@ impl System {
     }
 
     pub fn kill(&self, name: &str) {
-        self.signal(name, Signal::SIGKILL);
+        self.end_by(name, Signal::SIGKILL);
+    }
+
+    pub fn end_by(&self, name: &str, signal: Signal) {
+        self.signal(name, signal);
         eventually("it has died", || self.node(name)["pid"].is_null());
     }
 

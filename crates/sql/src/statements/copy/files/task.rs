@@ -25,11 +25,9 @@ use super::reading::{PieceReader, RowConsumer};
 use super::rejects::Reject;
 use crate::catalog::{Relation, Table};
 use crate::error::failed;
+use crate::rounds::TASKS_PER_WORKER;
 use crate::statements::copy::decoder::Decoder;
 
-/// How many tasks of one load a worker is given at once, so that one reads while another waits for
-/// its rows to be stored.
-pub const TASKS_PER_WORKER: usize = 2;
 /// The part of a worker's memory that the writers of its tasks share. It is small, because a slice
 /// holds each row several times over while it sorts and encodes it.
 const BUFFER_SHARE: usize = 32;
@@ -111,16 +109,20 @@ pub fn serve_loads(worker: Worker, queries: Serving, memory_bytes: usize, thread
         };
         async move {
             tokio::select! {
-                biased;
-                loaded = running => loaded,
-                reason = revoked => Err(failed(reason)),
-            }
+                            biased;
+                            loaded = running => loaded,
+                            reason = revoked => match reason {
+             TransactionError::GatewayUnreachable(_) => Ok(None),
+             other => Err(failed(other)),
+            },
+                        }
         }
     });
 }
 
 impl LoadTask {
-    /// Returns once all its rows are durable.
+    /// Returns once all its rows are durable, or with `None` if the gateway has been silent for
+    /// too long.
     pub async fn run(
         self,
         host: &Host,
@@ -128,7 +130,7 @@ impl LoadTask {
         state: SessionState,
         mut writer: BulkWriter,
         memory_bytes: usize,
-    ) -> Result<Loaded> {
+    ) -> Result<Option<Loaded>> {
         let job = Arc::new(Job { task: self, decoder, state, memory_bytes });
         let (sender, mut batches) = mpsc::channel(2);
         let (host, reading) = (host.clone(), job.clone());
@@ -141,8 +143,9 @@ impl LoadTask {
             Ok(())
         };
         let (loaded, written) = tokio::join!(reading, writing);
-        let Err(error) = written else { return loaded };
+        let Err(error) = written else { return loaded.map(Some) };
         let key = match &error {
+            TransactionError::GatewayUnreachable(_) => return Ok(None),
             TransactionError::DuplicateKey { key, .. } => Some(key.clone()),
             _ => None,
         };

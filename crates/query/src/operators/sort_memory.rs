@@ -1,0 +1,97 @@
+//! Sizes the batches of DataFusion's sorts by bytes.
+//!
+//! A sort that has spilled holds several batches of each run that it merges, and takes as many runs
+//! as the pool allows. With wide rows that left nothing for the operators above it, or for the same
+//! sort in the worker's other tasks.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, UInt32Array};
+use datafusion::arrow::compute::take_record_batch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use futures::{StreamExt, TryStreamExt, stream};
+use understudy_dialect::held_bytes;
+
+use super::{Given, Operation, Plan, with_like_inputs};
+use crate::batches::{Batches, compact};
+use crate::node::{Node, provided};
+
+/// A batch takes at most this part of the pool. A merge holds about four for each run.
+const BATCH_SHARE: usize = 512;
+const MIN_BATCH_ROWS: usize = 32;
+
+/// For a plan that is about to be run.
+pub(super) fn with_sized_batches(plan: &Plan) -> Result<Plan> {
+    let inputs = plan.children().into_iter().map(with_sized_batches).collect::<Result<Vec<_>>>()?;
+    // A sort with a limit keeps only that many rows.
+    let may_spill = plan.downcast_ref::<SortExec>().is_some_and(|sort| sort.fetch().is_none());
+    if may_spill && inputs[0].properties().partitioning.partition_count() == 1 {
+        return Ok(SizedSort(plan.clone()).in_place_of(plan, inputs));
+    }
+    let is_unchanged =
+        plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
+}
+
+/// Judges the width of the rows by the first batch.
+#[derive(Debug)]
+struct SizedSort(Plan);
+
+impl Operation for SizedSort {
+    const NAME: &str = "SizedSort";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let node = provided::<Node>(&context)?;
+        let batch_bytes = node.settings.memory_bytes / BATCH_SHARE;
+        let input = inputs[0].clone();
+        let rows = input.execute(0, context.clone())?;
+        let mut rows = rows.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse();
+        let sorted = async move {
+            let first = rows.try_next().await?;
+            let row_bytes = first.as_ref().map_or(0, |batch| {
+                batch.columns().iter().map(|it| held_bytes(it)).sum::<usize>() / batch.num_rows()
+            });
+            let mut config = context.session_config().clone();
+            let batch_rows =
+                (batch_bytes / row_bytes.max(1)).max(MIN_BATCH_ROWS).min(config.batch_size());
+            // Below this the sort joins its batches into one, and so undoes the cutting.
+            let joined_bytes = &mut config.options_mut().execution.sort_in_place_threshold_bytes;
+            *joined_bytes = (2 * batch_bytes).min(*joined_bytes);
+            let rows = stream::iter(first.map(Ok)).chain(rows);
+            let pieces = rows.map_ok(move |batch| cut(batch, batch_rows)).try_flatten().boxed();
+            let given = Given::once(pieces).in_place_of(&input, Vec::new());
+            let context = node.context(config.with_batch_size(batch_rows));
+            with_like_inputs(&self.0, vec![given])?.execute(0, context)
+        };
+        Ok(stream::once(sorted).try_flatten().boxed())
+    }
+}
+
+/// Pieces of at most `rows` that share no buffer. The sort would cut a larger batch itself, and
+/// charge each piece for all the texts of the whole.
+fn cut(batch: RecordBatch, rows: usize) -> Batches {
+    let count = batch.num_rows();
+    if count <= rows || batch.num_columns() == 0 {
+        return stream::iter([Ok(batch)]).boxed();
+    }
+    let piece = move |start: usize| {
+        let positions = UInt32Array::from_iter_values(start as u32..count.min(start + rows) as u32);
+        compact(&take_record_batch(&batch, &positions)?)
+    };
+    stream::iter((0..count).step_by(rows).map(piece)).boxed()
+}
+
+impl fmt::Display for SizedSort {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}

@@ -1,0 +1,170 @@
+//! Deals out the tasks of a load or a restore, and outlives the workers that run them.
+//!
+//! Nobody knows which of its rows a lost worker had sent, and bulk writes can be undone only by
+//! statement number. So the tasks go in *rounds*, each under a number of its own. A round that
+//! loses a worker is undone, and the earlier rounds stand. The next is half as large, so that some
+//! round fits between two failures.
+//!
+//! Any worker can run any task, so a file that kills its reader would kill them all. Hence the
+//! losses are counted for each task.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use understudy_council::Client;
+use understudy_dialect::{SqlError, SqlState};
+use understudy_host::{Host, Losses, TAKEOVER_TIMEOUT};
+use understudy_placement::WorkerId;
+
+/// How many tasks a worker is given at once, so that one reads while another waits for its rows to
+/// be stored.
+pub const TASKS_PER_WORKER: usize = 2;
+/// A round has so many tasks for each that can run at once, so that few stand idle at its end.
+const TURNS_PER_ROUND: usize = 4;
+/// So many rounds in a row may fail while the map has no news of the workers that fail them.
+const MAX_REPEATED_FAILURES: usize = 8;
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Why a task did not finish.
+pub enum TaskFailure<E> {
+    /// Its worker died or fell silent, or could not hear the gateway.
+    Lost,
+    Final(E),
+}
+
+/// Tasks that are known by their numbers, and are run in that order.
+pub struct Rounds {
+    host: Host,
+    council: Client,
+    remaining: Range<usize>,
+    max_tasks: usize,
+    losses: Losses,
+    repeated_failures: usize,
+    /// For each remaining task, the workers that were lost while they ran it.
+    suspects: BTreeMap<usize, Losses>,
+}
+
+impl Rounds {
+    pub fn new(host: Host, council: Client, tasks: usize) -> Rounds {
+        let (losses, repeated_failures, suspects) = Default::default();
+        let (remaining, max_tasks) = (0..tasks, usize::MAX);
+        Rounds { host, council, remaining, max_tasks, losses, repeated_failures, suspects }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.remaining.is_empty()
+    }
+
+    /// Runs the next round. Returns false if the caller must undo it.
+    pub async fn run_next<E: From<SqlError>, Running>(
+        &mut self,
+        run: impl Fn(usize, WorkerId) -> Running,
+    ) -> Result<bool, E>
+    where
+        Running: Future<Output = Result<(), TaskFailure<E>>>,
+    {
+        let runners = self.workers().await?.repeat(TASKS_PER_WORKER);
+        let count = self.remaining.len().min(self.max_tasks).min(runners.len() * TURNS_PER_ROUND);
+        let round = self.remaining.start..self.remaining.start + count;
+        let (waiting, running) = (Mutex::new(round.clone()), Mutex::new(BTreeMap::new()));
+        let (next, started, run) = (|| waiting.lock().next(), &running, &run);
+        // Each runner takes the next task as soon as it is free.
+        let work = |worker: WorkerId| async move {
+            while let Some(task) = next() {
+                started.lock().insert(task, worker);
+                run(task, worker).await.map_err(|failure| (worker, failure))?;
+                started.lock().remove(&task);
+            }
+            Ok(())
+        };
+        let lost = match try_join_all(Vec::from_iter(runners.into_iter().map(work))).await {
+            Ok(_) => None,
+            Err((worker, TaskFailure::Lost)) => Some(worker),
+            Err((_, TaskFailure::Final(error))) => return Err(error),
+        };
+        let Some(lost) = lost else {
+            (self.remaining.start, self.repeated_failures) = (round.end, 0);
+            self.max_tasks = self.max_tasks.saturating_mul(2);
+            self.suspects = self.suspects.split_off(&round.end);
+            return Ok(true);
+        };
+        tracing::info!(worker = %lost, "a load goes on without a worker");
+        self.max_tasks = count.div_ceil(2);
+        let mut running = running.into_inner();
+        running.retain(|_, worker| *worker == lost);
+        self.note_loss(lost, running.into_keys().collect()).await?;
+        Ok(false)
+    }
+
+    async fn note_loss(&mut self, worker: WorkerId, tasks: Vec<usize>) -> Result<(), SqlError> {
+        let map = self.council.map();
+        let is_news = self.losses.note(&map, worker);
+        self.repeated_failures = if is_news { 0 } else { self.repeated_failures + 1 };
+        if self.repeated_failures > MAX_REPEATED_FAILURES {
+            return Err(SqlState::SYSTEM_ERROR.error(format!("{worker} keeps failing the load")));
+        }
+        for task in tasks {
+            let losses = self.suspects.entry(task).or_default();
+            losses.note(&map, worker);
+            let losses = losses.clone();
+            if losses.count() > 1 && self.is_killing(&losses).await {
+                let message = format!("workers keep dying as they read one file, lastly {worker}");
+                let detail = "The file may be the cause, so it is not tried again.";
+                return Err(SqlState::SYSTEM_ERROR.error(message).with_detail(detail));
+            }
+        }
+        Ok(())
+    }
+
+    /// A worker that is still down cannot say whether it crashed. But one in each cluster may be
+    /// down at once, so it takes more than two such to blame the task, unless they are peers.
+    async fn is_killing(&self, losses: &Losses) -> bool {
+        let (crashes, down) = (losses.crashes(&self.host).await, self.still_down(losses).await);
+        let layout = self.council.map().layout.clone();
+        let clusters = BTreeSet::from_iter(down.iter().map(|worker| layout.cluster_of(*worker)));
+        (crashes > 0 && crashes + down.len() > 1) || down.len() > 2 || clusters.len() < down.len()
+    }
+
+    async fn still_down(&self, losses: &Losses) -> Vec<WorkerId> {
+        let answering = self.host.answering(losses.workers().collect()).await;
+        losses.workers().filter(|worker| !answering.contains(worker)).collect()
+    }
+
+    /// The workers for the next round. It waits a while if there is none.
+    async fn workers(&self) -> Result<Vec<WorkerId>, SqlError> {
+        let began = Instant::now();
+        loop {
+            let map = self.council.map();
+            let copies = map.layout.slices().iter().flat_map(|slice| map.roles(slice.id).copies());
+            let mut workers = Vec::from_iter(BTreeSet::from_iter(copies.map(|copy| copy.worker)));
+            if !self.suspects.is_empty() {
+                workers = self.host.answering(workers).await;
+            }
+            // If a task has killed a worker, a second death in that cluster would stop its rows.
+            let mut weakened = BTreeSet::new();
+            for losses in Vec::from_iter(self.suspects.values()) {
+                let down = losses.workers().filter(|lost| !workers.contains(lost));
+                weakened.extend(down.map(|lost| map.layout.cluster_of(lost)));
+            }
+            let cost = |worker: &WorkerId| {
+                let is_weakened = weakened.contains(&map.layout.cluster_of(*worker));
+                (self.losses.still_holds(&map, *worker), is_weakened)
+            };
+            if let Some(least) = workers.iter().map(cost).min() {
+                workers.retain(|worker| cost(worker) == least);
+                // Small loads have few tasks, which should not all go to the same workers.
+                let first = self.host.random() as usize % workers.len();
+                workers.rotate_left(first);
+                return Ok(workers);
+            }
+            if began.elapsed() > TAKEOVER_TIMEOUT {
+                return Err(SqlState::SYSTEM_ERROR.error("no worker is up to read files"));
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}
