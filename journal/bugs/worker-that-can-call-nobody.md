@@ -15,3 +15,6 @@ now says so too, once it can call neither the asker nor most of the council, and
 **Test.** `a_machine_can_be_called_but_can_call_nobody`.
 
 **Cost.** One more byte in each answer to a heartbeat.
+
+**What is left.** A load of files whose task is running on such a worker can still get `58000`,
+because the worker reports that it cannot reach the council and the gateway believes it.

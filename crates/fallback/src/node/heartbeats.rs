@@ -181,15 +181,15 @@ impl Node {
 
     /// A primary that can call nobody can neither send its log nor tell the council so, and only
     /// its peers can act. Workers on its own machine do not count, since they share its network.
+    /// Nor do those that it has only just begun to watch.
     fn cannot_call(&self, asker: WorkerId) -> bool {
         let health = self.health.borrow();
         let is_lost = |it: &WorkerHealth| matches!(it.fault, Some(Fault::Dead | Fault::Silent));
         let is_remote = |worker: WorkerId| self.host.is_remote(worker.into());
         health.0.get(&asker).is_some_and(is_lost)
-            && health
-                .0
-                .iter()
-                .all(|(&worker, known)| is_lost(known) || (is_remote(asker) && !is_remote(worker)))
+            && health.0.iter().all(|(&worker, known)| {
+                is_lost(known) || !known.has_answered || (is_remote(asker) && !is_remote(worker))
+            })
     }
 
     fn ping_reply(&self) -> PingReply {
