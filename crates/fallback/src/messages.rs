@@ -139,6 +139,8 @@ pub enum Request {
     Pull(Vec<FilePath>),
     /// Asks whether the disk can take a large write of this many bytes.
     HasRoom(u64),
+    /// Asks for the next [`Piece`] of a long reply.
+    Remainder(u64),
     /// Asks for a [`DiskReport`].
     DiskSpace,
     /// Asks for the digest of the snapshot that was saved at this position.
@@ -224,6 +226,14 @@ pub enum DiskSpace {
     Low,
     #[default]
     Ample,
+}
+
+/// A reply of the `Transfer` service, or a part of a long one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub bytes: Bytes,
+    /// The name by which to ask for what follows, if anything does.
+    pub rest: Option<u64>,
 }
 
 /// What explains a write that a disk has refused.

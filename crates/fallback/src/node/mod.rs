@@ -4,6 +4,7 @@
 pub mod disk_space;
 pub mod health;
 pub mod heartbeats;
+pub mod long_replies;
 pub mod stall_detector;
 pub mod takeovers;
 pub mod timers;
@@ -18,8 +19,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, Sleep};
 use understudy_council::Client;
-use understudy_host::codec::FORMAT_VERSION;
-use understudy_host::{Host, NetworkError, Service};
+use understudy_host::codec::{FORMAT_VERSION, decode};
+use understudy_host::{Host, NetworkError};
 use understudy_placement::{Member, SliceId, WorkerId};
 
 use crate::log::{Log, Record, Summary};
@@ -27,6 +28,7 @@ use crate::messages::Request;
 use crate::missed_changes::Budget;
 use crate::node::disk_space::DiskMeasurements;
 use crate::node::health::Health;
+use crate::node::long_replies::Remainders;
 use crate::node::stall_detector::StallDetector;
 use crate::node::takeovers::Takeovers;
 use crate::node::timers::AlignedTimers;
@@ -50,6 +52,7 @@ pub struct Node {
     /// The slices whose entries are committed with neither a standby nor a third copy.
     pub committing_alone: Mutex<BTreeSet<SliceId>>,
     pub timers: AlignedTimers,
+    pub remainders: Remainders,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,
     pub outbox_filled: Notify,
@@ -72,12 +75,12 @@ impl Node {
         request: Request,
     ) -> Result<Reply, NetworkError> {
         let unreachable = health::unreachable(&self.health, worker);
-        let call =
-            async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await };
         tokio::select! {
             biased;
             () = unreachable => Err(NetworkError::Broken(worker.into())),
-            reply = call => reply,
+            reply = self.fetch_reply(worker, slice, request) => {
+                decode(&reply?).map_err(|_| NetworkError::Garbled(worker.into()))
+            }
         }
     }
 

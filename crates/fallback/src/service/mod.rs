@@ -86,6 +86,7 @@ impl<M: Machine> Fallback<M> {
             settings,
             council,
             health: Default::default(),
+            remainders: Default::default(),
             outbox: Default::default(),
             outbox_filled: Default::default(),
             appended_lazily: Default::default(),

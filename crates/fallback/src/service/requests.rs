@@ -21,7 +21,10 @@ use crate::third_worker;
 
 pub(crate) fn serve_requests<M: Machine>(local: &LocalCopies<M>) {
     let (host, local) = (&local.node.host, local.clone());
-    let handler = move |_, request| answer(local.clone(), request).boxed();
+    let handler = move |_, request| {
+        let (node, reply) = (local.node.clone(), answer(local.clone(), request));
+        async move { Some(encode(&node.first_piece(reply.await?))) }.boxed()
+    };
     host.network.serve(Service::Transfer, Arc::new(handler));
 }
 
@@ -81,6 +84,7 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
             encode(&transfer::read_chunk(&local.node, path, offset).await)
         }
         Request::Pull(files) => encode(&transfer::pull(copy?, files).await),
+        Request::Remainder(name) => local.node.remainders.lock().remove(&name)?,
         Request::HasRoom(bytes) => encode(&local.node.has_room_for(bytes)),
         Request::DiskSpace => encode(&local.node.report_disk()),
         Request::NamedFiles if *copy?.role.borrow() == Role::Acting => {

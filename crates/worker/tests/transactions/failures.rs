@@ -1,11 +1,14 @@
 //! Transactions that outlive workers, and workers that outlive gateways.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use understudy_host::simulated::{DiskFaults, Firewall};
+use understudy_host::simulated::{DiskFaults, DiskImage, Firewall};
 use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
-use understudy_rows::Filter;
+use understudy_rows::{ColumnType, Filter, TableShape, Value};
 use understudy_transaction::BulkAction;
 
 use crate::locking::tills;
@@ -274,5 +277,34 @@ fn without_a_council_nobody_waits_for_ever_behind_a_commit_in_doubt() {
             ["40003", "58000", "58000"]
         );
         members.into_iter().for_each(|member| system.world.resume(member));
+    });
+}
+
+#[test]
+fn a_large_state_reaches_a_returning_copy_in_pieces() {
+    transcript(async |system| {
+        let mut notes = TableShape { key: vec![0, 2], ..TableShape::clone(&accounts()) };
+        notes.columns[2].column_type = ColumnType::Text;
+        let (notes, slice) = (Arc::new(notes), system.slice_of(1));
+        let mut holder = system.begin(0).await;
+        for letter in ["a", "b", "c", "d", "e"] {
+            let key = vec![Value::Integer(1), Value::Text(letter.repeat(1 << 20))];
+            holder.lock(&notes, &[key]).await.unwrap();
+        }
+        system.world.kill(slice.fallback);
+        system.world.disk(slice.fallback).restore(DiskImage::default());
+        sleep(Duration::from_secs(3)).await;
+
+        let largest = Arc::new(AtomicUsize::new(0));
+        let seen = largest.clone();
+        system.world.eavesdrop(move |_, message| _ = seen.fetch_max(message.len(), Relaxed));
+        system.start_worker(slice.fallback).await;
+        system.await_serving().await;
+        assert!((4 << 20..5 << 20).contains(&largest.load(Relaxed)), "{largest:?}");
+
+        // The locks have arrived, or the transaction could not go on.
+        system.world.kill(slice.primary);
+        holder.add(&[(1, 1)]).await.unwrap();
+        holder.commit().await.unwrap();
     });
 }
