@@ -16,4 +16,5 @@ join. The rows that come out of a `LATERAL` join still have no particular order.
 **Test.** `tests/sql/row_order.slt`.
 
 **Cost.** Such aggregates now sort their values, and so take as much memory as those with an `ORDER
-BY`.
+BY`. `ARRAY(SELECT .. FROM unnest(list))` over 50,000 rows took twice as long, in one run of a debug
+build on a busy machine.
