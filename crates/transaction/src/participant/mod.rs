@@ -228,6 +228,8 @@ impl Participant {
             return vec![self.answer(slice, epoch, request).await];
         }
         let mut answers = vec![Ok(Answer::Waiting(Vec::new())); envelope.requests.len()];
+        // A read that is refused for its size has taken nothing, and needs the other answers.
+        let may_give_way = envelope.requests.iter().any(|(_, _, request)| !request.is_read());
         let participant = &self;
         let answer = |(nth, (slice, epoch, request))| async move {
             (nth, participant.answer(slice, epoch, request).await)
@@ -235,7 +237,7 @@ impl Participant {
         let mut answering: FuturesUnordered<_> =
             envelope.requests.into_iter().enumerate().map(answer).collect();
         while let Some((nth, answer)) = answering.next().await {
-            let gives_way = answer.as_ref().is_ok_and(Answer::gives_way);
+            let gives_way = may_give_way && answer.as_ref().is_ok_and(Answer::gives_way);
             answers[nth] = answer;
             // The call is about to give back its other keys, and others may be waiting for that.
             if gives_way {

@@ -197,6 +197,26 @@ fn a_segment_that_is_damaged_before_it_is_shipped_is_not_copied() {
 }
 
 #[test]
+fn wide_rows_are_read_from_several_slices_of_one_worker() {
+    use understudy_rows::{ColumnType, Value};
+
+    transcript(async |system| {
+        let mut notes = (*accounts()).clone();
+        notes.columns[2].column_type = ColumnType::Text;
+        let (notes, keys) = (std::sync::Arc::new(notes), Vec::from_iter((0..40).map(key)));
+        let mut writer = system.begin(0).await;
+        writer.lock(&notes, &keys).await.unwrap();
+        for id in 0..40 {
+            let text = Value::Text("x".repeat(4 << 10));
+            writer.put(&notes, vec![Value::Integer(id), Value::Integer(0), text]);
+        }
+        writer.commit().await.unwrap();
+        let rows = system.begin(1).await.get(&notes, &keys).await.unwrap();
+        assert_eq!(rows.iter().flatten().count(), 40);
+    });
+}
+
+#[test]
 fn a_snapshot_that_outlives_a_dropped_table_gets_an_error_and_not_an_empty_table() {
     transcript(async |system| {
         let name = async |entry| {
