@@ -38,7 +38,9 @@ pub use bind::{
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
-pub use functions::{LIKE_FUNCTIONS, OrderStatistic, PARAMETER, held_bytes};
+pub use functions::{
+    CHECKED_COUNT, CHECKED_SUM, LIKE_FUNCTIONS, OrderStatistic, PARAMETER, fold, held_bytes,
+};
 pub use lifting::{Lifter, parameter_number};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;

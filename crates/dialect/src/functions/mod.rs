@@ -62,7 +62,7 @@ pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
 pub use like::{LIKE_FUNCTIONS, like};
 pub use order_statistics::{ORDER_STATISTICS, OrderStatistic};
-pub use total::{FOLDS, fold};
+pub use total::{CHECKED_COUNT, CHECKED_SUM, FOLDS, fold};
 pub use with_value::{WITH_VALUE, variable, with_value};
 
 use crate::{Result, SqlType};

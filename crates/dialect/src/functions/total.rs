@@ -12,6 +12,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::{Result as EngineResult, ScalarValue};
+use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
@@ -23,13 +24,20 @@ use super::numbers::check_float;
 use super::{Input, Output};
 use crate::values::decimal::within_38_digits;
 use crate::values::interval::Interval;
-use crate::{Numeric, Result, SqlError};
+use crate::{Numeric, Result, SqlError, SqlState};
 
 /// A frame or a batch of up to so many floats is folded from its first value to its last, and so
 /// has exactly the digits that PostgreSQL gives. It covers a year of days.
 const MAX_ROWS_IN_ORDER: usize = 400;
 
-const NAMES: [&str; 8] = [
+/// It has the types of DataFusion's sum of integers or decimals, and so can take its place.
+pub const CHECKED_SUM: &str = "checked_sum";
+/// Likewise for its count, but only where partial counts are merged.
+pub const CHECKED_COUNT: &str = "checked_count";
+
+const NAMES: [&str; 10] = [
+    CHECKED_SUM,
+    CHECKED_COUNT,
     "exact_sum",
     "moments",
     "paired_moments",
@@ -66,7 +74,8 @@ struct Folding {
 macro_rules! with_fold {
     ($name:expr, $data_type:expr, $fold:ident => $make:expr) => {
         with_fold!(@ ($name, $data_type), $fold, $make;
-            ("exact_sum", DataType::Decimal128(..)) => Sum<i128>,
+            (CHECKED_SUM | CHECKED_COUNT, DataType::Int64) => Sum<i64>,
+            ("exact_sum" | CHECKED_SUM, DataType::Decimal128(..)) => Sum<i128>,
             ("exact_sum", DataType::Interval(_)) => Sum<Interval>,
             ("exact_sum", DataType::Float32) => Sum<f32>,
             ("exact_sum", DataType::Float64) => Sum<f64>,
@@ -101,6 +110,8 @@ impl AggregateUDFImpl for Folding {
     fn return_type(&self, types: &[DataType]) -> EngineResult<DataType> {
         Ok(match types[0] {
             _ if self.name.ends_with("moments") => DataType::BinaryView,
+            _ if self.name == CHECKED_COUNT => DataType::Int64,
+            _ if self.name == CHECKED_SUM => sum_udaf().return_type(types)?,
             DataType::Decimal128(_, scale) => DataType::Decimal128(38, scale),
             _ => types[0].clone(),
         })
@@ -115,6 +126,9 @@ impl AggregateUDFImpl for Folding {
             return Err(SqlError::internal(format!("{} cannot take DISTINCT", self.name)).into());
         }
         let data_type = arguments.return_type().clone();
+        if self.name == CHECKED_COUNT {
+            return Ok(Box::new(Totals::<Sum<i64>> { data_type, totals: vec![Some(0)] }));
+        }
         Ok(with_fold!(self.name, &data_type, F => Totals::<F> { data_type, totals: vec![None] }))
     }
 
@@ -172,6 +186,14 @@ trait Fold: Debug + 'static {
 
 #[derive(Debug)]
 struct Sum<T>(std::marker::PhantomData<T>);
+
+impl Fold for Sum<i64> {
+    type Value = i64;
+    fn combine(earlier: &i64, later: &i64) -> Result<i64> {
+        let overflow = || SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error("bigint out of range");
+        earlier.checked_add(*later).ok_or_else(overflow)
+    }
+}
 
 impl Fold for Sum<i128> {
     type Value = i128;

@@ -23,7 +23,9 @@ use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use understudy_dialect::SqlState;
 
+use super::overflow::with_checked_totals;
 use super::{Expression, Given, Operation, Plan, with_like_inputs};
 use crate::batches::Batches;
 
@@ -33,16 +35,17 @@ const MAX_SLOTS: usize = 1 << 17;
 const FREE_SLOTS: usize = 1024;
 const SLOTS_PER_ROW: usize = 16;
 
-/// For a plan that is about to be run.
+/// For a plan that is about to be run. Its other sums are [checked](with_checked_totals).
 pub(crate) fn with_dense_aggregates(plan: &Plan) -> Result<Plan> {
     let inputs =
         plan.children().into_iter().map(with_dense_aggregates).collect::<Result<Vec<_>>>()?;
     if let Some(dense) = Dense::standing_in_for(plan) {
-        return Ok(dense.in_place_of(plan, inputs));
+        let aggregate = with_checked_totals(plan.clone())?;
+        return Ok(Dense { aggregate, ..dense }.in_place_of(plan, inputs));
     }
     let is_unchanged =
         plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
-    if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
+    with_checked_totals(if is_unchanged { plan.clone() } else { with_like_inputs(plan, inputs)? })
 }
 
 #[derive(Debug)]
@@ -165,7 +168,6 @@ struct Table {
     memory: MemoryReservation,
 }
 
-/// Sums wrap, as DataFusion's do: the dialect has chosen types in which they cannot overflow.
 enum Totals {
     Rows,
     Integers(Vec<i64>),
@@ -204,17 +206,27 @@ impl Table {
         let (first, mut addends) = (self.first, addends.iter());
         let slots = || keys.iter().map(|key| (key - first) as usize);
         slots().for_each(|slot| self.rows[slot] += 1);
+        let mut overflows = false;
         for totals in &mut self.totals {
             let mut next = || addends.next().expect("each sum has an addend");
             match totals {
                 Totals::Rows => {}
                 Totals::Integers(sums) => slots()
                     .zip(next().as_primitive::<Int64Type>().values())
-                    .for_each(|(slot, value)| sums[slot] = sums[slot].wrapping_add(*value)),
+                    .for_each(|(slot, value)| {
+                        let (sum, wraps) = sums[slot].overflowing_add(*value);
+                        (sums[slot], overflows) = (sum, overflows | wraps);
+                    }),
                 Totals::Decimals(sums) => slots()
                     .zip(next().as_primitive::<Decimal128Type>().values())
-                    .for_each(|(slot, value)| sums[slot] = sums[slot].wrapping_add(*value)),
+                    .for_each(|(slot, value)| {
+                        let (sum, wraps) = sums[slot].overflowing_add(*value);
+                        (sums[slot], overflows) = (sum, overflows | wraps);
+                    }),
             }
+        }
+        if overflows {
+            return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error("a sum is out of range").into());
         }
         Ok(true)
     }

@@ -24,6 +24,7 @@ mod materialize;
 mod measured;
 mod nesting;
 mod order;
+mod overflow;
 mod parallel;
 mod per_part;
 mod ranged_join;
