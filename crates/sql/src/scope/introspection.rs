@@ -35,7 +35,7 @@ impl Scope {
         let (schema, name) = self.split(name)?;
         let implicit = name.starts_with("pg_").then_some("pg_catalog");
         let searched = schema.map_or_else(
-            || implicit.into_iter().chain(self.search_path()).collect(),
+            || implicit.into_iter().chain(self.relation_path()).collect(),
             |one| vec![one],
         );
         if !searched.iter().any(|schema| SYSTEM_SCHEMAS.contains(schema)) {

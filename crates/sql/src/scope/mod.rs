@@ -288,8 +288,7 @@ impl Scope {
 
     pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
         let (schema, name) = self.split(name)?;
-        let searched = self.searched_temporary_schema().into_iter().chain(self.search_path());
-        for schema in schema.map_or_else(|| searched.collect(), |schema| vec![schema]) {
+        for schema in schema.map_or_else(|| self.relation_path().collect(), |schema| vec![schema]) {
             if let Some(relation) = self.find_in(schema, name)? {
                 return Ok(Some(relation));
             }
@@ -389,9 +388,13 @@ impl Scope {
         let schema = match schema {
             None if temporary => own,
             None => {
-                (self.search_path().find(|schema| self.has_schema(schema))).ok_or_else(|| {
-                    SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in")
-                })?
+                let mut listed = self.listed_schemas(Some(own));
+                listed.find(|&schema| schema == own || self.has_schema(schema)).ok_or_else(
+                    || {
+                        SqlState::INVALID_SCHEMA_NAME
+                            .error("no schema has been selected to create in")
+                    },
+                )?
             }
             Some(schema) if schema == own => own,
             Some(_) if temporary => {
@@ -412,17 +415,39 @@ impl Scope {
         Ok((schema.to_owned(), name.to_owned()))
     }
 
+    /// Where a function's bare name is sought, which is never among temporary objects.
+    pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
+        self.listed_schemas(None)
+    }
+
+    /// Where a relation's bare name is sought. Temporary ones come first, unless the path puts
+    /// `pg_temp` elsewhere.
+    pub(super) fn relation_path(&self) -> impl Iterator<Item = &str> {
+        let temporary = self.searched_temporary_schema();
+        self.unlisted_temporary_schema().into_iter().chain(self.listed_schemas(temporary))
+    }
+
     fn searched_temporary_schema(&self) -> Option<&str> {
         self.environment.temporary_schema.as_deref().filter(|_| self.view_path.is_none())
     }
 
-    pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
+    fn unlisted_temporary_schema(&self) -> Option<&str> {
+        let own = self.searched_temporary_schema()?;
+        self.listed_schemas(Some(own)).all(|schema| schema != own).then_some(own)
+    }
+
+    /// The schemas that `search_path` names, with `temporary` standing for `pg_temp`.
+    fn listed_schemas<'s>(&'s self, temporary: Option<&'s str>) -> impl Iterator<Item = &'s str> {
         // The default user shares its name with the schema of the system's own tables, and does not
         // own it.
         let user = Some(&*self.environment.user).filter(|user| !BUILT_IN_SCHEMAS.contains(user));
-        let listed = (self.view_path.as_ref().unwrap_or(&self.environment.search_path).iter())
-            .filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
-        listed.filter_map(move |schema| if schema == "$user" { user } else { Some(schema) })
+        let path = self.view_path.as_ref().unwrap_or(&self.environment.search_path);
+        path.iter().filter_map(move |schema| match schema.as_str() {
+            "$user" => user,
+            "pg_temp" => temporary,
+            other if other.starts_with(TEMPORARY_PREFIX) => temporary.filter(|&own| own == other),
+            other => Some(other),
+        })
     }
 
     /// The schemas of the path that exist, and with `implicit` those that are searched without
@@ -430,10 +455,10 @@ impl Scope {
     pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
         let catalog =
             self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
-        let unlisted = self.searched_temporary_schema().into_iter().chain(catalog);
-        unlisted
-            .filter(move |_| implicit)
-            .chain(self.search_path().filter(|schema| self.has_schema(schema)))
+        let temporary = self.searched_temporary_schema();
+        let exists = move |schema: &&str| temporary == Some(schema) || self.has_schema(schema);
+        let unlisted = self.unlisted_temporary_schema().into_iter().chain(catalog);
+        unlisted.filter(move |_| implicit).chain(self.listed_schemas(temporary).filter(exists))
     }
 
     pub fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {

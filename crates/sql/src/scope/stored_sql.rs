@@ -112,8 +112,7 @@ impl Scope {
     pub(super) fn is_visible(&self, relation: &Relation) -> bool {
         let has_name =
             |schema: &&str| self.catalog.peek(&catalog::name_key(schema, &relation.name)).is_some();
-        let searched = self.searched_temporary_schema().into_iter();
-        searched.chain(self.search_path()).find(has_name) == Some(&relation.schema)
+        self.relation_path().find(has_name) == Some(&relation.schema)
     }
 
     pub(super) fn shortest_name(&self, relation: &Relation) -> SqlText {
