@@ -2,10 +2,10 @@
 //!
 //! `scripts/list-postgres-names` writes the lists in `catalog/` from a running PostgreSQL.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
-pub const FUNCTIONS: &str = include_str!("../catalog/functions.txt");
+const FUNCTIONS: &str = include_str!("../catalog/functions.txt");
 pub const OPERATORS: &str = include_str!("../catalog/operators.txt");
 const KEYWORDS: &str = include_str!("../catalog/keywords.txt");
 const TYPES: &str = include_str!("../catalog/types.txt");
@@ -49,8 +49,15 @@ pub fn function_names<'a>() -> impl Iterator<Item = &'a str> {
 }
 
 pub fn has_function_named(name: &str) -> bool {
-    static NAMES: LazyLock<BTreeSet<&str>> = LazyLock::new(|| function_names().collect());
-    NAMES.contains(name)
+    signatures_of(name).is_some()
+}
+
+/// The function's [`entry`], found quickly.
+pub fn signatures_of(name: &str) -> Option<&'static str> {
+    static ENTRIES: LazyLock<BTreeMap<&str, &str>> = LazyLock::new(|| {
+        FUNCTIONS.lines().map(|line| line.split_once(' ').unwrap_or((line, ""))).collect()
+    });
+    ENTRIES.get(name).copied()
 }
 
 /// One of PostgreSQL's settings.

@@ -105,9 +105,7 @@ impl Binder<'_> {
         let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |binder| {
             binder.bind_all(plain_arguments(function)?)
         })?;
-        if let Some(found) =
-            self.sql_function(&crate::name_parts(&function.name), arguments.len())?
-        {
+        if let Some(found) = self.sql_function(&crate::name_parts(&function.name), &arguments)? {
             return self.call_sql_function(&found, &arguments);
         }
         // The binder's own functions, such as `add` and `key`, are not for statements to call.
@@ -243,6 +241,12 @@ impl Binder<'_> {
         };
         let arguments =
             self.padding_scale(false, |binder| binder.bind_all(operands.into_iter().flatten()))?;
+        // To PostgreSQL's grammar these are ordinary calls.
+        if matches!(name, "substr" | "ceil" | "floor")
+            && let Some(found) = self.sql_function(&[name.to_owned()], &arguments)?
+        {
+            return self.call_sql_function(&found, &arguments);
+        }
         self.scalar_call(name, arguments)
     }
 }

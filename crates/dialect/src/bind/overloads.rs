@@ -19,9 +19,14 @@ fn converts(from: SqlType, to: SqlType) -> bool {
     can_cast(from, to, Coercion::Implicit)
 }
 
+/// Whether one of PostgreSQL's functions of this name accepts the arguments.
+pub fn postgres_accepts(name: &str, arguments: &[Typed]) -> bool {
+    super::postgres_signatures::has_function(name, &types_of(arguments), converts)
+}
+
 /// `0A000` if PostgreSQL has such a function, and otherwise `42883`.
 pub fn no_function(name: &str, arguments: &[Typed]) -> SqlError {
-    if super::postgres_signatures::has_function(name, &types_of(arguments), converts) {
+    if postgres_accepts(name, arguments) {
         return SqlError::unsupported(format!(
             "the function {name}({})",
             listed(arguments).join(", ")

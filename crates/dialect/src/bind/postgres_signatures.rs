@@ -2,13 +2,23 @@
 //! a call that we cannot bind is unsupported or simply wrong.
 
 use crate::SqlType;
-use crate::postgres_names::{FUNCTIONS, OPERATORS, entry};
+use crate::postgres_names::{OPERATORS, entry, signatures_of};
 
 /// Whether a value of the first type converts to the second without being asked to.
 pub type Converts = fn(SqlType, SqlType) -> bool;
 
 pub fn has_function(name: &str, arguments: &[SqlType], converts: Converts) -> bool {
-    entry(FUNCTIONS, name).is_some_and(|signatures| any_accepts(signatures, arguments, converts))
+    signatures_of(name).is_some_and(|signatures| any_accepts(signatures, arguments, converts))
+}
+
+/// Whether one of that name has parameters of these very types.
+pub fn has_signature(name: &str, parameters: &[SqlType]) -> bool {
+    let spelled = |sql_type: &SqlType| match sql_type {
+        SqlType::Array(_) => format!("_{}", sql_type.name()),
+        _ => sql_type.name().to_owned(),
+    };
+    let wanted = format!("({})", Vec::from_iter(parameters.iter().map(spelled)).join(","));
+    signatures_of(name).is_some_and(|signatures| signatures.split(' ').any(|it| it == wanted))
 }
 
 pub fn has_operator(symbol: &str, operands: &[SqlType], converts: Converts) -> bool {

@@ -15,13 +15,14 @@ use super::casts::{Coercion, can_cast};
 use super::catalog::{Catalog, Returns, SqlFunction};
 use super::decorrelate::varying_with;
 use super::from::Source;
-use super::overloads::no_function;
+use super::overloads::{no_function, postgres_accepts};
 use super::query::{Output, Rows, refuse};
 use super::scope::{Clause, Scope};
 use super::subquery::{has_subquery, is_one_aggregated_row};
 use super::{Binder, Typed, nodes};
 use crate::inlined_depth::depth_of;
 use crate::parse::MAX_TREE_DEPTH;
+use crate::postgres_names::has_function_named;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 /// This also stops a function that calls itself, which no substitution could finish.
@@ -47,13 +48,41 @@ impl Call {
     }
 }
 
+impl SqlFunction<'_> {
+    /// Refuses a function whose calls PostgreSQL would give to it, and we to a built-in one. Were it
+    /// to take them, it would change what checks and indexes mean, since those are kept as text.
+    pub fn check_name(&self) -> Result<()> {
+        let (name, types) = (&*self.name, Vec::from_iter(self.parameters.iter().map(|it| it.1)));
+        let arguments = Vec::from_iter(types.iter().map(|&sql_type| Typed::null(sql_type)));
+        let is_taken = super::aggregates::is_aggregate(name)
+            || super::windows::is_window_function(name)
+            || super::json::takes_records(name)
+            || super::json::makes_records(name)
+            || matches!(name, "make_interval" | "normalize" | "nextval" | "currval" | "setval")
+            || postgres_accepts(name, &arguments);
+        // PostgreSQL, too, passes over a function with the very signature of one of its own.
+        if is_taken && !super::postgres_signatures::has_signature(name, &types) {
+            let feature = format!("a function that would take calls from the built-in {name}");
+            return Err(SqlError::unsupported(feature).with_hint("Give it another name."));
+        }
+        Ok(())
+    }
+}
+
 impl<'a> Binder<'a> {
+    /// The user's function that a call means. One with a built-in's name gets only the calls that
+    /// no built-in function accepts.
     pub(super) fn sql_function(
         &self,
         name: &[String],
-        arguments: usize,
+        arguments: &[Typed],
     ) -> Result<Option<SqlFunction<'a>>> {
-        find_function(self.catalog, name, arguments)
+        match name {
+            [bare] if has_function_named(bare) && !postgres_accepts(bare, arguments) => {
+                self.catalog.sql_function(name, arguments.len())
+            }
+            _ => find_function(self.catalog, name, arguments.len()),
+        }
     }
 
     /// Fails if the function's body is wrong, or does not give what the function declares.
@@ -220,7 +249,7 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// The user's function that a call means. PostgreSQL's own names come first in the search path.
+/// The user's function of this name, unless the name is one of PostgreSQL's own.
 fn find_function<'c>(
     catalog: &'c dyn Catalog,
     name: &[String],
@@ -235,7 +264,7 @@ fn find_function<'c>(
 
 pub(super) fn is_built_in(name: &str) -> bool {
     matches!(name, "coalesce" | "nullif" | "greatest" | "least" | "grouping")
-        || crate::postgres_names::has_function_named(name)
+        || has_function_named(name)
 }
 
 fn any_is_null(arguments: &[Typed]) -> Expr {

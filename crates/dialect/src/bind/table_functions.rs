@@ -144,7 +144,7 @@ impl Binder<'_> {
                 alias.map_or(&[], |alias| &alias.columns),
             );
         }
-        let written = self.sql_function(name, arguments.len())?;
+        let written = self.sql_function(name, &arguments)?;
         if let Some(found @ SqlFunction { returns: Returns::Rows(_), .. }) = &written {
             super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
             return self.sql_table_function(found, &arguments, alias);

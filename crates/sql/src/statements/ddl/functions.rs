@@ -20,6 +20,7 @@ pub(super) async fn create_function(
     if schema.starts_with(TEMPORARY_PREFIX) {
         return Err(SqlError::unsupported("a temporary function"));
     }
+    scope.for_binder(function)?.check_name()?;
     // A dump turns this off, since it makes functions before the tables that they read.
     if scope.variables.get("check_function_bodies")?.1 == "on" {
         let (scope, function) = (scope.fork().with_purpose(Purpose::Checking), function.clone());
