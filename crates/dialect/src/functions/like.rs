@@ -48,14 +48,19 @@ pub fn like(text: Expr, pattern: Expr, ignores_case: bool) -> Expr {
 fn specialized(text: &Expr, pattern: &Expr, ignores_case: bool) -> Option<Expr> {
     let constant = pattern.as_literal()?.try_as_str()??;
     let is_short = constant.len() <= MAX_SHORT_PATTERN_BYTES;
-    let has_only_percents = !ignores_case && !constant.contains(['_', '\\']);
+    // Arrow folds case by other rules than `lower`, by which PostgreSQL defines `ILIKE`.
+    if ignores_case {
+        let lower = |value: &Expr| call("lower_text", [value.clone()]);
+        return is_short.then(|| like(lower(text), lower(pattern), false));
+    }
+    let has_only_percents = !constant.contains(['_', '\\']);
     let inner = constant.strip_prefix('%').unwrap_or(constant);
     let is_one_piece = !inner.strip_suffix('%').unwrap_or(inner).contains('%');
     if is_short && has_only_percents && constant.trim_matches('%').contains('%') {
         Some(call(LIKE_PIECES, [text.clone(), pattern.clone()]))
     } else if is_short || (has_only_percents && is_one_piece) {
         let (text, pattern) = (Box::new(text.clone()), Box::new(pattern.clone()));
-        Some(Expr::Like(Like::new(false, text, pattern, None, ignores_case)))
+        Some(Expr::Like(Like::new(false, text, pattern, None, false)))
     } else {
         None
     }
@@ -158,7 +163,7 @@ mod tests {
     fn arrow_is_given_only_short_or_plain_constants() {
         let long = "a".repeat(MAX_SHORT_PATTERN_BYTES);
         let is_arrows = |pattern, case| matches!(like(col("t"), pattern, case), Expr::Like(_));
-        assert!(is_arrows(lit("a_b%"), false) && is_arrows(lit("a%b"), true));
+        assert!(is_arrows(lit("a_b%"), false) && is_arrows(lit("a_b%"), true));
         assert!(is_arrows(lit(format!("%{long}%")), false));
         assert!(!is_arrows(lit(format!("%{long}%")), true));
         assert!(!is_arrows(lit(format!("%%{long}")), false));
