@@ -36,6 +36,11 @@ const MAX_LEASE: u32 = 1 << 20;
 /// A lease costs an entry in the council's log, so one that is used up this soon is followed by a
 /// longer one.
 const SHORT_LEASE_TIME: Duration = Duration::from_secs(2);
+/// A lease takes at most this share of the values that are left, so that it does not exhaust the
+/// sequence for other gateways.
+const LEASE_SHARE: u64 = 64;
+/// While so many are thought to be left, a lease of the least length is taken without asking.
+const PLENTY: u64 = 1 << 20;
 const MAX_CONFLICTS: u64 = 50;
 
 /// One gateway's leases.
@@ -181,15 +186,28 @@ impl Counters {
             self.runtime.spawn(self.clone().sweep());
         }
         let short_lived = lease.renewed.filter(|(when, _)| when.elapsed() < SHORT_LEASE_TIME);
-        let count = short_lived.map_or(MIN_LEASE, |(_, last)| MAX_LEASE.min(4 * last));
+        let mut count =
+            short_lived.map_or(MIN_LEASE, |(_, last)| (4 * last).clamp(MIN_LEASE, MAX_LEASE));
+        let left = |origin: Origin, used| origin.values_left(&sequence.definition, used);
+        // Other gateways may have leased any number since, but could hardly use up 2^48.
+        let at_most = if lease.left.end == 0 { 0 } else { left(lease.origin, lease.left.end) };
+        if at_most < PLENTY || (count > MIN_LEASE && at_most < 1 << 48) {
+            let (origin, leased) = self.take(sequence, counter, 0).await?;
+            count = (left(origin, leased) / LEASE_SHARE).clamp(1, count.into()) as u32;
+        }
+        let (origin, leased) = self.take(sequence, counter, count).await?;
+        (lease.origin, lease.left) = (origin, leased..leased + u64::from(count));
+        lease.renewed = Some((Instant::now(), count));
+        Ok(())
+    }
+
+    /// Leases `count` values. Gives the counter's origin, and how many were leased before.
+    async fn take(&self, sequence: &Sequence, counter: Oid, count: u32) -> Result<(Origin, u64)> {
         let (council, key) = (self.coordinator.council().clone(), key(counter));
         let leasing = self.runtime.spawn(async move { council.lease(key, count).await });
         let counter = leasing.await.map_err(SqlError::internal)?.map_err(failed)?;
         let counter = counter.ok_or_else(|| sequence.gone())?;
-        lease.origin = catalog::decode(&counter.origin)?;
-        lease.left = counter.leased..counter.leased + u64::from(count);
-        lease.renewed = Some((Instant::now(), count));
-        Ok(())
+        Ok((catalog::decode(&counter.origin)?, counter.leased))
     }
 
     /// Each call leaves a version in the catalog, which is charged to `author`.
@@ -287,6 +305,14 @@ pub fn wait_for<T>(counting: impl Future<Output = T>) -> T {
 }
 
 impl Origin {
+    /// How many values there are until the sequence ends or starts again, once `used` are gone.
+    fn values_left(self, sequence: &SequenceDefinition, used: u64) -> u64 {
+        let end = if sequence.increment > 0 { sequence.greatest } else { sequence.least };
+        let steps =
+            (i128::from(end) - self.after(sequence, used).first) / i128::from(sequence.increment);
+        (steps + 1).clamp(0, u64::MAX.into()) as u64
+    }
+
     /// The origin once `count` values have been used. Its first value is out of bounds if the
     /// sequence is exhausted.
     fn after(self, sequence: &SequenceDefinition, count: u64) -> Origin {
