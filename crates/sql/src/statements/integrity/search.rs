@@ -123,6 +123,29 @@ impl References<'_> {
         self.child.column_with_id(CHILD, id)
     }
 
+    /// Whether one column of a pair is a `character(n)`, and the other is another type of text.
+    fn mixes_padding(&self, (id, other): (ColumnId, ColumnId)) -> bool {
+        let is_padded = |table: &Table, id| {
+            matches!(table.columns[table.definition.position_of(id)].sql_type, SqlType::Char(_))
+        };
+        is_padded(self.child, id) != is_padded(self.parent, other)
+    }
+
+    /// A referring value is compared in the type of the column that it refers to. Converting text
+    /// to or from `character(n)` makes its trailing spaces count for nothing.
+    fn referring(&self, pair: (ColumnId, ColumnId)) -> Expr {
+        let value = self.ours(pair.0);
+        if self.mixes_padding(pair) { build::call("rtrim", [value]) } else { value }
+    }
+
+    /// The bounds that hold for both tables. Values that differ in their padding may still match.
+    fn usable_bounds(&self) -> impl Iterator<Item = &Bound> {
+        let is_exact = |bound: &&Bound| {
+            !self.pairs().any(|pair| pair.0 == bound.column && self.mixes_padding(pair))
+        };
+        self.bounds.within(self.child).filter(is_exact)
+    }
+
     /// Each referring column, with the column that it refers to.
     fn pairs(&self) -> impl Iterator<Item = (ColumnId, ColumnId)> {
         self.key.columns.iter().copied().zip(self.key.referenced.iter().copied())
@@ -146,9 +169,9 @@ impl References<'_> {
             self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
         let mut matches: Vec<_> = self
             .pairs()
-            .map(|(id, other)| build::binary(theirs(other), BinaryOperator::Eq, self.ours(id)))
+            .map(|pair| build::binary(theirs(pair.1), BinaryOperator::Eq, self.referring(pair)))
             .collect();
-        for bound in self.bounds.within(self.child) {
+        for bound in self.usable_bounds() {
             let list = parameters.add_all(bound)?;
             let referenced = self.pairs().filter(|(id, _)| *id == bound.column);
             matches.extend(referenced.map(|(_, other)| build::is_in(theirs(other), list.clone())));
@@ -177,9 +200,9 @@ impl References<'_> {
     ) -> Result<Statement> {
         let mut parameters = Parameters::default();
         let same =
-            |(id, other)| build::binary(self.ours(id), BinaryOperator::Eq, transition::old(other));
+            |pair| build::binary(self.referring(pair), BinaryOperator::Eq, transition::old(pair.1));
         let mut tests: Vec<_> = self.pairs().map(same).collect();
-        for bound in self.bounds.within(self.child) {
+        for bound in self.usable_bounds() {
             tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
         }
         if event == Event::Delete {
