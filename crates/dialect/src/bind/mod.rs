@@ -262,7 +262,12 @@ impl<'a> Binder<'a> {
             crate::checkpoint()?;
             let value =
                 match (targets.get(position).and_then(Option::as_ref), output.value.sql_type) {
-                    (Some(target), _) => self.assign(output.value, target)?,
+                    (Some(target), _) => {
+                        let value = self.assign(output.value, target)?;
+                        // As in PostgreSQL, a bad constant fails even if no row would get it.
+                        crate::functions::evaluate(&value.expr).transpose()?;
+                        value
+                    }
                     // The precision of a computed decimal is ours, and must not become a new
                     // table's limit.
                     (None, SqlType::Decimal { .. }) if !output.declared => {

@@ -194,7 +194,10 @@ impl Assignments {
     ) -> Result<()> {
         let shape = &constraints.table.shape;
         let Some(offset) = rows.first().map(|row| row.len() - shape.columns.len()) else {
-            return Ok(());
+            // As in PostgreSQL, a bad constant fails even if no row would get it.
+            let values = self.0.iter().map(|(_, value)| value);
+            let mut constants = values.filter(|it| it.columns().is_empty() && !it.is_volatile());
+            return constants.try_for_each(|constant| constant.value(arguments).map(drop));
         };
         let may_move = self.may_move(shape);
         let old_keys: Vec<Key> =
