@@ -5,6 +5,9 @@
 //! since the simplifier folds constants, factors an `OR`, and makes a list of `a = 1 OR a = 2`, all
 //! in the call that then combines them. So for that call each list is put under an alias, which it
 //! simplifies within but does not look through. Nor does it make a list of an aliased column.
+//!
+//! It also takes two equal volatile calls for one value, as when it makes `x = 1` of `x >= 1 AND x
+//! <= 1`. So each of those gets an alias too, which differs from all others.
 
 use std::collections::HashMap;
 
@@ -12,6 +15,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
+
+use crate::repeatability::is_volatile_call;
 
 /// Longer than any name that SQL can give.
 const HIDDEN: &str = "a list or its column, hidden so that the simplifier combines it with none";
@@ -26,7 +31,9 @@ pub(crate) fn keeping_lists_apart(
 ) -> Result<Transformed<LogicalPlan>> {
     let mut has_changed = false;
     loop {
-        let hidden = map_named(plan, is_logical, hide_if_lists_may_meet)?;
+        let hidden = map_named(plan, is_logical, |expr| {
+            hide_if_lists_may_meet(expr)?.transform_data(hide_volatile_calls)
+        })?;
         let simplified = simplify(hidden.data)?;
         has_changed |= simplified.transformed;
         plan = simplified.data;
@@ -82,6 +89,17 @@ fn is_logical(part: &Expr) -> bool {
 
 fn is_hidden(part: &Expr) -> bool {
     matches!(part, Expr::Alias(alias) if alias.name == HIDDEN)
+}
+
+fn hide_volatile_calls(expr: Expr) -> Result<Transformed<Expr>> {
+    let mut count = 0;
+    expr.transform_up(|part| {
+        if !is_volatile_call(&part) {
+            return Ok(Transformed::no(part));
+        }
+        count += 1;
+        Ok(Transformed::yes(part.alias_qualified(Some(format!("call{count}")), HIDDEN)))
+    })
 }
 
 fn hide_if_lists_may_meet(expr: Expr) -> Result<Transformed<Expr>> {

@@ -154,7 +154,7 @@ pub struct Binder<'a> {
     /// What became of each shared subplan that referred to an outer query, by its id.
     decorrelated: HashMap<u64, (decorrelate::Freed, Vec<datafusion::logical_expr::SortExpr>)>,
     /// The volatile operands so far of the form that is being bound, if one is.
-    operands: Option<Vec<volatility::Operand>>,
+    operands: Option<volatility::Operands>,
     qualifiers: BTreeSet<String>,
     names_made: usize,
     queries_bound: usize,

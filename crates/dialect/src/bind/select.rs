@@ -9,6 +9,7 @@ use super::grouping::Grouping;
 use super::nodes;
 use super::query::{Output, Rows, refuse, sorted};
 use super::scope::{Clause, ScopeColumn, missing_table};
+use super::volatility::{keep_steps_apart, volatile_steps};
 use super::{Binder, Typed};
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 
@@ -166,7 +167,8 @@ impl Binder<'_> {
         let having = select.having.as_ref().map(|having| {
             self.in_clause(Clause::Having, |binder| binder.condition(having, "HAVING"))
         });
-        let having = having.transpose()?;
+        let mut steps = volatile_steps(columns.iter().map(|output| &output.value.expr));
+        let having = having.map(|having| keep_steps_apart(having?, &mut steps)).transpose()?;
         let order_values = order
             .iter()
             .map(|item| self.result_or_input(&item.expr, &columns, "ORDER BY"))

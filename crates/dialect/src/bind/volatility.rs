@@ -146,8 +146,48 @@ pub fn keep_results_apart(results: &mut [Output]) -> Result<()> {
     Ok(())
 }
 
-/// A volatile operand of the form that is being bound.
-pub struct Operand {
+/// Likewise for an expression whose aggregates or windows have volatile arguments, and equal some of
+/// the `earlier` ones. Its own are then added to those.
+pub fn keep_steps_apart(expr: Expr, earlier: &mut Vec<Expr>) -> Result<Expr> {
+    let number = lit(earlier.len() as u64);
+    let numbered = |argument: Expr| {
+        let wrap = |call: &Expr| functions::call("unchanged", [call.clone(), number.clone()]);
+        nodes::replace(argument, |part| Ok(is_volatile_call(part).then(|| wrap(part))))
+    };
+    let mut pairs = Vec::new();
+    for step in volatile_steps([&expr]) {
+        let mut changed = step.clone();
+        while earlier.contains(&changed) {
+            match &mut changed {
+                // Two calls with one `OVER` clause share its keys, as they do in PostgreSQL.
+                Expr::WindowFunction(call) => nodes::rewrite_each(&mut call.params.args, numbered)?,
+                _ => changed = numbered(changed)?,
+            }
+        }
+        earlier.push(changed.clone());
+        pairs.extend((changed != step).then_some((step, changed)));
+    }
+    if pairs.is_empty() { Ok(expr) } else { nodes::substitute(expr, &pairs) }
+}
+
+/// The aggregates and windows that make volatile calls of their own.
+pub fn volatile_steps<'e>(exprs: impl IntoIterator<Item = &'e Expr>) -> Vec<Expr> {
+    let calls = |expr: &Expr| nodes::contains(expr, is_volatile_call);
+    nodes::find_all(exprs, |part| match part {
+        Expr::WindowFunction(call) => call.params.args.iter().any(calls),
+        Expr::AggregateFunction(_) => calls(part),
+        _ => false,
+    })
+}
+
+/// What is volatile in the operands so far of the form that is being bound.
+#[derive(Default)]
+pub struct Operands {
+    marked: Vec<Operand>,
+    steps: Vec<Expr>,
+}
+
+struct Operand {
     mark: Expr,
     value: Expr,
     data_type: DataType,
@@ -160,14 +200,18 @@ impl Binder<'_> {
         form: &ast::Expr,
         bind: impl FnOnce(&mut Self) -> Result<Typed>,
     ) -> Result<Typed> {
-        let siblings = self.operands.replace(Vec::new());
+        let siblings = self.operands.replace(Operands::default());
         let bound = bind(self);
         let operands = std::mem::replace(&mut self.operands, siblings).unwrap_or_default();
         let Typed { mut expr, sql_type } = bound?;
-        for (nth, operand) in operands.into_iter().enumerate() {
+        for (nth, operand) in operands.marked.into_iter().enumerate() {
             expr = compute_once(expr, operand, &format!("{} {nth}", super::column_name(form)))?;
         }
-        if let Some(siblings) = self.operands.as_mut().filter(|_| is_volatile(&expr)) {
+        let Some(Operands { marked: siblings, steps }) = &mut self.operands else {
+            return Ok(Typed::new(expr, sql_type));
+        };
+        expr = keep_steps_apart(expr, steps)?;
+        if is_volatile(&expr) {
             let mark = functions::named(OPERAND)
                 .unfolded(vec![text(siblings.len().to_string()), expr.clone()]);
             siblings.push(Operand { mark: mark.clone(), value: expr, data_type: sql_type.arrow() });

@@ -1,0 +1,16 @@
+# Equal volatile calls were merged
+
+**How it showed.** `nextval('q') BETWEEN 1 AND 1` made one call and was true. `sum(random()) -
+sum(random())` was always 0.
+
+**Cause.** The calls are equal expressions. The simplifier folds `x >= 1 AND x <= 1`, and equal
+aggregates are computed once. Only whole results were kept apart.
+
+**Fix.** While the simplifier runs, each volatile call has an alias of its own. The binder numbers
+the calls in an aggregate or a window that equals one in another operand, or in `HAVING` one in the
+select list. Numbering every call was rejected, since an expression of `GROUP BY` must still equal
+its copy in the select list.
+
+**Test.** `tests/sql/sequence_order.slt`.
+
+**Cost.** Binding walks each operand once more.
