@@ -70,7 +70,7 @@ pub(crate) use logic::{can_fail, guarded};
 pub use scope::without_table;
 pub use select::column_name;
 pub use session_literals::SessionLiteral;
-pub use volatility::{computed_once, subquery_result};
+pub use volatility::{computed_once, subquery_result, with_effects_kept};
 
 use crate::{Context, Result, SqlError, SqlState, SqlType, ast};
 use casts::Coercion;

@@ -19,7 +19,7 @@ use crate::memory::MemoryMode;
 use crate::node::Node;
 use crate::operators::{
     Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, Steps, for_running, measured,
-    nodes_of,
+    nodes_of, with_sequence_calls_in_order,
 };
 use crate::planner::{Estimator, Executor, PlanContext};
 use crate::pools::{PriorityPool, leave_caller, take_processor_time};
@@ -201,7 +201,8 @@ impl Attempt {
         }
         let node = self.node();
         let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
-        self.start(plan, for_running(plan)?, node.context(config))
+        let ready = for_running(&with_sequence_calls_in_order(plan)?)?;
+        self.start(plan, ready, node.context(config))
     }
 
     /// Runs at the gateway a plan that has been made `ready` from `original`.

@@ -75,7 +75,7 @@ impl Operation for WithDisk {
 
 /// The join is charged for all the buffers of each batch. Where batches are slices of one, as an
 /// aggregate's are, it would be refused rows that fit many times over.
-fn unshared(batch: RecordBatch) -> Result<RecordBatch> {
+pub(super) fn unshared(batch: RecordBatch) -> Result<RecordBatch> {
     let own_bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
     if batch.get_array_memory_size() <= 2 * own_bytes {
         return Ok(batch);

@@ -8,13 +8,14 @@
 
 use std::sync::Arc;
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlType, without_table};
 
 use super::conflicts::{Conflicts, KeyColumn, numbered};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
-use super::returning::Returning;
+use super::returning::{Returning, calls_any};
 use crate::catalog::Table;
 use crate::error::UPSERT;
 use crate::expression::Compiler;
@@ -33,7 +34,24 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let outer_tables = compiler.binder.begin_with(change.with.as_ref())?;
     let lowered = lower_within_with(compiler, change)?;
     compiler.binder.end_with(outer_tables)?;
+    let has_one_row = matches!(&change.action, Action::Insert { source, .. }
+        if source.as_deref().is_none_or(|it| build::rows_of_values(it).is_some_and(|rows| rows.len() == 1)));
+    // It is computed once all the rows have been written, and would give each the last number.
+    if let Some(returning) = lowered.returning.as_ref().filter(|_| !has_one_row)
+        && returning.reads_sequences()
+        && draws_numbers(&lowered.plan)?
+    {
+        return Err(SqlError::unsupported(
+            "currval or lastval in RETURNING, for several rows that call nextval",
+        )
+        .with_hint("Return the column that takes the number."));
+    }
     Ok(lowered)
+}
+
+fn draws_numbers(plan: &LogicalPlan) -> Result<bool> {
+    let draws = |expr: &_| calls_any(expr, &["nextval", "setval"]);
+    Ok(plan.exists(|node| Ok(node.expressions().iter().any(draws)))?)
 }
 
 fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
@@ -206,7 +224,12 @@ fn proposed_rows(
         Some(rows) => targets::leave_generated(table, pattern.overridden(&rows))?,
         None => targets::leave_generated(table, pattern.given.clone())?,
     }
-    whole_rows(compiler, table, planned.plan, &pattern)
+    let rows = whole_rows(compiler, table, planned.plan.clone(), &pattern)?;
+    if compiler.scope.notes.lock().sequence_reads == 0 {
+        return Ok(rows);
+    }
+    // The optimizer would merge the two projections, and so make the calls in the table's order.
+    whole_rows(compiler, table, understudy_dialect::with_effects_kept(planned.plan)?, &pattern)
 }
 
 struct Lowering<'c> {
@@ -356,9 +379,12 @@ impl Lowering<'_> {
         Ok(match &arm.effect {
             Effect::Nothing => SelectedArm::Nothing,
             Effect::Delete => SelectedArm::Delete,
-            Effect::Update(written) => SelectedArm::Update(
-                targets::assigned(table, written)?.into_iter().map(select).collect(),
-            ),
+            Effect::Update(written) => {
+                // PostgreSQL computes the values in the table's order, which a sequence can show.
+                let mut assigned = targets::assigned(table, written)?;
+                assigned.sort_by_key(|&(position, _)| position);
+                SelectedArm::Update(assigned.into_iter().map(select).collect())
+            }
             Effect::Insert { columns, values } => {
                 let pattern = RowPattern::new(table, columns, values.len())?;
                 let row = pattern.complete(values)?.cloned().enumerate();

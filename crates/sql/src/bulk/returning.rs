@@ -38,6 +38,10 @@ impl Returning {
         project(rows, self.exprs.clone())
     }
 
+    pub(super) fn reads_sequences(&self) -> bool {
+        self.exprs.iter().any(|expr| calls_any(expr, &["currval", "lastval"]))
+    }
+
     pub fn described(&self) -> Vec<RelationColumn> {
         let described = |column: &ResultColumn| RelationColumn {
             name: column.name.clone(),
@@ -60,4 +64,13 @@ pub(super) fn by_position(
         _ => Ok(Transformed::no(expr)),
     });
     Ok(replaced?.data)
+}
+
+pub(super) fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
+    let is_call = |part: &Expr| {
+        Ok(
+            matches!(part, Expr::ScalarFunction(call) if functions.contains(&call.name().trim_start_matches("pg_catalog."))),
+        )
+    };
+    matches!(expr.exists(is_call), Ok(true))
 }

@@ -201,6 +201,8 @@ pub struct Notes {
     /// sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
+    /// How many calls of `currval` and `lastval` have been bound.
+    pub sequence_reads: usize,
     /// The plan is generic, so `now()` is one of its parameters, even within a view.
     pub leaves_now_open: bool,
     pub purpose: Purpose,

@@ -46,6 +46,7 @@ impl Scope {
             return Err(SqlError::unsupported(format!("{name} here")));
         }
         self.notes.lock().uses_sequences = true;
+        self.notes.lock().sequence_reads += usize::from(matches!(name, "currval" | "lastval"));
         let caller = Caller { scope: self.fork(), found: Mutex::default() };
         let undefined = |what| {
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE

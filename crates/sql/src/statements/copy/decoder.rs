@@ -25,6 +25,8 @@ pub(super) struct Decoder {
     pub given: Vec<Given>,
     /// The positions of the columns that the data does not give, and their defaults.
     defaults: Vec<(usize, CompiledExpression)>,
+    /// Whether one of those calls `currval` or `lastval`, which must see its own row's number.
+    reads_sequences: bool,
 }
 
 pub(super) struct Given {
@@ -57,7 +59,8 @@ impl Decoder {
     ) -> Result<Decoder> {
         let table = scope.writable_table(table, Privileges::INSERT)?;
         let (binder, state) = (Compiler::new(scope, &[]).binder, scope.services.engine().state());
-        Decoder::compile(binder, state, scope.context, table, columns, options)
+        let decoder = Decoder::compile(binder, state, scope.context, table, columns, options)?;
+        Ok(Decoder { reads_sequences: scope.notes.lock().sequence_reads > 0, ..decoder })
     }
 
     /// Binds the table's defaults and checks with `binder`, which decides what they may call.
@@ -95,7 +98,14 @@ impl Decoder {
             checks.push(CompiledExpression::new(&mut binder, state, &condition, &tables, target)?);
         }
         let (given, constraints) = (given.collect(), RowConstraints { table, checks });
-        Ok(Decoder { given, defaults, constraints, options: options.clone(), context })
+        Ok(Decoder {
+            given,
+            defaults,
+            reads_sequences: false,
+            constraints,
+            options: options.clone(),
+            context,
+        })
     }
 
     /// An empty column for each that the data gives.
@@ -191,15 +201,7 @@ impl Decoder {
         count: usize,
     ) -> Result<Vec<ArrayRef>> {
         let mut arrays: Vec<_> = self.given.iter().map(|given| given.position).zip(given).collect();
-        for (position, default) in &self.defaults {
-            let array = match self.constraints.table.row_id() == Some(*position) {
-                true => row_ids(count),
-                false => {
-                    default.array(Inputs::Arrays(&[], count), Arguments::none(self.context))?
-                }
-            };
-            arrays.push((*position, array));
-        }
+        arrays.extend(self.defaults.iter().map(|it| it.0).zip(self.default_values(count)?));
         arrays.sort_by_key(|(position, _)| *position);
         let rounded =
             |((_, array), column): ((_, ArrayRef), &ColumnDefinition)| match column.precision {
@@ -207,6 +209,27 @@ impl Decoder {
                 None => Ok(array),
             };
         arrays.into_iter().zip(&self.constraints.table.definition.columns).map(rounded).collect()
+    }
+
+    /// An array for each of the defaults.
+    fn default_values(&self, count: usize) -> Result<Vec<ArrayRef>> {
+        if self.reads_sequences && count > 1 {
+            let rows = (0..count).map(|_| self.default_values(1)).collect::<Result<Vec<_>>>()?;
+            let column = |nth: usize| {
+                Ok(arrow::compute::concat(&Vec::from_iter(rows.iter().map(|row| &*row[nth])))?)
+            };
+            return (0..self.defaults.len()).map(column).collect();
+        }
+        let values = |(position, default): &(usize, CompiledExpression)| match self
+            .constraints
+            .table
+            .row_id()
+            == Some(*position)
+        {
+            true => Ok(row_ids(count)),
+            false => default.array(Inputs::Arrays(&[], count), Arguments::none(self.context)),
+        };
+        self.defaults.iter().map(values).collect()
     }
 
     pub fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {
