@@ -7,11 +7,13 @@ use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, cast, lit};
 
 use super::casts::Coercion;
 use super::decorrelate::order_of;
-use super::query::{refuse, sorted};
+use super::query::{Output, refuse, sorted};
 use super::scope::{Clause, Scope};
 use super::subquery::has_subquery;
+use super::volatility::with_effects_kept;
 use super::{Binder, nodes};
 use crate::functions::{call, evaluate};
+use crate::repeatability::has_effect;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 /// More rows than any query has. The optimizer adds limits and offsets up, and would overflow.
@@ -26,7 +28,13 @@ fn order_before_sets(plan: &LogicalPlan) -> Vec<SortExpr> {
 }
 
 impl Binder<'_> {
-    pub(super) fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
+    /// The `results` are computed above the plan that this gives.
+    pub(super) fn limit(
+        &mut self,
+        mut input: LogicalPlan,
+        results: &mut [Output],
+        query: &ast::Query,
+    ) -> Result<LogicalPlan> {
         let (limit, offset) = match &query.limit_clause {
             None => (None, None),
             Some(ast::LimitClause::LimitOffset { limit, offset, limit_by })
@@ -58,11 +66,37 @@ impl Binder<'_> {
         } else if skip.is_none() && fetch.is_none() {
             return Ok(input);
         }
-        Ok(LogicalPlan::Limit(Limit {
-            skip: skip.map(Box::new),
-            fetch: fetch.map(Box::new),
-            input: Arc::new(input),
-        }))
+        let known = |count: &Expr| match count.as_literal()? {
+            ScalarValue::Int64(count) => *count,
+            _ => None,
+        };
+        if let Some(skipped) = skip.as_ref().and_then(known).filter(|&it| it > 0)
+            && results.iter().any(|output| nodes::contains(&output.value.expr, has_effect))
+        {
+            if let Some(kept) = fetch.as_ref().and_then(known) {
+                let needed = if kept == 0 { 0 } else { skipped.saturating_add(kept) };
+                input = limited(input, None, Some(lit(needed)));
+            }
+            input = self.with_effects_computed(input, results)?;
+        }
+        Ok(limited(input, skip, fetch))
+    }
+
+    /// Computes the results that have effects, which even the rows that `OFFSET` skips must have.
+    fn with_effects_computed(
+        &mut self,
+        input: LogicalPlan,
+        results: &mut [Output],
+    ) -> Result<LogicalPlan> {
+        let mut computed = Vec::new();
+        for expr in results.iter_mut().map(|output| &mut output.value.expr) {
+            if nodes::contains(expr, has_effect) {
+                let column = self.fresh("result");
+                let value = std::mem::replace(expr, Expr::Column(column.clone()));
+                computed.push(nodes::named(value, &column));
+            }
+        }
+        with_effects_kept(nodes::extend(input, computed)?)
     }
 
     /// For a number of rows that is not known beforehand.
@@ -153,4 +187,9 @@ impl Binder<'_> {
         }
         nodes::filter(plan, vec![(self.call("random", &[])?.expr * lit(100.0)).lt(percent)])
     }
+}
+
+fn limited(input: LogicalPlan, skip: Option<Expr>, fetch: Option<Expr>) -> LogicalPlan {
+    let (skip, fetch) = (skip.map(Box::new), fetch.map(Box::new));
+    LogicalPlan::Limit(Limit { skip, fetch, input: Arc::new(input) })
 }

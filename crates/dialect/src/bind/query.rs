@@ -131,7 +131,7 @@ impl Binder<'_> {
             }) => order.as_slice(),
             Some(other) => return Err(SqlError::unsupported(other)),
         };
-        let rows = match &*query.body {
+        let mut rows = match &*query.body {
             ast::SetExpr::Select(select) => self.select(select, order)?,
             body => {
                 let rows = self.rows_of_body(body, targets)?;
@@ -139,7 +139,7 @@ impl Binder<'_> {
             }
         };
         self.bind_unused_common_tables(first)?;
-        Ok(Rows { plan: self.limit(rows.plan, query)?, ..rows })
+        Ok(Rows { plan: self.limit(rows.plan, &mut rows.columns, query)?, ..rows })
     }
 
     #[recursive::recursive]
