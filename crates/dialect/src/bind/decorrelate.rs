@@ -30,6 +30,7 @@ use super::Binder;
 use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
 use super::query::sorted;
+use crate::lists::map_named;
 use crate::materialization::{Shared, reads_last_round};
 use crate::repeatability::is_volatile_call;
 use crate::{Result, SqlError};
@@ -44,6 +45,32 @@ pub fn refers_to(expr: &Expr, outer: &DFSchema) -> bool {
 
 pub fn is_correlated(plan: &LogicalPlan, outer: &DFSchema) -> bool {
     nodes::plan_contains(plan, |part| is_reference(part, outer))
+}
+
+/// The columns of `outer` to which the plan refers.
+pub fn references_in(plan: &LogicalPlan, outer: &DFSchema) -> Result<Vec<Expr>> {
+    let mut exprs = Vec::new();
+    plan.apply(|node| {
+        exprs.extend(node.expressions());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut references = nodes::find_all(&exprs, |part| is_reference(part, outer));
+    nodes::rewrite_each(&mut references, |reference| localized(reference, outer))?;
+    Ok(nodes::find_all(&references, |_| true))
+}
+
+/// Replaces the references to each outer column by the expression that it is paired with.
+pub fn with_references(plan: LogicalPlan, pairs: &[(Expr, Expr)]) -> Result<LogicalPlan> {
+    let replacement = |part: &Expr| {
+        let Expr::OuterReferenceColumn(_, column) = part else { return None };
+        pairs.iter().find(|(old, _)| old.try_as_col() == Some(column)).map(|(_, new)| new.clone())
+    };
+    let replace =
+        |part: Expr| Ok(replacement(&part).map_or(Transformed::no(part), Transformed::yes));
+    let in_node = |node| {
+        map_named(node, |part| replacement(part).is_some(), |expr| expr.transform_up(replace))
+    };
+    Ok(plan.transform_up(in_node)?.data)
 }
 
 /// The expression as it reads once the outer rows are joined.

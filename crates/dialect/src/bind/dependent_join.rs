@@ -3,7 +3,7 @@
 //! The *domain* is the set of distinct outer values. It is joined in at the bottom of the subquery,
 //! and every node above carries those values along as extra columns.
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchemaRef, TableReference};
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
 
 use super::Binder;
 use super::common_tables::work_table;
-use super::decorrelate::{counts_as_zero, is_correlated, is_reference, localized};
+use super::decorrelate::{counts_as_zero, is_correlated, references_in};
 use super::nodes::{self, named, not_distinct};
 use crate::materialization::share;
 use crate::{Result, SqlError};
@@ -27,13 +27,7 @@ pub fn domain(
     outer: &mut LogicalPlan,
     row_tag: Option<Expr>,
 ) -> Result<Domain> {
-    let mut exprs = Vec::new();
-    plan.apply(|node| {
-        exprs.extend(node.expressions());
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    let mut references = nodes::find_all(&exprs, |part| is_reference(part, outer.schema()));
-    nodes::rewrite_each(&mut references, |reference| localized(reference, outer.schema()))?;
+    let references = references_in(plan, outer.schema())?;
     let references = nodes::find_all(references.iter().chain(&row_tag), |_| true);
     *outer = share(outer.clone(), &references)?;
     Ok(Domain {

@@ -26,6 +26,7 @@ mod expression;
 mod foreign;
 mod from;
 mod grouping;
+mod guards;
 mod json;
 mod limits;
 mod literals;

@@ -19,6 +19,8 @@ pub struct Scope {
     /// In a query that groups, its scalar subqueries so far: one that is written twice is one
     /// value.
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
+    /// Likewise its calls of functions that have become subqueries.
+    pub calls: Vec<(super::sql_functions::CallKey, Typed)>,
     /// The aggregates in its subqueries that belong to this query, each under a name. `None` where
     /// there can be none.
     pub aggregates_for_subqueries: Option<Vec<Expr>>,

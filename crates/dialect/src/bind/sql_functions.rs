@@ -28,6 +28,9 @@ use crate::{Result, SqlError, SqlState, SqlType, ast};
 /// This also stops a function that calls itself, which no substitution could finish.
 const MAX_CALL_DEPTH: usize = 16;
 
+/// A function's name, parameters and body, and a call's arguments.
+pub type CallKey = (String, Vec<(String, SqlType)>, Box<ast::Query>, Vec<Typed>);
+
 /// A call whose function's body is being bound.
 pub struct Call {
     function: String,
@@ -116,16 +119,33 @@ impl<'a> Binder<'a> {
             }
             None => {
                 refuse(&[(clause == Clause::SingleRow, "a subquery here")])?;
-                let arguments =
-                    arguments.into_iter().map(|argument| self.seen_from_within(argument));
-                let arguments = arguments.collect::<Result<_>>()?;
-                let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
-                self.value_of_call(Rows { plan: first_row(plan), columns })?
+                self.call_as_subquery(function, arguments)?
             }
         };
         let null = lit(value.sql_type.null());
         let if_strict = function.is_strict.then_some((any_is_null, null));
         Ok(Typed::new(nodes::case(Vec::from_iter(if_strict), value.expr), value.sql_type))
+    }
+
+    fn call_as_subquery(
+        &mut self,
+        function: &SqlFunction<'a>,
+        arguments: Vec<Typed>,
+    ) -> Result<Typed> {
+        let (name, parameters) = (function.name.clone(), function.parameters.clone());
+        let key = (name, parameters, function.body.clone(), arguments.clone());
+        if let Some((_, value)) = self.scope().calls.iter().find(|(known, _)| *known == key) {
+            return Ok(value.clone());
+        }
+        let arguments = arguments.into_iter().map(|argument| self.seen_from_within(argument));
+        let arguments = arguments.collect::<Result<_>>()?;
+        let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
+        let volatile_before = self.volatile_calls.len();
+        let value = self.value_of_call(Rows { plan: first_row(plan), columns })?;
+        if self.scope().subqueries.is_some() && self.volatile_calls.len() == volatile_before {
+            self.scope().calls.push((key, value.clone()));
+        }
+        Ok(value)
     }
 
     /// A call in `FROM` of a function that returns rows.

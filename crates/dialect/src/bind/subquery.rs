@@ -25,6 +25,7 @@ use datafusion::logical_expr::{
 use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized, varying_with};
 use super::grouping::{not_grouped, representative};
+use super::guards::{guard, paths_to_subqueries};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::scope::Clause;
@@ -43,7 +44,7 @@ fn marker(name: &str, number: usize, argument: Expr) -> Expr {
     functions::named(name).unfolded(vec![lit(number as u64), argument])
 }
 
-fn as_marker(expr: &Expr) -> Option<(&str, usize, &Expr)> {
+pub fn as_marker(expr: &Expr) -> Option<(&str, usize, &Expr)> {
     let Expr::ScalarFunction(call) = expr else { return None };
     match (call.name(), call.args.as_slice()) {
         (
@@ -343,6 +344,8 @@ impl Binder<'_> {
         let (mut plan, mut answers) = (plan, Vec::<(Expr, Expr)>::new());
         let needs_plan =
             |part: &Expr| as_marker(part).is_some() || once_per_row_value(part).is_some();
+        let written = Vec::from_iter(exprs.iter().filter(|it| has_subquery(it)).cloned());
+        let paths = paths_to_subqueries(&written);
         let mut answer = |part: Expr| {
             if !needs_plan(&part) {
                 return Ok(Transformed::no(part));
@@ -352,7 +355,10 @@ impl Binder<'_> {
             }
             let found = match once_per_row_value(&part) {
                 Some(value) => self.add_column(&mut plan, value.clone())?,
-                None => self.answer(&mut plan, &part)?,
+                None => {
+                    let (_, number, _) = as_marker(&part).expect("it needs a plan");
+                    self.answer(&mut plan, &part, guard(&paths[&number], &answers)?)?
+                }
             };
             answers.push((part, found.clone()));
             Ok(Transformed::yes(found))
@@ -379,6 +385,8 @@ impl Binder<'_> {
         mut right: LogicalPlan,
         conditions: &mut [Expr],
     ) -> Result<(LogicalPlan, LogicalPlan)> {
+        let written = conditions.to_vec();
+        let paths = paths_to_subqueries(&written);
         for marked in nodes::find_all(conditions.iter(), |part| as_marker(part).is_some()) {
             let side = match (
                 self.depends_on(&marked, left.schema()),
@@ -392,9 +400,24 @@ impl Binder<'_> {
                 (true, false) => &mut left,
                 (false, _) => &mut right,
             };
-            let mut answer = [marked.clone()];
+            // Only the conditions on that side's own columns can guard it there.
+            let path = &paths[&as_marker(&marked).expect("it was found as one").1];
+            let is_own =
+                |test: &Expr| test.column_refs().iter().all(|it| side.schema().has_column(it));
+            let known = path.iter().take_while(|(test, _)| is_own(test)).count();
+            let guard = guard(&path[..known], &[])?;
+            let is_guarded = guard.is_some();
+            let mut answer = [match guard {
+                Some(guard) => nodes::case(vec![(guard, marked.clone())], lit(ScalarValue::Null)),
+                None => marked.clone(),
+            }];
             *side = self.join_subqueries(side.clone(), &mut answer)?;
-            let pair = [(marked, answer[0].clone())];
+            let pair = match answer {
+                [Expr::Case(mut case)] if is_guarded => {
+                    [(marked, *case.when_then_expr.remove(0).1)]
+                }
+                [answer] => [(marked, answer)],
+            };
             nodes::rewrite_each(conditions.iter_mut(), |condition| {
                 nodes::substitute(condition, &pair)
             })?;
@@ -402,7 +425,12 @@ impl Binder<'_> {
         Ok((left, right))
     }
 
-    fn answer(&mut self, outer: &mut LogicalPlan, marked: &Expr) -> Result<Expr> {
+    fn answer(
+        &mut self,
+        outer: &mut LogicalPlan,
+        marked: &Expr,
+        guard: Option<Expr>,
+    ) -> Result<Expr> {
         let (name, number, argument) = as_marker(marked).expect("the caller found a marker");
         self.check_references(number, outer)?;
         let (plan, value) = if name == VALUE {
@@ -432,6 +460,8 @@ impl Binder<'_> {
             (plan, results.remove(0).gt(lit(0i64)))
         };
         let (aggregate, mut value) = beneath_projections(plan, value)?;
+        let guarded = self.guarded(LogicalPlan::Aggregate(aggregate), guard, outer)?;
+        let LogicalPlan::Aggregate(aggregate) = guarded else { unreachable!("it keeps its nodes") };
         let (right, mut exprs, kind) =
             if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
                 let (right, conditions) =

@@ -1,0 +1,177 @@
+//! Keeping a subquery from the rows that do not reach it.
+//!
+//! A subquery is joined to every row before any `CASE`, `AND` or `OR` around it. So is the body of a
+//! function that reads a table. In `CASE WHEN a > 0 THEN share(a) END` it could then divide by zero,
+//! or draw a number for a row that needs none. Its *guard* says whether a row reaches it. Where one
+//! does not, the subquery sees nulls for that row's columns, and computes its results for no row.
+
+use std::collections::HashMap;
+
+use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
+
+use super::decorrelate::{correlated, is_correlated, is_reference, references_in, with_references};
+use super::logic::lazy_case;
+use super::subquery::{as_marker, has_subquery};
+use super::volatility::once_per_row_value;
+use super::{Binder, nodes};
+use crate::Result;
+use crate::materialization::Shared;
+use crate::repeatability::is_volatile_call;
+
+/// The conditions on the way to a part of an expression, in order.
+pub type Path<'e> = Vec<(&'e Expr, Needs)>;
+
+/// What a condition must give for a row to go on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Needs {
+    True,
+    NotTrue,
+    NotFalse,
+}
+
+/// The path to each subquery that `exprs` mark, by its number. One answer serves all the copies of
+/// a marker, so this is only what their paths share.
+pub fn paths_to_subqueries(exprs: &[Expr]) -> HashMap<usize, Path<'_>> {
+    let mut paths = HashMap::<usize, Path>::new();
+    for expr in exprs {
+        visit_paths(expr, &mut Vec::new(), &mut |part, path| {
+            if let Some((_, number, _)) = as_marker(part) {
+                let shared = paths.entry(number).or_insert_with(|| path.clone());
+                shared.truncate(shared.iter().zip(path).take_while(|(a, b)| a == b).count());
+            }
+        });
+    }
+    paths
+}
+
+/// Calls `visit` for each part of `expr`, with its path after `path`.
+#[recursive::recursive]
+fn visit_paths<'e>(
+    expr: &'e Expr,
+    path: &mut Path<'e>,
+    visit: &mut dyn FnMut(&'e Expr, &Path<'e>),
+) {
+    visit(expr, path);
+    let mut within = |path: &mut Path<'e>| {
+        let step = |child: &'e Expr| {
+            visit_paths(child, path, visit);
+            Ok(TreeNodeRecursion::Continue)
+        };
+        expr.apply_children(step).expect("the visitor does not fail");
+    };
+    match expr {
+        Expr::Case(case) if case.expr.as_deref().is_none_or(|it| *it == lit(true)) => {
+            let length = path.len();
+            for (condition, result) in &case.when_then_expr {
+                visit_paths(condition, path, visit);
+                path.push((condition, Needs::True));
+                visit_paths(result, path, visit);
+                path.pop();
+                path.push((condition, Needs::NotTrue));
+            }
+            case.else_expr.iter().for_each(|otherwise| visit_paths(otherwise, path, visit));
+            path.truncate(length);
+        }
+        Expr::BinaryExpr(both) if matches!(both.op, Operator::And | Operator::Or) => {
+            visit_paths(&both.left, path, visit);
+            let needs = if both.op == Operator::And { Needs::NotFalse } else { Needs::NotTrue };
+            path.push((&both.left, needs));
+            visit_paths(&both.right, path, visit);
+            path.pop();
+        }
+        Expr::AggregateFunction(call) if let Some(filter) = &call.params.filter => {
+            visit_paths(filter, &mut Vec::new(), visit);
+            let keys = call.params.order_by.iter().map(|key| &key.expr);
+            for argument in call.params.args.iter().chain(keys) {
+                visit_paths(argument, &mut vec![(&**filter, Needs::True)], visit);
+            }
+        }
+        // These are computed for all rows, whatever encloses them.
+        Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_) => {
+            within(&mut Vec::new())
+        }
+        _ if once_per_row_value(expr).is_some() => within(&mut Vec::new()),
+        _ => within(path),
+    }
+}
+
+/// Whether a row takes the path, as far as that can be told from its columns and the `answers` so
+/// far. `None` if nothing can.
+pub fn guard(path: &[(&Expr, Needs)], answers: &[(Expr, Expr)]) -> Result<Option<Expr>> {
+    let is_unknown = |part: &Expr| {
+        is_volatile_call(part)
+            || matches!(
+                part,
+                Expr::AggregateFunction(_)
+                    | Expr::WindowFunction(_)
+                    | Expr::Unnest(_)
+                    | Expr::LambdaVariable(_)
+                    | Expr::OuterReferenceColumn(..)
+            )
+    };
+    let mut turns = Vec::new();
+    for &(condition, needs) in path {
+        let condition = nodes::substitute(condition.clone(), answers)?;
+        // The later conditions may need the protection of this one.
+        if has_subquery(&condition) || nodes::contains(&condition, is_unknown) {
+            break;
+        }
+        let turns_away = match needs {
+            Needs::True => condition.is_not_true(),
+            Needs::NotTrue => condition,
+            Needs::NotFalse => condition.is_false(),
+        };
+        turns.push((turns_away, lit(false)));
+    }
+    Ok((!turns.is_empty()).then(|| lazy_case(turns, lit(true))))
+}
+
+impl Binder<'_> {
+    /// The subquery's `plan` under a guard, for which `outer` gets further columns.
+    pub(super) fn guarded(
+        &mut self,
+        plan: LogicalPlan,
+        guard: Option<Expr>,
+        outer: &mut LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        let schema = outer.schema().clone();
+        let refers = |part: &Expr| is_reference(part, &schema);
+        let matters = |part: &Expr| {
+            is_volatile_call(part)
+                || (matches!(part, Expr::ScalarFunction(_)) && nodes::contains(part, refers))
+        };
+        // Its other copies must stay the same.
+        let is_shared =
+            |node: &LogicalPlan| Ok(Shared::of(node).is_some() && is_correlated(node, &schema));
+        let Some(guard) = guard else { return Ok(plan) };
+        if !is_correlated(&plan, &schema)
+            || !nodes::plan_contains(&plan, matters)
+            || plan.exists(is_shared)?
+        {
+            return Ok(plan);
+        }
+        // The call makes it nullable, as the columns of a recursive query must be.
+        let is_reached = self.add_column(outer, crate::functions::call("unchanged", [guard]))?;
+        let mut pairs = Vec::new();
+        for column in references_in(&plan, &schema)? {
+            let null = ScalarValue::try_from(column.get_type(&schema)?)?;
+            let masked = nodes::case(vec![(is_reached.clone(), column.clone())], lit(null));
+            let masked = self.add_column(outer, masked)?;
+            pairs.push((column, correlated(masked, outer.schema())?));
+        }
+        let is_reached = correlated(is_reached, outer.schema())?;
+        let restrict = |node: LogicalPlan| match node {
+            LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)
+                if nodes::node_contains(&node, matters) && is_correlated(&node, &schema) =>
+            {
+                node.map_children(|input| {
+                    Ok(Transformed::yes(nodes::filter(input, vec![is_reached.clone()])?))
+                })
+            }
+            _ => Ok(Transformed::no(node)),
+        };
+        with_references(plan.transform_up(restrict)?.data, &pairs)
+    }
+}

@@ -1,0 +1,17 @@
+# CASE did not protect a subquery, or a function that reads a table
+
+**How it showed.** `CASE WHEN a > 0 THEN share(a) END` got `22012` from the function's body. `GROUP
+BY share(a)` got `42803` for the same call in the select list.
+
+**Cause.** The call becomes a correlated subquery, which is joined to every row before the `CASE` is
+computed. Two calls made two subqueries.
+
+**Fix.** Rows that do not reach a subquery give it nulls, and its results are computed for no row of
+theirs (`guards.rs`). `AND`, `OR` and `FILTER` protect likewise. A volatile condition, or one on a
+window or an outer query, cannot be known beforehand and protects nothing. In a query that groups,
+equal calls are one subquery.
+
+**Test.** `tests/sql/guarded_subqueries.slt`.
+
+**Cost.** A subquery under `CASE` that computes with an outer column is joined on a computed column,
+and so may need its rows moved. Not measured.
