@@ -49,6 +49,9 @@ pub fn key(value: &Typed) -> Result<Expr> {
         array if array.element().is_some_and(|element| !element.can_be_key()) => {
             return Err(SqlError::unsupported(format!("comparing values of type {array}")));
         }
+        array if array.element().is_some_and(SqlType::is_float) => {
+            call("array_key", [value.expr.clone()])
+        }
         _ => value.expr.clone(),
     })
 }

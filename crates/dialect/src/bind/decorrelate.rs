@@ -18,7 +18,7 @@
 //! References to queries further out are left alone; their turn comes when the enclosing subquery
 //! is joined.
 
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -26,14 +26,14 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
 };
 
-use super::Binder;
 use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
 use super::query::sorted;
+use super::{Binder, Coercion, Typed};
 use crate::lists::map_named;
 use crate::materialization::{Shared, reads_last_round};
 use crate::repeatability::is_volatile_call;
-use crate::{Result, SqlError};
+use crate::{Result, SqlError, SqlType};
 
 pub fn is_reference(part: &Expr, outer: &DFSchema) -> bool {
     matches!(part, Expr::OuterReferenceColumn(_, column) if outer.has_column(column))
@@ -154,6 +154,7 @@ impl Binder<'_> {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
+        let plan = self.referring_to_bits(plan, outer)?;
         let domain = domain(&plan, outer, row_tag)?;
         let (plan, columns) = self.push_domain_down(&plan, &domain)?;
         Ok((plan, matching(&domain.references, &columns)))
@@ -179,6 +180,8 @@ impl Binder<'_> {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
+        let plan = self.referring_to_bits(plan.clone(), outer)?;
+        let LogicalPlan::Aggregate(aggregate) = &plan else { unreachable!("it keeps its nodes") };
         let lifted = match only_tests && row_tag.is_none() {
             true => self.lift(&aggregate.input, outer.schema())?,
             false => None,
@@ -192,6 +195,28 @@ impl Binder<'_> {
             nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,
             matching(&domain.references, &columns),
         ))
+    }
+
+    /// A domain would take a float's two zeros for one value. So the plan is made to refer to new
+    /// columns of `outer`, which hold its floats as integers.
+    fn referring_to_bits(
+        &mut self,
+        plan: LogicalPlan,
+        outer: &mut LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        let mut pairs = Vec::new();
+        for column in references_in(&plan, outer.schema())? {
+            let sql_type = match column.get_type(outer.schema())? {
+                DataType::Float32 => SqlType::Float4,
+                DataType::Float64 => SqlType::Float8,
+                _ => continue,
+            };
+            let bits = self.call("float_rank", &[Typed::new(column.clone(), sql_type)])?.expr;
+            let bits = correlated(self.add_column(outer, bits)?, outer.schema())?;
+            let float = self.call("float_of_rank", &[Typed::new(bits, SqlType::Int8)])?;
+            pairs.push((column, self.cast(float, sql_type, Coercion::Explicit)?.expr));
+        }
+        with_references(plan, &pairs)
     }
 
     /// Each outer row beside each of the rows that `plan` gives for it.

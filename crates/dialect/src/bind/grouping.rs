@@ -4,10 +4,10 @@
 use datafusion::common::Column;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_aggregate::grouping::grouping_udaf;
-use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
 
-use super::comparison::key;
+use super::comparison::{key, sort_key};
 use super::expression::unparenthesized;
 use super::nodes::{self, named};
 use super::query::Output;
@@ -54,7 +54,17 @@ pub fn representative(value: &Typed) -> Expr {
 /// Whether equal values can be shown differently, so that a group's key is not the value to show
 /// for it.
 fn has_many_forms(sql_type: SqlType) -> bool {
-    !sql_type.can_be_key() && sql_type.element().is_none()
+    sql_type.element().unwrap_or(sql_type).is_float()
+        || (!sql_type.can_be_key() && sql_type.element().is_none())
+}
+
+/// The aggregate that gives the form to show for a key that has many.
+fn shown_form(key: &Typed) -> Expr {
+    match key.sql_type.is_float() {
+        // It is needed only for zeros, and is much the quicker.
+        true => nodes::gather(max_udaf(), key.expr.clone(), None),
+        false => representative(key),
+    }
 }
 
 fn rollup(lists: &[Vec<usize>]) -> Vec<Vec<usize>> {
@@ -248,25 +258,27 @@ impl Binder<'_> {
     ) -> Result<LogicalPlan> {
         let ungrouped = input.schema().clone();
         self.add_dependent_columns(&mut grouping, exprs);
-        // Such a key is computed both for grouping and for showing.
-        for key in grouping
-            .keys
-            .iter_mut()
-            .filter(|key| has_many_forms(key.sql_type) && is_volatile(&key.expr))
-        {
-            let pair = [(key.expr.clone(), once_per_row("group", key.expr.clone()))];
-            nodes::rewrite_each(exprs.iter_mut().chain([&mut key.expr]), |expr| {
-                nodes::substitute(expr, &pair)
-            })?;
+        // Such a key is computed both for grouping and for showing. The others are paired with
+        // themselves, since one key may be a part of another.
+        let once = |key: &Typed| match has_many_forms(key.sql_type) && is_volatile(&key.expr) {
+            true => (key.expr.clone(), once_per_row("group", key.expr.clone())),
+            false => (key.expr.clone(), key.expr.clone()),
+        };
+        let pairs = Vec::from_iter(grouping.keys.iter().map(once));
+        if pairs.iter().any(|(old, new)| old != new) {
+            let keys = grouping.keys.iter_mut().map(|key| &mut key.expr);
+            nodes::rewrite_each(exprs.iter_mut().chain(keys), |it| nodes::substitute(it, &pairs))?;
         }
         let stand_ins = grouping.keys.iter().filter(|key| has_many_forms(key.sql_type));
         let written =
-            [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(representative).collect()]
+            [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(shown_form).collect()]
                 .concat();
         let written = nodes::find_all(&written, is_aggregate);
 
+        let grouped_by = |it: &Typed| if it.sql_type.is_float() { sort_key(it) } else { key(it) };
         let mut inputs =
-            [grouping.keys.iter().map(key).collect::<Result<_>>()?, written.clone()].concat();
+            [grouping.keys.iter().map(grouped_by).collect::<Result<_>>()?, written.clone()]
+                .concat();
         let input = self.join_subqueries(input, &mut inputs)?;
         let input = self.expand_sets(input, &mut inputs)?;
         let mut aggregates = inputs.split_off(grouping.keys.len());
@@ -303,11 +315,13 @@ impl Binder<'_> {
         for (written, column) in grouping.keys.iter().zip(keys) {
             let value = match written.sql_type {
                 sql_type if has_many_forms(sql_type) => {
-                    let shown = nodes::substitute(representative(written), &pairs)?;
-                    let shown = nodes::case(
-                        vec![(column.is_not_null(), shown)],
-                        lit(written.sql_type.null()),
-                    );
+                    let shown = nodes::substitute(shown_form(written), &pairs)?;
+                    let shown = if sql_type.is_float() {
+                        let is_zero = column.clone().eq(nodes::witness(sql_type));
+                        nodes::case(vec![(is_zero, shown)], column)
+                    } else {
+                        nodes::case(vec![(column.is_not_null(), shown)], lit(sql_type.null()))
+                    };
                     let Some(Column { relation, name, .. }) = written.expr.try_as_col().cloned()
                     else {
                         pairs.push((written.expr.clone(), shown));

@@ -1,9 +1,9 @@
 //! Functions that compare the elements of arrays, or take some of them.
 
-use arrow::array::{Array, ArrayRef, UInt32Array, make_comparator};
+use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::take;
 
-use super::arrays::{elements, list};
+use super::arrays::{comparator, elements, list};
 use super::{Call, Library, Returns};
 use crate::{Result, SqlType};
 
@@ -18,7 +18,7 @@ pub(super) fn declare(library: &mut Library) {
 /// Whether the first array has `all` of the second's elements, or else any. Null equals nothing.
 fn shares(call: &Call, all: bool) -> Result<ArrayRef> {
     let ((ours, our_range), (theirs, their_range)) = (elements(call, 0), elements(call, 1));
-    let compare = make_comparator(ours, theirs, Default::default())?;
+    let compare = comparator(ours, theirs)?;
     call.rows(|row| {
         let is_ours = |their| {
             crate::error::checkpoint_or_unwind();

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, ListArray, ListBuilder, StringViewBuilder, UInt32Array,
+    Array, ArrayRef, AsArray, DynComparator, ListArray, ListBuilder, StringViewBuilder,
+    UInt32Array, make_comparator,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{interleave, take};
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type};
 
 use super::columns::check_batch;
 use super::text::joined;
@@ -182,6 +183,10 @@ pub(super) fn declare(library: &mut Library) {
             nulls,
         )))
     });
+    library.internal("array_key", Returns::LikeFirst, |call| {
+        let (field, offsets, values, nulls) = call.column(0)?.as_list::<i32>().clone().into_parts();
+        Ok(Arc::new(ListArray::new(field, offsets, canonical(&values), nulls)))
+    });
     library.internal("array_order", Returns::Always(SqlType::Bytea), |call| {
         let arrays = call.column(0)?;
         let options = arrow::compute::SortOptions { descending: false, nulls_first: false };
@@ -192,7 +197,7 @@ pub(super) fn declare(library: &mut Library) {
     library.internal("array_holds", Returns::Always(SqlType::Bool), holds);
     library.internal("array_place_of", Returns::Always(SqlType::Int4), |call| {
         let ((values, range), sought) = (elements(call, 0), &call.arguments[1]);
-        let compare = arrow::array::make_comparator(&sought.array, values, Default::default())?;
+        let compare = comparator(&sought.array, values)?;
         i32::collect(call.length, call.result, |row| {
             Ok(range(row)
                 .position(|index| compare(sought.index(row), index).is_eq())
@@ -210,6 +215,26 @@ pub(super) fn declare(library: &mut Library) {
         call.column(0)
     });
     declare_finishers(library);
+}
+
+/// Makes equal floats identical, since Arrow compares them by their bits.
+fn canonical(values: &ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::Float32 => {
+            let plain = |value: f32| if value.is_nan() { f32::NAN } else { value + 0.0 };
+            Arc::new(values.as_primitive::<Float32Type>().unary::<_, Float32Type>(plain))
+        }
+        DataType::Float64 => {
+            let plain = |value: f64| if value.is_nan() { f64::NAN } else { value + 0.0 };
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(plain))
+        }
+        _ => values.clone(),
+    }
+}
+
+/// Compares elements, by their positions.
+pub(super) fn comparator(lefts: &ArrayRef, rights: &ArrayRef) -> Result<DynComparator> {
+    Ok(make_comparator(&canonical(lefts), &canonical(rights), Default::default())?)
 }
 
 /// The elements of every row of an array argument, and where each row's are among them.
@@ -268,7 +293,7 @@ fn concatenate(call: &Call) -> Result<ArrayRef> {
 
 fn without(call: &Call) -> Result<ArrayRef> {
     let ((values, range), unwanted) = (elements(call, 0), &call.arguments[1]);
-    let compare = &arrow::array::make_comparator(&unwanted.array, values, Default::default())?;
+    let compare = &comparator(&unwanted.array, values)?;
     let kept = |row| range(row).filter(move |&index| compare(unwanted.index(row), index).is_ne());
     let indices: UInt32Array = (0..call.length).flat_map(kept).map(|index| index as u32).collect();
     let present = (0..call.length).map(|row| !call.arguments[0].is_null(row)).collect();
@@ -322,7 +347,7 @@ fn holds(call: &Call) -> Result<ArrayRef> {
                     ours(left).total_microseconds().cmp(&theirs(right).total_microseconds())
                 })
             }
-            _ => arrow::array::make_comparator(&sought.array, values, Default::default())?,
+            _ => comparator(&sought.array, values)?,
         };
     let counts = ['<', '=', '>'].map(|sign| signs.contains(sign));
     bool::collect(call.length, call.result, |row| {
