@@ -85,7 +85,12 @@ impl<T: Send + 'static> Table<T> {
         sql_type: SqlType,
         read: impl Fn(&T) -> C + Send + Sync + 'static,
     ) -> Table<T> {
-        self.columns.push(RelationColumn { name: name.to_owned(), sql_type, hidden: false });
+        self.columns.push(RelationColumn {
+            name: name.to_owned(),
+            sql_type,
+            hidden: false,
+            precision: None,
+        });
         self.readers.push(Box::new(move |row| read(row).text()));
         self
     }
@@ -147,7 +152,12 @@ pub(crate) struct Source {
 impl Source {
     /// The table's own columns, and then the hidden one that holds the table's oid in every row.
     fn columns(&self) -> Vec<RelationColumn> {
-        let oid = RelationColumn { name: "tableoid".into(), sql_type: SqlType::Oid, hidden: true };
+        let oid = RelationColumn {
+            name: "tableoid".into(),
+            sql_type: SqlType::Oid,
+            hidden: true,
+            precision: None,
+        };
         [self.table.columns(), &[oid]].concat()
     }
 

@@ -52,7 +52,8 @@ impl Transition {
 
     /// Lets statements that are planned in `scope` read it. `table` is the one that was changed.
     pub fn provide(&self, scope: &Scope, table: &Table) {
-        let column = |name, sql_type| RelationColumn { name, sql_type, hidden: false };
+        let column =
+            |name, sql_type| RelationColumn { name, sql_type, hidden: false, precision: None };
         let pairs = self.columns.iter().flat_map(|&id| {
             let sql_type = table.columns[table.definition.position_of(id)].sql_type;
             ["old", "new"].map(|age| column(name_of(age, id), sql_type))

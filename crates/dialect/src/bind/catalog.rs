@@ -109,4 +109,6 @@ pub struct RelationColumn {
     pub sql_type: SqlType,
     /// Left out of `*`, and named only by a [`hidden_identifier`](crate::hidden_identifier).
     pub hidden: bool,
+    /// The decimals of a second to which a time or a timestamp is rounded, if it was given any.
+    pub precision: Option<u8>,
 }

@@ -206,6 +206,7 @@ impl Binder<'_> {
                 name,
                 sql_type: crate::SqlType::Unknown,
                 declared: false,
+                precision: None,
                 hidden: true,
                 merged: false,
                 dropped: true,
@@ -299,7 +300,15 @@ impl Binder<'_> {
                 column
             });
             let declared = first.declared && first.sql_type == second.sql_type;
-            merged.push(ScopeColumn { table: None, column, sql_type, declared, ..first.clone() });
+            let precision = first.precision.filter(|_| first.precision == second.precision);
+            merged.push(ScopeColumn {
+                table: None,
+                column,
+                sql_type,
+                declared,
+                precision,
+                ..first.clone()
+            });
         }
         if matches!(kind, JoinType::Right | JoinType::Full) {
             ours.pad();

@@ -91,6 +91,8 @@ pub struct BoundQuery {
     /// `sql_type.arrow()`.
     pub plan: LogicalPlan,
     pub columns: Vec<ResultColumn>,
+    /// The [precision](RelationColumn::precision) of each column.
+    pub precisions: Vec<Option<u8>>,
 }
 
 /// An expression and its type.
@@ -258,6 +260,7 @@ impl<'a> Binder<'a> {
         targets: &[Option<ResultColumn>],
     ) -> Result<BoundQuery> {
         let rows = catch_stop(|| self.rows_of_query(query, targets))??;
+        let precisions = rows.columns.iter().map(|output| output.precision).collect();
         let (mut exprs, mut columns, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (position, output) in rows.columns.into_iter().enumerate() {
             crate::checkpoint()?;
@@ -289,7 +292,7 @@ impl<'a> Binder<'a> {
             exprs.push(value.expr.alias(field));
             columns.push(ResultColumn { name: output.name, sql_type: value.sql_type });
         }
-        Ok(BoundQuery { plan: nodes::project(rows.plan, exprs)?, columns })
+        Ok(BoundQuery { plan: nodes::project(rows.plan, exprs)?, columns, precisions })
     }
 
     /// An expression without subqueries or aggregates over one row of each of `tables`, as for a

@@ -28,6 +28,8 @@ pub struct Output {
     pub value: Typed,
     /// As [`ScopeColumn::declared`].
     pub declared: bool,
+    /// As [`ScopeColumn::precision`].
+    pub precision: Option<u8>,
 }
 
 impl Rows {
@@ -39,6 +41,7 @@ impl Rows {
             column: output.value.expr.try_as_col().expect("the result was projected").clone(),
             sql_type: output.value.sql_type,
             declared: output.declared,
+            precision: output.precision,
             hidden: false,
             merged: false,
             dropped: false,
@@ -221,6 +224,7 @@ impl Binder<'_> {
                 value: Typed::new(Expr::Column(self.fresh(&name)), sql_type),
                 name,
                 declared: target.is_some(),
+                precision: None,
             });
         }
         let rows: Vec<Vec<Expr>> =

@@ -38,6 +38,8 @@ pub struct ScopeColumn {
     pub sql_type: SqlType,
     /// Whether the type's precision was written by the user, and not derived by us.
     pub declared: bool,
+    /// As [`RelationColumn::precision`].
+    pub precision: Option<u8>,
     /// Left out of `*`.
     pub hidden: bool,
     /// Replaced by the common column of a `USING`, and so reached only through its table's name.
@@ -71,13 +73,14 @@ impl Clause {
 
 impl ScopeColumn {
     pub fn stored(table: &str, stored: &RelationColumn, column: Column) -> ScopeColumn {
-        let RelationColumn { name, sql_type, hidden } = stored.clone();
+        let RelationColumn { name, sql_type, hidden, precision } = stored.clone();
         ScopeColumn {
             table: Some(table.to_owned()),
             name,
             column,
             sql_type,
             declared: true,
+            precision,
             hidden,
             merged: false,
             dropped: false,

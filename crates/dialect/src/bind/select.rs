@@ -108,7 +108,12 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
 
 impl From<&ScopeColumn> for Output {
     fn from(column: &ScopeColumn) -> Output {
-        Output { name: column.name.clone(), value: column.value(), declared: column.declared }
+        Output {
+            name: column.name.clone(),
+            value: column.value(),
+            declared: column.declared,
+            precision: column.precision,
+        }
     }
 }
 
@@ -358,7 +363,18 @@ impl Binder<'_> {
         };
         let declared = matches!(unparenthesized(expr), ast::Expr::Cast { .. })
             || value.expr.try_as_col().is_some_and(is_declared_column);
-        Ok(vec![Output { name, value, declared }])
+        let precision = match unparenthesized(expr) {
+            ast::Expr::Cast { data_type, .. }
+            | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                SqlType::with_precision(data_type).ok().and_then(|(_, precision)| precision)
+            }
+            _ => {
+                let is_value =
+                    |known: &&ScopeColumn| value.expr.try_as_col() == Some(&known.column);
+                self.scope().columns.iter().find(is_value).and_then(|known| known.precision)
+            }
+        };
+        Ok(vec![Output { name, value, declared, precision }])
     }
 
     /// What a `*` stands for.

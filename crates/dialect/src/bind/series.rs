@@ -81,6 +81,7 @@ impl Binder<'_> {
             name: "value".to_owned(),
             sql_type: SqlType::Int8,
             hidden: false,
+            precision: None,
         }];
         let (plan, scope) = self.relation(
             Relation::Table { source, columns, primary_key: Vec::new() },

@@ -61,6 +61,7 @@ impl Binder<'_> {
                 name: "is_left".to_owned(),
                 value: Typed::boolean(lit(is_left)),
                 declared: false,
+                precision: None,
             });
         }
         let mut rows = self.union_all(sides, &op.to_string())?;
@@ -102,6 +103,9 @@ impl Binder<'_> {
                 name: first.name.clone(),
                 value: Typed::new(Expr::Column(self.fresh(&first.name)), sql_type),
                 declared,
+                precision: first
+                    .precision
+                    .filter(|_| outputs().all(|it| it.precision == first.precision)),
             });
         }
         let mut inputs = Vec::new();

@@ -223,7 +223,7 @@ impl<'a> Binder<'a> {
         }
         let output = |(given, (name, sql_type)): (Output, &(String, SqlType))| {
             let value = self.as_declared(function, given.value, *sql_type)?;
-            Ok(Output { name: name.clone(), value, declared: true })
+            Ok(Output { name: name.clone(), value, declared: true, precision: None })
         };
         let columns = columns.into_iter().zip(declared).map(output).collect::<Result<_>>()?;
         Ok(Rows { plan, columns })

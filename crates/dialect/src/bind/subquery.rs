@@ -191,7 +191,7 @@ impl Binder<'_> {
         let sql_type = value.sql_type;
         let number = self.remember(Rows {
             plan,
-            columns: vec![Output { name: String::new(), value, declared: false }],
+            columns: vec![Output { name: String::new(), value, declared: false, precision: None }],
         });
         Typed::new(marker(VALUE, number, nodes::witness(sql_type)), sql_type)
     }

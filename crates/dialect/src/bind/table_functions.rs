@@ -196,7 +196,7 @@ impl Binder<'_> {
         let names = std::iter::repeat_n(column, count).chain(["ordinality".to_owned()]);
         let columns = names
             .zip(values)
-            .map(|(name, value)| Output { name, value, declared: false })
+            .map(|(name, value)| Output { name, value, declared: false, precision: None })
             .collect();
         let (plan, mut scope) = self.derived(Rows { plan, columns }, Some(function))?;
         // These name their columns, and the alias still stands for a single one.
@@ -227,7 +227,8 @@ impl Binder<'_> {
         } else {
             self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut object.expr))?
         };
-        let output = |value| Output { name: function.to_owned(), value, declared: true };
+        let output =
+            |value| Output { name: function.to_owned(), value, declared: true, precision: None };
         let columns = self.json_fields(&object, columns)?.into_iter().map(output).collect();
         self.derived(Rows { plan, columns }, Some(function))
     }
@@ -326,6 +327,7 @@ impl Binder<'_> {
                 name: format!("{name}.{field}"),
                 value: self.field_of(record, field)?,
                 declared: false,
+                precision: None,
             })
         };
         expanded_array(record).map(|_| ["x", "n"].into_iter().map(column).collect()).transpose()

@@ -62,6 +62,7 @@ impl Catalog for Tables {
                 name: field.name().clone(),
                 sql_type: SqlType::from_field(field)?,
                 hidden: false,
+                precision: None,
             })
         };
         let columns =

@@ -101,7 +101,12 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
             if compares_rows || (returns_rows && is_source_ordered) {
                 rows = numbered(compiler.scope.services.engine().state(), rows, is_source_ordered)?;
                 let sql_type = if is_source_ordered { SqlType::Int8 } else { SqlType::Bytea };
-                columns.push(RelationColumn { name: ORDINAL.to_owned(), sql_type, hidden: true });
+                columns.push(RelationColumn {
+                    name: ORDINAL.to_owned(),
+                    sql_type,
+                    hidden: true,
+                    precision: None,
+                });
             }
             compiler.scope.provide(EXCLUDED, rows, columns);
 
@@ -288,6 +293,7 @@ impl Lowering<'_> {
                 name: index.to_string(),
                 sql_type: column.sql_type,
                 hidden: true,
+                precision: None,
             })
             .collect();
         let returning =

@@ -52,7 +52,7 @@ impl ModifyingWith {
                     }
                 }
                 Command::Select { query, .. } if index + 1 < parts.len() => {
-                    let BoundQuery { plan, columns } = compiler.binder.query(query)?;
+                    let BoundQuery { plan, columns, .. } = compiler.binder.query(query)?;
                     let labelled = LogicalPlanBuilder::new(plan).alias(label(index))?.build()?;
                     compiler.scope.provide(&index.to_string(), labelled, described(columns));
                 }
@@ -86,7 +86,11 @@ fn label(index: usize) -> String {
 }
 
 pub fn described(columns: Vec<ResultColumn>) -> Vec<RelationColumn> {
-    let described =
-        |ResultColumn { name, sql_type }| RelationColumn { name, sql_type, hidden: false };
+    let described = |ResultColumn { name, sql_type }| RelationColumn {
+        name,
+        sql_type,
+        hidden: false,
+        precision: None,
+    };
     columns.into_iter().map(described).collect()
 }

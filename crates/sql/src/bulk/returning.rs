@@ -47,6 +47,7 @@ impl Returning {
             name: column.name.clone(),
             sql_type: column.sql_type,
             hidden: false,
+            precision: None,
         };
         self.columns.iter().map(described).collect()
     }

@@ -62,6 +62,7 @@ impl Table {
             name: column.name.clone(),
             sql_type: column.sql_type,
             hidden: column.is_hidden(),
+            precision: column.precision,
         };
         let columns = definition.columns.iter().map(described).collect();
         Ok(Arc::new(Table { oid, schema, name, is_temporary, definition, shape, columns }))

@@ -74,7 +74,12 @@ impl Source {
     fn unnamed(types: impl Iterator<Item = Option<SqlType>>, form: Form) -> Option<Source> {
         let column = |(nth, sql_type): (usize, Option<SqlType>)| {
             let sql_type = sql_type.filter(|sql_type| sql_type.column_type().is_ok())?;
-            Some(RelationColumn { name: format!("\0{nth}"), sql_type, hidden: false })
+            Some(RelationColumn {
+                name: format!("\0{nth}"),
+                sql_type,
+                hidden: false,
+                precision: None,
+            })
         };
         let columns = types.enumerate().map(column).collect::<Option<_>>()?;
         Some(Source { name: UNNAMED.to_owned(), columns, form })

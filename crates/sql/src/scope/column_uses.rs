@@ -61,8 +61,12 @@ pub(super) fn outline(
     let oid = relation.oid;
     let ids = Vec::from_iter(relation.column_names().into_iter().map(|(id, _)| id));
     let (columns, primary_key) = if let Body::View(view) = relation.body {
-        let column =
-            |(name, sql_type): (String, SqlType)| RelationColumn { name, sql_type, hidden: false };
+        let column = |(name, sql_type): (String, SqlType)| RelationColumn {
+            name,
+            sql_type,
+            hidden: false,
+            precision: None,
+        };
         (view.columns.into_iter().map(column).collect(), Vec::new())
     } else {
         let table = Table::new(relation)?;

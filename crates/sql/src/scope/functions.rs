@@ -106,6 +106,7 @@ impl Scope {
             name: String::from(name),
             sql_type: SqlType::Text,
             hidden: false,
+            precision: None,
         };
         Ok(dialect::Relation::Table {
             source: provider_as_source(Arc::new(MemTable::try_new(

@@ -154,13 +154,14 @@ impl Scope {
         let fields = planned.plan.schema().columns().into_iter().zip(&view.columns);
         let named: Vec<_> =
             fields.map(|(field, (name, _))| Expr::Column(field).alias(name)).collect();
-        let column = |(name, sql_type): &(String, SqlType)| RelationColumn {
+        let column = |((name, sql_type), precision): (&(String, SqlType), _)| RelationColumn {
             name: name.clone(),
             sql_type: *sql_type,
             hidden: false,
+            precision,
         };
         let plan = LogicalPlanBuilder::new(planned.plan).project(named)?.build()?;
-        Ok((plan, view.columns.iter().map(column).collect()))
+        Ok((plan, view.columns.iter().zip(planned.precisions).map(column).collect()))
     }
 }
 

@@ -186,6 +186,7 @@ impl TableDefinition {
             name: column.name.clone(),
             sql_type: column.sql_type,
             hidden: column.is_hidden(),
+            precision: None,
         };
         let all: Vec<_> = self.columns.iter().map(described).collect();
         let (condition, compiled) = scope.with_waiting(false, || {

@@ -62,8 +62,11 @@ pub(super) async fn create_table(
             return Err(SqlError::unsupported("a materialized view of a temporary relation"));
         }
     }
+    let precisions = planned.iter().flat_map(|planned| planned.precisions.clone());
     let selected =
-        selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec::new(name, sql_type));
+        (selected.into_iter().flatten().zip(precisions)).map(|((name, sql_type), precision)| {
+            ColumnSpec { precision, ..ColumnSpec::new(name, sql_type) }
+        });
     let written_out = new
         .like
         .as_ref()

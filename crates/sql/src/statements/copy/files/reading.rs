@@ -122,7 +122,10 @@ impl PieceReader<'_> {
                     &mut Binder::new(&NoTables, context, &[]),
                     self.state,
                     &build::column("file", &target.name),
-                    &[("file", &[RelationColumn { name, sql_type, hidden: false }])],
+                    &[(
+                        "file",
+                        &[RelationColumn { name, sql_type, hidden: false, precision: None }],
+                    )],
                     Some(&target),
                 )
             });
