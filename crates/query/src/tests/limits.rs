@@ -97,9 +97,9 @@ async fn a_join_without_an_equality_keeps_all_the_groups_of_an_outer_join() {
     let mut system = System::with_memory(2, 2, 48 << 20).await;
     let multiples = "SELECT value * 500 AS id FROM generate_series(1, 400000)";
     system.create_as("refund", 1, &[0], multiples).await;
-    let sql = "SELECT count(*), sum(n) FROM (SELECT g, count(id) AS n FROM generate_series(1, \
-               200000) g LEFT JOIN refund ON id = g GROUP BY g) z JOIN (SELECT id FROM refund \
-               WHERE id + 0 = 500) r ON n < r.id AND g > -r.id";
+    let sql = "SELECT count(*), sum(n)::int FROM (SELECT g, count(id) AS n FROM \
+               generate_series(1, 200000) g LEFT JOIN refund ON id = g GROUP BY g) z JOIN (SELECT \
+               id FROM refund WHERE id + 0 = 500) r ON n < r.id AND g > -r.id";
     assert_eq!(system.ask(&system.engine, sql).await.unwrap(), ["200000|400"]);
 }
 
