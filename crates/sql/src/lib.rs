@@ -29,6 +29,7 @@ mod catalog;
 mod context;
 mod database;
 mod error;
+mod exchanges;
 mod expression;
 mod interrupt;
 mod keyed;

@@ -2,7 +2,7 @@
 //!
 //! The plans here end in the same columns: the new row, checked against the table's constraints;
 //! then, as needed, what `RETURNING` carries from other tables, the old key, a flag for each kind
-//! of write, and what a [`Transition`] needs.
+//! of write, what a [`Transition`] needs, and the old values of the unique keys that it updates.
 
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use super::conflicts::{Conflicts, numbered};
 use super::returning::{Returning, by_position};
 use crate::catalog::Table;
 use crate::error::UPSERT;
+use crate::exchanges::UniqueKey;
 use crate::expression::Compiler;
 use crate::scope::Scope;
 use crate::syntax::ReferentialAction;
@@ -43,6 +44,8 @@ pub struct Lowered {
     pub ordinal: Option<usize>,
     /// Present if a foreign key has an action to take on the rows that refer to the changed ones.
     pub transition: Option<TransitionLayout>,
+    /// The unique keys that it updates, each with the columns of the plan that hold its old values.
+    pub updated_keys: Vec<(UniqueKey, Vec<usize>)>,
 }
 
 /// Where the plan has the columns of a [`Transition`].
@@ -115,6 +118,7 @@ impl Lowered {
             moves_keys: false,
             is_arbitrated_by_key: false,
             transition: None,
+            updated_keys: Vec::new(),
             returning,
             ordinal,
         })
@@ -172,6 +176,17 @@ impl Lowered {
             TransitionLayout { columns: referenced, positions }
         });
 
+        let is_updated = |position| {
+            let updates = selected.arms.iter().filter(|arm| matches!(arm, SelectedArm::Update(_)));
+            updates.flat_map(SelectedArm::values).any(|&(at, _)| at == position)
+        };
+        let mut updated_keys = Vec::new();
+        for key in UniqueKey::all(&table, is_updated) {
+            let before = |&at: &usize| packed(old[at].clone(), table.columns[at].sql_type);
+            let before = append(&mut columns, key.positions.iter().map(before));
+            updated_keys.push((key, before));
+        }
+
         let (mut plan, state) = (selected.plan.clone(), compiler.scope.services.engine().state());
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
             let acting = |plan| LogicalPlanBuilder::new(plan).filter(acts.clone())?.build();
@@ -188,7 +203,10 @@ impl Lowered {
         // A slice ignores a second change of a row, which is enough unless the rows are used for
         // more.
         if repeated_key == RepeatedKey::ChangeOnce
-            && (moves_keys || returning.is_some() || transition.is_some())
+            && (moves_keys
+                || returning.is_some()
+                || transition.is_some()
+                || !updated_keys.is_empty())
         {
             plan = one_for_each(state, plan, &old_key)?;
         }
@@ -200,6 +218,7 @@ impl Lowered {
             is_arbitrated_by_key: repeated_key == RepeatedKey::Fail(UPSERT)
                 && selected.conflicts.is_none(),
             transition,
+            updated_keys,
             table,
             outputs,
             repeated_key,

@@ -17,6 +17,7 @@ use super::source::Source;
 use super::{ChangedRows, KeyedResult};
 use crate::catalog::Table;
 use crate::error::failed;
+use crate::exchanges::{Moves, UniqueKey};
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, Tables};
 use crate::syntax::{Action, Assignment, Change, Effect};
 use crate::targets;
@@ -207,7 +208,23 @@ impl Assignments {
             .filter(|_| changed_rows.is_some())
             .map(|row| row[offset..].to_vec())
             .collect();
+        let is_assigned = |position| self.0.iter().any(|(at, _)| *at == position);
+        let unique = match rows.len() {
+            1 => Vec::new(),
+            _ => UniqueKey::all(&constraints.table, is_assigned),
+        };
+        let values = |key: &UniqueKey, rows: &[Row]| {
+            let of_row =
+                |row: &Row| key.positions.iter().map(|at| row[offset + at].clone()).collect();
+            rows.iter().map(of_row).collect::<Vec<Row>>()
+        };
+        let old_values = Vec::from_iter(unique.iter().map(|key| values(key, rows)));
         let changed = self.assign(constraints, rows, arguments)?;
+        for (key, old_values) in unique.iter().zip(old_values) {
+            let mut moves = Moves::default();
+            old_values.iter().zip(values(key, rows)).for_each(|(old, new)| moves.add(old, &new));
+            moves.refuse_cycles(key)?;
+        }
         if let Some(changed_rows) = changed_rows {
             changed_rows.extend(
                 old_rows.into_iter().zip(&changed).map(|(old, new)| (Some(old), Some(new.clone()))),

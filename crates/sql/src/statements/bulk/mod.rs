@@ -18,17 +18,19 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use futures::TryStreamExt;
 use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_query::{Output, StoredTable, WriteError, new_row_id};
-use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
+use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value, value_at};
 use understudy_transaction::{BulkAction, LockMode, TransactionError};
 
 pub use modifying_with::run_modifying_with;
 use scan_conditions::add_scan_conditions;
 
-use crate::bulk::{BulkWrite, RepeatedKey, Returning, name_at};
+use crate::bulk::{BulkWrite, Lowered, RepeatedKey, Returning, name_at};
 use crate::context::StatementContext;
 use crate::error::{UPSERT, affected_twice, failed};
+use crate::exchanges::{MAX_SEARCHED_ROWS, Moves};
 use crate::query::Query;
 use crate::results::Batches;
 use crate::transition::Transition;
@@ -56,8 +58,8 @@ pub async fn run_bulk_write(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
 ) -> Result<Written> {
-    if write.lowered.moves_keys || write.returning().is_some() || write.lowered.transition.is_some()
-    {
+    let Lowered { moves_keys, returning, transition, updated_keys, .. } = &write.lowered;
+    if *moves_keys || returning.is_some() || transition.is_some() || !updated_keys.is_empty() {
         let staged = stage_rows(context, write).await?;
         apply_staged(context, write, &staged).await?;
         let returned = returned_rows(context, write, &staged).await?;
@@ -87,9 +89,37 @@ pub async fn apply_staged(
     write: &BulkWrite,
     staged: &Staged,
 ) -> Result<()> {
+    if (2..=MAX_SEARCHED_ROWS).contains(&staged.count) {
+        refuse_exchanges(context, write, staged).await?;
+    }
     let query = context.optimize(staged.scan.clone()).await?;
     for outputs in write.lowered.outputs.chunk_by(|_, later| later.action != BulkAction::Insert) {
         write_step(context, write, &write.table().shape, &query, outputs.to_vec()).await?;
+    }
+    Ok(())
+}
+
+/// Fails if staged rows [exchange](crate::exchanges) their unique values.
+async fn refuse_exchanges(
+    context: &mut StatementContext<'_>,
+    write: &BulkWrite,
+    staged: &Staged,
+) -> Result<()> {
+    let columns = staged.scan.schema().columns();
+    for (key, old) in &write.lowered.updated_keys {
+        let both = old.iter().chain(&key.positions).map(|&at| Expr::Column(columns[at].clone()));
+        let plan = LogicalPlanBuilder::new(staged.scan.clone()).project(both)?.build()?;
+        let query = context.optimize(plan).await?;
+        context.next_statement().await?;
+        let (mut batches, mut moves) = (context.stream(&query).await?, Moves::default());
+        while let Some(batch) = batches.try_next().await? {
+            for row in 0..batch.num_rows() {
+                let values = batch.columns().iter().map(|column| value_at(column, row));
+                let values = values.collect::<Result<Vec<_>, _>>()?;
+                moves.add(&values[..old.len()], &values[old.len()..]);
+            }
+        }
+        moves.refuse_cycles(key)?;
     }
     Ok(())
 }
