@@ -85,6 +85,4 @@ privileges, a failover, an empty disk, a restart and a small budget.
 
 **What is given up.** Dropped tables and columns cannot be read. `AS OF` uses no cache of partial
 aggregates. One worker with much history shortens it for all, so a user who may write can push
-everybody's history out. A backup holds no history. If a view reads a table `AS OF` and the table or
-a column of it is then renamed, the view still runs, but `pg_get_viewdef` may give text that does
-not parse.
+everybody's history out. A backup holds no history.

@@ -98,6 +98,26 @@ impl SqlText {
         tokenize(&self.0)
     }
 
+    /// Where each expression ends, given where each begins, in order. A tree's own spans leave out
+    /// parentheses.
+    pub fn ends_of_expressions(&self, starts: &[Location]) -> Result<Vec<Location>> {
+        let (own, mut tokens) = (self.tokens()?, super::Tokens::new(&self.0)?);
+        let next = |tokens: &super::Tokens| {
+            let next = tokens.parser.peek_token_ref();
+            (next.token != Token::EOF).then_some(next.span.start)
+        };
+        let end = |&start: &Location| {
+            while next(&tokens).is_some_and(|it| it < start) {
+                tokens.parser.advance_token();
+            }
+            tokens.parser.parse_expr()?;
+            let next = next(&tokens);
+            let after = own.partition_point(|it| next.is_none_or(|next| it.span.start < next));
+            Ok(own[after - 1].span.end)
+        };
+        starts.iter().map(end).collect()
+    }
+
     /// The same text with other tokens in place of those in each span. The spans come from this
     /// text's own tokens or tree, and do not overlap.
     pub fn replace(&self, mut edits: Vec<(Span, SqlText)>) -> Result<SqlText> {

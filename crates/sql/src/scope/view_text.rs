@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
 use understudy_dialect::{Result, SqlText, ast, identifier, name_parts};
+use understudy_rows::ColumnId;
 
 use super::Scope;
 use super::sql_functions::called_name;
@@ -21,6 +22,10 @@ use crate::syntax::Name;
 struct TableReference {
     name: Name,
     span: Span,
+    /// Whether `FOR SYSTEM_TIME AS OF` and a time follow the name.
+    has_time: bool,
+    /// Where the name and any such time end.
+    end: Location,
     has_alias: bool,
     /// Its own, or those of a join that it is part of.
     has_column_aliases: bool,
@@ -66,7 +71,7 @@ impl ast::Visitor for References {
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
         self.renaming_joins += usize::from(is_renaming_join(factor));
-        if let ast::TableFactor::Table { name, alias, args: None, .. } = factor {
+        if let ast::TableFactor::Table { name, alias, args: None, version, .. } = factor {
             let span =
                 Span::union_iter(name.0.iter().filter_map(|part| Some(part.as_ident()?.span)));
             let name = name_parts(name);
@@ -78,6 +83,8 @@ impl ast::Visitor for References {
                 self.found.push(TableReference {
                     name,
                     span,
+                    has_time: version.is_some(),
+                    end: span.end,
                     has_alias: alias.is_some(),
                     has_column_aliases,
                 });
@@ -126,7 +133,17 @@ impl Scope {
         let mut edits = Vec::new();
         if !changed.is_empty() {
             let words = Words::of(view.query.tokens()?);
-            for reference in references(&view.query)?.found {
+            let mut found = references(&view.query)?.found;
+            let mut timed = Vec::from_iter(found.iter_mut().filter(|it| it.has_time));
+            timed.sort_by_key(|reference| reference.end);
+            // Four words come before the time.
+            let start = |end| words.tokens[words.first_from(end) + 4].span.start;
+            let starts = Vec::from_iter(timed.iter().map(|reference| start(reference.end)));
+            for (reference, end) in timed.into_iter().zip(view.query.ends_of_expressions(&starts)?)
+            {
+                reference.end = end;
+            }
+            for reference in found {
                 if let Some((binding, relation)) = changed.get(&reference.name) {
                     edits.extend(self.present_form(&reference, binding, relation, &words));
                 }
@@ -173,36 +190,52 @@ impl Scope {
         binding: &Binding,
         relation: &Relation,
         words: &Words,
-    ) -> Option<(Span, SqlText)> {
-        let old_name = binding.written.last()?;
+    ) -> Vec<(Span, SqlText)> {
+        let Some(old_name) = binding.written.last() else { return Vec::new() };
         let present = relation.column_names();
+        let is_shown = |(_, name): &&(ColumnId, String)| name != ColumnDefinition::ROW_ID;
+        let known = || binding.columns.iter().filter(is_shown);
+        let old_names = HashMap::from_iter(binding.columns.iter().map(|(id, name)| (id, name)));
+        let aliased = |text: SqlText| match reference.has_alias {
+            true => text,
+            false => text.syntax(" AS ").name(old_name),
+        };
+        let (at, none, end) = (|place| Span::new(place, place), SqlText::default, reference.end);
+        // Aliases can give columns their old names, but cannot hide one that was added.
+        let aliases_suffice = !reference.has_column_aliases
+            && (!words.take_all_of(reference)
+                || present.iter().all(|(id, _)| old_names.contains_key(id)));
         // The name is qualified, because a `WITH` query may have the table's new name.
-        let table = if columns_matter(reference, binding, relation, words) {
-            let known = binding.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
-            let columns = known.filter_map(|(id, old)| {
+        let mut edits = vec![(reference.span, full_name(relation))];
+        if !columns_matter(reference, binding, relation, words) {
+            if self.still_names(binding, relation) {
+                edits.clear();
+            } else if *old_name != relation.name {
+                edits.push((at(end), aliased(none())));
+            }
+        } else if aliases_suffice && words.unqualifying.contains_key("group") {
+            // A subquery has no primary key, by which the query may group.
+            let name = |(id, _): &(ColumnId, String)| match old_names.get(id) {
+                Some(old) => none().name(old),
+                None => none().name(&format!("added column {}", id.0)),
+            };
+            let names =
+                SqlText::of(" (").list(present.iter().filter(is_shown).map(name)).syntax(")");
+            let place = words.tokens[words.alias_at(reference)].span.end.max(end);
+            edits.push((at(place), aliased(none()).text(&names)));
+        } else {
+            let columns = known().filter_map(|(id, old)| {
                 let Some((_, new)) = present.iter().find(|(other, _)| other == id) else {
                     // Aliases go by position, so a dropped column must keep its place.
                     return reference.has_column_aliases.then(|| SqlText::of("NULL AS ").name(old));
                 };
-                let column = SqlText::default().name(new);
+                let column = none().name(new);
                 Some(if new == old { column } else { column.syntax(" AS ").name(old) })
             });
-            SqlText::of("(SELECT ")
-                .list(columns)
-                .syntax(" FROM ")
-                .text(&full_name(relation))
-                .syntax(")")
-        } else if self.still_names(binding, relation) {
-            return None;
-        } else if *old_name == relation.name {
-            return Some((reference.span, full_name(relation)));
-        } else {
-            full_name(relation)
-        };
-        Some((
-            reference.span,
-            if reference.has_alias { table } else { table.syntax(" AS ").name(old_name) },
-        ))
+            edits[0].1 = SqlText::of("(SELECT ").list(columns).syntax(" FROM ").text(&edits[0].1);
+            edits.push((at(end), aliased(SqlText::of(")"))));
+        }
+        edits
     }
 }
 
@@ -236,6 +269,26 @@ impl Words {
         words
     }
 
+    fn first_from(&self, place: Location) -> usize {
+        self.tokens.partition_point(|token| token.span.start < place)
+    }
+
+    /// The token by which the query calls a table: its alias, or else its own name.
+    fn alias_at(&self, reference: &TableReference) -> usize {
+        if !reference.has_alias {
+            return self.first_from(reference.span.end) - 1;
+        }
+        let after = self.first_from(reference.end);
+        after + usize::from(self.tokens.get(after).and_then(name_of).as_deref() == Some("as"))
+    }
+
+    /// Whether the query may use all of a table's columns without naming them.
+    fn take_all_of(&self, reference: &TableReference) -> bool {
+        let at = self.alias_at(reference);
+        let is_whole_row = |alias| self.unqualifying[&alias] > usize::from(!self.is_qualifier(at));
+        self.takes_all_columns || self.tokens.get(at).and_then(name_of).is_none_or(is_whole_row)
+    }
+
     fn is_qualifier(&self, at: usize) -> bool {
         self.tokens.get(at + 1).is_some_and(|next| next.token == Token::Period)
     }
@@ -252,19 +305,8 @@ fn columns_matter(
     let (present, known) = (relation.column_names(), HashSet::from_iter(&binding.columns));
     let present = HashSet::from_iter(&present);
     let mut changed = present.symmetric_difference(&known).map(|(_, name)| name).peekable();
-    let name_at = |at: usize| name_of(words.tokens.get(at)?);
-    // What the query calls the table: its alias, or else its own name.
-    let after = words.tokens.partition_point(|token| token.span.start < reference.span.end);
-    let alias_at = match reference.has_alias {
-        true => after + usize::from(name_at(after).as_deref() == Some("as")),
-        false => after - 1,
-    };
-    let takes_whole_row = name_at(alias_at).is_none_or(|alias| {
-        words.unqualifying[&alias] > usize::from(!words.is_qualifier(alias_at))
-    });
     changed.peek().is_some()
         && (reference.has_column_aliases
-            || words.takes_all_columns
-            || takes_whole_row
+            || words.take_all_of(reference)
             || changed.any(|name| words.unqualifying.contains_key(name)))
 }

@@ -43,6 +43,30 @@ async fn the_text_of_a_view_keeps_the_place_of_a_dropped_column() {
 }
 
 #[tokio::test]
+async fn the_text_of_a_view_that_reads_history_or_groups_by_a_key_outlives_renames() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, a int, b int)").await;
+    rows(&client, "INSERT INTO t VALUES (1, 2, 3)").await;
+    let views = [
+        "SELECT t.b FROM t FOR SYSTEM_TIME AS OF now()",
+        "SELECT a + 1 FROM t FOR SYSTEM_TIME AS OF (now()) WHERE k = 1",
+        "SELECT z.a + 1 FROM t FOR SYSTEM_TIME AS OF now() AS z",
+        "SELECT a + count(*) FROM t GROUP BY k",
+        "SELECT z.a + count(*) FROM t z GROUP BY z.k",
+    ];
+    for (number, query) in views.iter().enumerate() {
+        rows(&client, &format!("CREATE VIEW v{number} AS {query}")).await;
+    }
+    let changes = "ALTER TABLE t RENAME a TO c; ALTER TABLE t ADD a int; ALTER TABLE t RENAME TO u";
+    rows(&client, changes).await;
+    for number in 0..views.len() {
+        let shown = definition(&client, &format!("SELECT pg_get_viewdef('v{number}')")).await;
+        assert_eq!(rows(&client, &shown).await, ["3"], "{shown}");
+    }
+}
+
+#[tokio::test]
 async fn definitions_survive_a_dump_and_a_backup() {
     let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
     let client = old.connect().await;
