@@ -1,9 +1,10 @@
 //! Keeping a subquery from the rows that do not reach it.
 //!
-//! A subquery is joined to every row before any `CASE`, `AND` or `OR` around it. So is the body of a
-//! function that reads a table. In `CASE WHEN a > 0 THEN share(a) END` it could then divide by zero,
-//! or draw a number for a row that needs none. Its *guard* says whether a row reaches it. Where one
-//! does not, the subquery sees nulls for that row's columns, and computes its results for no row.
+//! A subquery is joined to every row before any `CASE`, `AND` or `OR` around it. So is the body of
+//! a function that reads a table. In `CASE WHEN a > 0 THEN share(a) END` it could then divide by
+//! zero, or draw a number for a row that needs none. Its *guard* says whether a row reaches it.
+//! Where one does not, the subquery sees nulls for that row's columns, and computes its results for
+//! no row.
 
 use std::collections::HashMap;
 
@@ -39,7 +40,7 @@ pub fn paths_to_subqueries(exprs: &[Expr]) -> HashMap<usize, Path<'_>> {
         visit_paths(expr, &mut Vec::new(), &mut |part, path| {
             if let Some((_, number, _)) = as_marker(part) {
                 let shared = paths.entry(number).or_insert_with(|| path.clone());
-                shared.truncate(shared.iter().zip(path).take_while(|(a, b)| a == b).count());
+                shared.truncate(shared.iter().take_while(|step| path.contains(step)).count());
             }
         });
     }

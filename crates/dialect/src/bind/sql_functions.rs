@@ -52,8 +52,8 @@ impl Call {
 }
 
 impl SqlFunction<'_> {
-    /// Refuses a function whose calls PostgreSQL would give to it, and we to a built-in one. Were it
-    /// to take them, it would change what checks and indexes mean, since those are kept as text.
+    /// Refuses a function whose calls PostgreSQL would give to it, and we to a built-in one. Were
+    /// it to take them, it would change what checks and indexes mean, since those are kept as text.
     pub fn check_name(&self) -> Result<()> {
         let (name, types) = (&*self.name, Vec::from_iter(self.parameters.iter().map(|it| it.1)));
         let arguments = Vec::from_iter(types.iter().map(|&sql_type| Typed::null(sql_type)));

@@ -146,8 +146,8 @@ pub fn keep_results_apart(results: &mut [Output]) -> Result<()> {
     Ok(())
 }
 
-/// Likewise for an expression whose aggregates or windows have volatile arguments, and equal some of
-/// the `earlier` ones. Its own are then added to those.
+/// Likewise for an expression whose aggregates or windows have volatile arguments, and equal some
+/// of the `earlier` ones. Its own are then added to those.
 pub fn keep_steps_apart(expr: Expr, earlier: &mut Vec<Expr>) -> Result<Expr> {
     let number = lit(earlier.len() as u64);
     let numbered = |argument: Expr| {

@@ -1,8 +1,8 @@
 //! Sums and counts that fail where DataFusion's would wrap around.
 //!
-//! The dialect chooses types that leave room for billions of rows in a group. A table can have more,
-//! and a join whose rows are aggregated early stands for far more in no time. The planner knows
-//! DataFusion's own functions by their names, so they are replaced only when a plan is run.
+//! The dialect chooses types that leave room for billions of rows in a group. A table can have
+//! more, and a join whose rows are aggregated early stands for far more in no time. The planner
+//! knows DataFusion's own functions by their names, so they are replaced only when a plan is run.
 
 use std::sync::Arc;
 

@@ -2,8 +2,8 @@
 //!
 //! An expression is computed for a whole batch before the next one is. So in `SELECT nextval('s'),
 //! currval('s')` every row would get the last number that its batch drew. Where one call can see
-//! the effect of another, the nodes that make them are given one row at a time. Each row then passes
-//! through all of them before the next is begun. These functions run only at the gateway.
+//! the effect of another, the nodes that make them are given one row at a time. Each row then
+//! passes through all of them before the next is begun. These functions run only at the gateway.
 
 use std::fmt;
 use std::sync::Arc;

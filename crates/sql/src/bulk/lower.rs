@@ -34,8 +34,9 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let outer_tables = compiler.binder.begin_with(change.with.as_ref())?;
     let lowered = lower_within_with(compiler, change)?;
     compiler.binder.end_with(outer_tables)?;
+    let is_one_row = |source| build::rows_of_values(source).is_some_and(|rows| rows.len() == 1);
     let has_one_row = matches!(&change.action, Action::Insert { source, .. }
-        if source.as_deref().is_none_or(|it| build::rows_of_values(it).is_some_and(|rows| rows.len() == 1)));
+        if source.as_deref().is_none_or(is_one_row));
     // It is computed once all the rows have been written, and would give each the last number.
     if let Some(returning) = lowered.returning.as_ref().filter(|_| !has_one_row)
         && returning.reads_sequences()

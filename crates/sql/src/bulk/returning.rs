@@ -69,9 +69,8 @@ pub(super) fn by_position(
 
 pub(super) fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
     let is_call = |part: &Expr| {
-        Ok(
-            matches!(part, Expr::ScalarFunction(call) if functions.contains(&call.name().trim_start_matches("pg_catalog."))),
-        )
+        let Expr::ScalarFunction(call) = part else { return Ok(false) };
+        Ok(functions.contains(&call.name().trim_start_matches("pg_catalog.")))
     };
     matches!(expr.exists(is_call), Ok(true))
 }
