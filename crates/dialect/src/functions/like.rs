@@ -5,7 +5,8 @@
 //! length and the text's. So it is given only constant patterns that are short or plain.
 
 use arrow::array::ArrayRef;
-use datafusion::logical_expr::{Expr, Like};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Like, lit};
 use memchr::memmem::Finder;
 
 use super::{Call, Kernel, Library, Returns, call};
@@ -50,8 +51,9 @@ fn specialized(text: &Expr, pattern: &Expr, ignores_case: bool) -> Option<Expr> 
     let is_short = constant.len() <= MAX_SHORT_PATTERN_BYTES;
     // Arrow folds case by other rules than `lower`, by which PostgreSQL defines `ILIKE`.
     if ignores_case {
-        let lower = |value: &Expr| call("lower_text", [value.clone()]);
-        return is_short.then(|| like(lower(text), lower(pattern), false));
+        let lower = |value: Expr| call("lower_text", [value]);
+        let pattern = || lit(ScalarValue::Utf8View(Some(constant.to_owned())));
+        return is_short.then(|| like(lower(text.clone()), lower(pattern()), false));
     }
     let has_only_percents = !constant.contains(['_', '\\']);
     let inner = constant.strip_prefix('%').unwrap_or(constant);
@@ -132,7 +134,7 @@ fn is_match(text: &str, pattern: &str, ignores_case: bool) -> Result<bool> {
 mod tests {
     use arrow::array::StringArray;
     use arrow::compute::kernels::comparison;
-    use datafusion::logical_expr::{col, lit};
+    use datafusion::logical_expr::col;
 
     use super::*;
 
