@@ -68,5 +68,5 @@ fails 71, and 26 of those concern the rows. The cost to dashboards was not measu
 - If a gateway dies between a fill's snapshot and a later reservation, the fill gets `40001`.
 - A transaction that changes the catalog and cannot be backdated falls back on forward validation,
   which costs a writer of its source one trip to the council.
-- `CREATE TABLE AS` is still not validated at all. It could reserve the new name, but would then
-  fail whenever somebody listed the catalog.
+- `CREATE TABLE AS` was not validated at all. It now [reserves the new
+  name](bugs/new-table-found-missing.md).

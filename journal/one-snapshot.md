@@ -39,7 +39,10 @@ two generations. After the change, none of about 700 did.
 The simulator's new clients find wrong answers [in the old code](committing-ddl.md#evidence), and
 the old behaviour is kept as a planted bug (`KeepOldCatalog`, caught in 15 of 200 seeds).
 
-## What is not validated
+## What was not validated
+
+This section no longer holds: see the fixes for [new tables](bugs/new-table-found-missing.md) and
+[listings](bugs/listing-not-validated.md).
 
 A transaction that only creates new objects is ordered at its snapshot, and its reads are not
 validated. Otherwise `CREATE TABLE AS` could never finish beside the feed. This is a true anomaly:
@@ -55,5 +58,5 @@ PostgreSQL 15 commits both at `SERIALIZABLE` too. Once B has been answered, one 
 would have to give. B could wait for A, but no reader may wait for DDL. B's update could wait, but
 reading must not stop the feed. Or A could fail, and then any tool that lists tables, run by any
 user, would fail every copy of a table that is being fed. Each is worse than the anomaly, so it
-stays, and [the promises](../docs/promises.md#2-transactions-are-serializable) say so. For the same
-reason a listing is not validated when its own transaction commits.
+stayed, and the promises said so. For the same
+reason a listing was not validated when its own transaction commits.

@@ -11,7 +11,8 @@ its `lock_timeout`. Only the proposal is detached. A session that is ended after
 `40003`.
 
 **Test.** `a_commit_that_waits_for_a_lock_can_be_stopped_and_then_never_happens`,
-`nowait_does_not_last_into_the_commit`. No test forces the `40003`.
+`nowait_does_not_last_into_the_commit`.
+`a_session_that_is_ended_in_its_commit_is_told_so_and_leaves_no_temporary_table` forces the `40003`.
 
 **Cost.** `statement_timeout` now limits the first phase of a commit, with a clock of its own. A
 client that hangs up during that phase is rolled back.

@@ -22,11 +22,14 @@ pub enum Step {
     },
     /// It succeeded without showing its rows, and said how many of its keys had one.
     Operated(Operated, usize),
-    /// The whole catalog, as `pg_class` would show it. It must agree with the transaction's other
-    /// reads, but need not still hold where the transaction commits.
+    /// The whole catalog, as `pg_class` would show it.
     Listed(Vec<Item>),
-    /// A bulk insert found none of these keys. That must hold where it commits, but it read no
-    /// snapshot.
+    /// A bulk insert failed because this key had a row.
+    Taken {
+        table: TableId,
+        key: i64,
+    },
+    /// A bulk insert found none of these keys.
     Vacant {
         table: TableId,
         keys: Selection,
@@ -117,8 +120,7 @@ pub enum Kind {
     /// Reads only, or writes rows that nobody else touches: it never conflicts.
     Uncontended,
     Contended,
-    /// Writes only a table that it creates. Its reads take their place in the order at its
-    /// snapshot.
+    /// Writes only a table that it creates. It fails only if another looks for that table.
     Creating,
 }
 

@@ -24,7 +24,7 @@ use tokio::sync::OwnedMutexGuard;
 use understudy_council::Author;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::codec;
-use understudy_transaction::{CatalogEntry, CatalogVersion, Coordinator, Transaction};
+use understudy_transaction::{Audience, CatalogEntry, CatalogVersion, Coordinator, Transaction};
 
 use crate::catalog::{self, Oid, Relation, SequenceDefinition};
 use crate::error::failed;
@@ -83,7 +83,9 @@ fn key(counter: Oid) -> String {
 }
 
 fn store(transaction: &mut Transaction, counter: Oid, origin: Origin) {
-    transaction.change_catalog(
+    // No transaction reads a counter at its snapshot, and no listing shows one.
+    transaction.change_catalog_for(
+        Audience::OwnSession,
         key(counter),
         Some(CatalogEntry { value: codec::encode(&origin), table: None }),
     );

@@ -107,3 +107,4 @@ pub use write::{
     AddedColumn, Admission, Applicant, Applied, Attempt, BulkAction, Current, Edit, Lookup,
     Operation, Operations, Planned, Write,
 };
+pub use zone_map::bounds_of;

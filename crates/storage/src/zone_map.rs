@@ -43,6 +43,16 @@ impl Passing {
     }
 }
 
+/// The least and the greatest of the values, unless one is null or they are too long to keep.
+pub fn bounds_of(array: &dyn Array) -> Option<(Value, Value)> {
+    match ZoneMap::of(array) {
+        ZoneMap { bounds: Bounds::Between(least, greatest), has_nulls: false, .. } => {
+            Some((least, greatest))
+        }
+        _ => None,
+    }
+}
+
 impl ZoneMap {
     pub const UNKNOWN: ZoneMap =
         ZoneMap { bounds: Bounds::Unknown, has_nulls: true, ascending: false };

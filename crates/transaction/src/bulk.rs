@@ -4,10 +4,12 @@
 //! the next. It registers the slices with the coordinator *before* it sends to them. A rollback
 //! therefore finds every row even if the writer dies, and a writer that outlives its statement is
 //! stopped. Afterwards it tells the coordinator where the rows are in the slices' logs, so that the
-//! commit can name those positions.
+//! commit can name those positions, and what its inserts have found out about their keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
@@ -28,11 +30,11 @@ use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{
     Hashing, MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId,
 };
-use understudy_rows::{TableShape, split_batch};
-use understudy_storage::BulkAction;
+use understudy_rows::{Condition, Filter, TableShape, Test, Value, split_batch};
+use understudy_storage::{BulkAction, bounds_of};
 
 use crate::protocol::{
-    Advice, Answer, BatchId, BulkRequest, GatewayRequest, LockOrder, Request, columns_of,
+    Advice, Answer, BatchId, BulkRequest, Finding, GatewayRequest, LockOrder, Request, columns_of,
 };
 use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError};
@@ -58,6 +60,9 @@ pub struct BulkGrant {
     /// Set this to make a second `Replace` or `Delete` of one key an error (21000), as `MERGE`
     /// needs.
     pub once_only: bool,
+    /// Whether a rollback to a savepoint may have to remember that the inserted keys were vacant.
+    /// Clear this if they are generated ids, which nobody else can insert.
+    pub tracks_keys: bool,
     pub(crate) transaction: TransactionId,
     pub(crate) statement: Statement,
     pub(crate) start_order: LockOrder,
@@ -76,7 +81,12 @@ pub struct BulkWriter {
     sending: Option<(AbortHandle, oneshot::Receiver<Result<u64>>)>,
     rounds_sent: u64,
     rows_written: u64,
+    /// For each key column, of the rows inserted since the last flush.
+    inserted: Option<Vec<Bounds>>,
 }
+
+/// The least and the greatest of some values, if they are known.
+type Bounds = Option<(Value, Value)>;
 
 /// Rows that are sent together.
 #[derive(Default)]
@@ -106,6 +116,7 @@ struct BatchSender {
     located: Mutex<BTreeSet<SliceId>>,
     /// Where the batches are durable that the coordinator has yet to be told of.
     delivered: Mutex<Positions>,
+    is_after_snapshot: AtomicBool,
 }
 
 impl BulkWriter {
@@ -138,6 +149,7 @@ impl BulkWriter {
             here,
             located: Mutex::default(),
             delivered: Mutex::default(),
+            is_after_snapshot: AtomicBool::default(),
         };
         BulkWriter {
             batch_sender: Arc::new(batch_sender),
@@ -146,6 +158,7 @@ impl BulkWriter {
             sending: None,
             rounds_sent: 0,
             rows_written: 0,
+            inserted: None,
         }
     }
 
@@ -179,6 +192,13 @@ impl BulkWriter {
         };
         let distribution: Vec<_> = table.distribution.iter().filter_map(column).collect();
         let layout = self.batch_sender.router.council.map().layout.clone();
+        if action == BulkAction::Insert && self.batch_sender.grant.tracks_keys {
+            let bounds = table.key.iter().map(|position| bounds_of(&column(position)?));
+            self.inserted = Some(match self.inserted.take() {
+                None => bounds.collect(),
+                Some(earlier) => bounds.zip(earlier).map(widest).collect(),
+            });
+        }
 
         let index =
             ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
@@ -218,7 +238,19 @@ impl BulkWriter {
     pub async fn flush(&mut self) -> Result<()> {
         self.dispatch().await?;
         self.await_delivery().await?;
-        self.batch_sender.report_delivery().await
+        let table = &self.batch_sender.grant.table;
+        let between = |(&position, bounds): (&usize, Bounds)| {
+            let (least, greatest) = bounds?;
+            let test = Test::Between(Bound::Included(least), Bound::Included(greatest));
+            Some(Condition { column: table.columns[position].id, test })
+        };
+        let vacant = self.inserted.take().map(|bounds| {
+            let conditions = table.key.iter().zip(bounds).filter_map(between).collect();
+            Finding::Vacant(table.clone(), Filter { conditions })
+        });
+        let is_newer = self.batch_sender.is_after_snapshot.load(Ordering::Relaxed);
+        let findings = vacant.into_iter().chain(is_newer.then_some(Finding::AfterSnapshot));
+        self.batch_sender.report(findings.collect()).await
     }
 
     /// Flushes, and gives the number of rows written.
@@ -234,7 +266,12 @@ impl BulkWriter {
         async move {
             let BulkGrant { transaction, statement, .. } = batch_sender.grant;
             let positions = Positions::default();
-            let nothing_new = GatewayRequest::Delivered { transaction, statement, positions };
+            let nothing_new = GatewayRequest::Delivered {
+                transaction,
+                statement,
+                positions,
+                findings: Vec::new(),
+            };
             loop {
                 sleep(GRANT_CHECK_GAP).await;
                 match batch_sender.ask_gateway(&nothing_new).await {
@@ -337,11 +374,11 @@ impl BatchSender {
         Ok(written)
     }
 
-    async fn report_delivery(&self) -> Result<()> {
+    async fn report(&self, findings: Vec<Finding>) -> Result<()> {
         let BulkGrant { transaction, statement, .. } = self.grant;
         let positions = self.delivered.lock().clone();
-        if !positions.is_empty() {
-            let report = GatewayRequest::Delivered { transaction, statement, positions };
+        if !positions.is_empty() || !findings.is_empty() {
+            let report = GatewayRequest::Delivered { transaction, statement, positions, findings };
             if !self.ask_gateway::<bool>(&report).await? {
                 return Err(TransactionError::Cancelled);
             }
@@ -383,12 +420,20 @@ impl BatchSender {
                 rows,
             };
             match self.ask(slice, request).await? {
-                Answer::Written(count, position) => {
+                Answer::Written(outcome, position) => {
+                    self.is_after_snapshot.fetch_or(outcome.is_after_snapshot, Ordering::Relaxed);
                     self.delivered.lock().note(slice, position);
                     if waited {
                         advice(blocked(Vec::new(), Duration::ZERO)).await?;
                     }
-                    return Ok(count);
+                    return Ok(outcome.affected);
+                }
+                Answer::Taken { key, changed_by } => {
+                    let table = self.grant.table.clone();
+                    let error =
+                        TransactionError::DuplicateKey { table: table.id, key: key.clone() };
+                    self.report(vec![Finding::Taken { table, key, changed_by }]).await?;
+                    return Err(error);
                 }
                 Answer::Waiting(blockers) if !blockers.is_empty() && is_overdue() => {
                     return Err(TransactionError::LockTimeout);
@@ -442,6 +487,11 @@ impl BatchSender {
             () = down => Err(TransactionError::GatewayUnreachable(gateway)),
         }
     }
+}
+
+fn widest((one, other): (Bounds, Bounds)) -> Bounds {
+    let (one, other) = (one?, other?);
+    Some((one.0.min(other.0), one.1.max(other.1)))
 }
 
 /// Counts only what the array uses of buffers that it may share with others.

@@ -306,8 +306,32 @@ pub enum Answer {
     Found(Vec<Option<Row>>),
     /// `None` if there are more than the limit.
     Scanned(Option<Vec<Row>>),
-    /// How many rows a batch changed, and the position at which it is durable.
-    Written(u64, Position),
+    /// What a batch did, and the position at which it is durable.
+    Written(BatchOutcome, Position),
+    /// A batch of inserts was refused. The key has been taken since the snapshot, or else since
+    /// `changed_by`.
+    Taken {
+        key: Key,
+        changed_by: Option<Timestamp>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BatchOutcome {
+    pub affected: u64,
+    /// It inserted a key that may not have been vacant at the snapshot.
+    pub is_after_snapshot: bool,
+}
+
+/// What a bulk insert has learned of its keys. This is a read, and the client is told of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Finding {
+    /// Keys were vacant, all of which pass this filter.
+    Vacant(Arc<TableShape>, Filter),
+    /// See [`BatchOutcome::is_after_snapshot`].
+    AfterSnapshot,
+    /// See [`Answer::Taken`].
+    Taken { table: Arc<TableShape>, key: Key, changed_by: Option<Timestamp> },
 }
 
 impl Answer {
@@ -349,7 +373,12 @@ pub enum GatewayRequest {
     },
     /// A bulk writer's rows so far are durable at these positions. Answered with whether the
     /// statement is still running.
-    Delivered { transaction: TransactionId, statement: Statement, positions: Positions },
+    Delivered {
+        transaction: TransactionId,
+        statement: Statement,
+        positions: Positions,
+        findings: Vec<Finding>,
+    },
     /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`],
     /// or with the error that is to end the wait.
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker>, waited: Duration },

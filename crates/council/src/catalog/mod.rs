@@ -49,6 +49,21 @@ pub struct CatalogChange {
     pub key: String,
     /// `None` removes the entry.
     pub entry: Option<CatalogEntry>,
+    /// Whether a listing of the catalog would show the change.
+    pub is_listed: bool,
+}
+
+impl CatalogChange {
+    /// As a key to be checked, this stands for every change that [is listed](Self::is_listed).
+    pub const LISTING: &str = "?";
+
+    /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
+    /// it does.
+    pub fn affects(&self, key: &str) -> bool {
+        key == self.key
+            || (key == Self::LISTING && self.is_listed)
+            || key.strip_suffix('*').is_some_and(|prefix| self.key.starts_with(prefix))
+    }
 }
 
 /// The catalog as of one timestamp. Immutable, and cheap to clone.
@@ -98,7 +113,7 @@ impl CatalogView {
     fn apply(&mut self, commit: &Commit) -> Vec<Option<Stored>> {
         self.commits += 1;
         self.newest = commit.timestamp;
-        let change = |CatalogChange { key, entry }: &CatalogChange| {
+        let change = |CatalogChange { key, entry, .. }: &CatalogChange| {
             self.replace(key, entry.clone().map(|entry| (entry, commit.author)))
         };
         commit.changes.iter().map(change).collect()
@@ -209,8 +224,7 @@ impl Catalog {
         backdated.flat_map(|commit| commit.changes.iter().cloned()).collect()
     }
 
-    /// Fails if one of the keys changed in `(snapshot, upto]`. A key that ends in `*` stands for
-    /// all that begin as it does.
+    /// Fails if a change in `(snapshot, upto]` [affects](CatalogChange::affects) one of the keys.
     pub fn check<'k>(
         &self,
         keys: impl Iterator<Item = &'k String> + Clone,
@@ -222,7 +236,7 @@ impl Catalog {
         let mut changes = unseen
             .filter(|commit| commit.timestamp <= upto)
             .flat_map(|commit| commit.changes.iter());
-        match changes.find(|change| keys.clone().any(|key| matches_key(key, &change.key))) {
+        match changes.find(|change| keys.clone().any(|key| change.affects(key))) {
             Some(change) => Err(CouncilError::Conflict { key: change.key.clone() }),
             None => Ok(()),
         }
@@ -237,7 +251,7 @@ impl Catalog {
     ) -> Result<(), CouncilError> {
         let Some(user) = author else { return Ok(()) };
         let (mut written, mut removed) = (0, 0);
-        for CatalogChange { key, entry } in changes {
+        for CatalogChange { key, entry, .. } in changes {
             match (entry, self.latest.get(key)) {
                 (None, Some(old)) => removed += charge_for(key, Some(old)),
                 _ => written += charge_for(key, entry.as_ref()),
@@ -343,8 +357,4 @@ impl Catalog {
             Ok(())
         }
     }
-}
-
-fn matches_key(pattern: &str, key: &str) -> bool {
-    pattern == key || pattern.strip_suffix('*').is_some_and(|prefix| key.starts_with(prefix))
 }

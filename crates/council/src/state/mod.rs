@@ -432,7 +432,13 @@ impl State {
             Decision::Undecided => {}
         }
         if let Err(error) = self.validate(transaction, &positions, &used, &when) {
-            _ = self.abort(transaction);
+            // One that changes the catalog has not tried to validate its reads yet, and may do so
+            // now. It can never be backdated, so a late copy of this proposal is refused too.
+            let may_try_again = error == CouncilError::TargetUsed
+                && matches!(&when, When::AtSnapshot { catalog_changes: it, .. } if !it.is_empty());
+            if !may_try_again {
+                _ = self.abort(transaction);
+            }
             return CommitDecision::Refused(error);
         }
         self.slices.positions.record(&positions).expect("they have just been checked");

@@ -120,7 +120,8 @@ pub enum CommitDecision {
     Committed(Timestamp),
     /// It is still undecided, and has this early stamp.
     Stamped(Timestamp),
-    /// It is aborted, for this reason.
+    /// It is aborted, for this reason. Only one that changes the catalog, and merely cannot be
+    /// backdated, is left undecided.
     Refused(CouncilError),
     /// Another process has taken the gateway's place, and the outcome is no longer kept.
     Forgotten,

@@ -14,8 +14,12 @@ const KEY: &str = "counter";
 
 async fn set_origin(client: &Client, transaction: TransactionId, origin: Option<&'static str>) {
     let entry = origin.map(|origin| CatalogEntry { value: origin.into(), table: None });
-    crate::catalog::commit(client, transaction, vec![CatalogChange { key: KEY.into(), entry }])
-        .await;
+    crate::catalog::commit(
+        client,
+        transaction,
+        vec![CatalogChange { key: KEY.into(), entry, is_listed: false }],
+    )
+    .await;
 }
 
 #[test]

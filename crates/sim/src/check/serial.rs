@@ -15,7 +15,7 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Violation;
-use crate::history::{Kind, Moment, PastRead, Record, Step};
+use crate::history::{Moment, PastRead, Record, Step};
 use crate::tables::{CATALOG, Item, Selection};
 
 type State = OrdMap<(TableId, i64), Item>;
@@ -34,8 +34,8 @@ pub fn check(
     let mut states = vec![State::new()];
     let mut places = BTreeMap::new();
     for record in &commits {
-        let (after, misread) = replay(record, &states[states.len() - 1], true);
-        if let Some(misread) = misread.filter(|_| record.kind != Kind::Creating) {
+        let (after, misread) = replay(record, &states[states.len() - 1]);
+        if let Some(misread) = misread {
             return Err(wrong(record, &format!("where it committed, {misread}")));
         }
         places.insert(record.number, states.len());
@@ -52,7 +52,6 @@ pub fn check(
     // The place of each transaction that has ended, by the moment at which it did.
     let mut ended: BTreeMap<Moment, usize> = BTreeMap::new();
     let mut floor = 0;
-    let is_listing = |step: &Step| matches!(step, Step::Listed(_));
     for record in history {
         while let Some(earlier) =
             ended.first_entry().filter(|earlier| *earlier.key() < record.began)
@@ -66,11 +65,6 @@ pub fn check(
                     "it is ordered before something that ended before it began",
                 ));
             }
-            Some(&place)
-                if record.kind == Kind::Creating || record.steps.iter().any(is_listing) =>
-            {
-                snapshot(record, &states[..place], floor).map(|_| place)?
-            }
             Some(&place) => place,
             None => snapshot(record, &states, floor)?,
         };
@@ -82,13 +76,13 @@ pub fn check(
 
 /// The earliest state, from `floor` on, that explains all of the transaction's reads.
 fn snapshot(record: &Record, states: &[State], floor: usize) -> Result<usize, Violation> {
-    let explains = |&place: &usize| replay(record, &states[place], false).1.is_none();
+    let explains = |&place: &usize| replay(record, &states[place]).1.is_none();
     (floor..states.len()).find(explains).ok_or_else(|| match (0..floor).rfind(explains) {
         Some(place) => {
             wrong(record, &format!("it missed the last {} commits before it began", floor - place))
         }
         None => {
-            let misread = replay(record, &states[floor], false).1.unwrap_or_default();
+            let misread = replay(record, &states[floor]).1.unwrap_or_default();
             wrong(record, &format!("no one state explains its reads; when it began, {misread}"))
         }
     })
@@ -96,9 +90,8 @@ fn snapshot(record: &Record, states: &[State], floor: usize) -> Result<usize, Vi
 
 /// The state after the transaction, and the first of its reads that this state would not have
 /// given.
-fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<String>) {
-    let (mut state, mut misread, mut overwritten) = (before.clone(), None, None);
-    let mut savepoint = (state.clone(), None);
+fn replay(record: &Record, before: &State) -> (State, Option<String>) {
+    let (mut state, mut savepoint, mut misread) = (before.clone(), before.clone(), None);
     for (nth, step) in record.steps.iter().enumerate() {
         match step {
             Step::Read { table, selection, items } => {
@@ -115,23 +108,25 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
                     state.insert((statement.table, item.key), item);
                 }
             }
-            Step::Listed(items) if !committed => {
+            Step::Listed(items) => {
                 misread =
                     misread.or_else(|| difference(&state, nth, CATALOG, &Selection::All, items));
             }
-            Step::Listed(_) => {}
-            Step::Vacant { table, keys } if committed => {
-                overwritten = overwritten.or_else(|| difference(&state, nth, *table, keys, &[]));
+            Step::Vacant { table, keys } => {
+                misread = misread.or_else(|| difference(&state, nth, *table, keys, &[]));
             }
-            Step::Vacant { .. } => {}
+            Step::Taken { table, key } => {
+                if !state.contains_key(&(*table, *key)) {
+                    misread.get_or_insert_with(|| format!("step {nth} on {table} met no {key}"));
+                }
+            }
             Step::Put { table, item } => drop(state.insert((*table, item.key), item.clone())),
             Step::Delete { table, key } => drop(state.remove(&(*table, *key))),
-            Step::Savepoint => savepoint = (state.clone(), overwritten.clone()),
-            // As in PostgreSQL, an insert that is rolled back no longer keeps its keys vacant.
-            Step::RollBack => (state, overwritten) = savepoint.clone(),
+            Step::Savepoint => savepoint = state.clone(),
+            Step::RollBack => state = savepoint.clone(),
         }
     }
-    (state, misread.or(overwritten))
+    (state, misread)
 }
 
 fn difference(

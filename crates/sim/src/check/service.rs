@@ -74,6 +74,7 @@ fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {
         Council(CouncilError::TargetUsed | CouncilError::Overtaken) if kind == Kind::Contended => {
             true
         }
+        Council(CouncilError::TargetUsed) if kind == Kind::Creating => true,
         // A correction may take a key that a batch was about to insert.
         DuplicateKey { .. } => kind == Kind::Contended,
         Misuse(_) | ChangedTwice { .. } | TryOtherCopy { .. } | Cancelled => false,

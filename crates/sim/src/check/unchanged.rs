@@ -43,7 +43,7 @@ fn tables_changed_by(record: &Record) -> Vec<TableId> {
             Step::Operated(statement, _) => tables.push(statement.table),
             Step::Savepoint => savepoint = tables.len(),
             Step::RollBack => tables.truncate(savepoint),
-            Step::Read { .. } | Step::Listed(_) | Step::Vacant { .. } => {}
+            Step::Read { .. } | Step::Listed(_) | Step::Vacant { .. } | Step::Taken { .. } => {}
         }
     }
     tables

@@ -9,7 +9,7 @@ use understudy_placement::{Timestamp, WorkerId};
 use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
     AddedColumn, BulkAction, CatalogEntry, Coordinator, LockMode, LockPolicy, Operation,
-    Operations, ReadBack, Result, Savepoint, Transaction,
+    Operations, ReadBack, Result, Savepoint, Transaction, TransactionError,
 };
 
 use crate::dice::Dice;
@@ -281,13 +281,21 @@ impl Session {
         let mut batch = Batch { grant, action, items: items.clone() };
         let producer = WorkerId(self.dice.below(self.system.plan.workers as i64) as u32);
         let written = match query::produce_on(producer, &self.gateway, batch.clone()).await {
-            Some(written) => written?,
+            Some(written) => written,
             None => {
                 observer::count("clients: a bulk statement was run again");
                 (batch.grant, _) = self.transaction.restart_statement(&batch.grant, view).await?;
-                query::produce(self.gateway.host(), self.gateway.council(), batch).await?
+                query::produce(self.gateway.host(), self.gateway.council(), batch).await
             }
         };
+        self.transaction.confirm_bulk_inserts().await?;
+        if let Err(TransactionError::DuplicateKey { key, .. }) = &written
+            && let [Value::Integer(key)] = key[..]
+            && items.iter().filter(|item| item.key == key).count() == 1
+        {
+            self.note(Step::Taken { table, key });
+        }
+        let written = written?;
         if action == BulkAction::Insert {
             let keys = Selection::Keys(items.iter().map(|item| item.key).collect());
             self.note(Step::Vacant { table, keys });

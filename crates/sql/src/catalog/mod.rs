@@ -7,6 +7,9 @@
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
 //! | `function/S.F/N` | the [`Oid`] of the function of that name that has N parameters |
 //! | `use/OID/VIEW` | nothing: it is there so that dropping a relation conflicts with making a view of it |
+//! | `index/S.I/OID` | nothing: the table has an index or a primary key of that name |
+//! | `owned/OID/SEQUENCE` | nothing: the sequence belongs to a column of the table |
+//! | `drawn/SEQUENCE/OID` | nothing: a default of the table names the sequence |
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
@@ -16,12 +19,18 @@
 //! A name is an entry of its own so that a view can follow a table through a rename, and so that
 //! two transactions that take one name conflict. Temporary relations are here too, in a schema for
 //! each session, which makes them transactional like any other.
+//!
+//! The entries that hold nothing are *pointers*, derived from a relation's own entry. They let DDL
+//! find what depends on an object by reading one prefix, and that read can be validated at commit.
 
 mod links;
+mod literals;
 mod objects;
 mod packing;
 mod table;
 mod view_options;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use understudy_council::CatalogView;
@@ -31,6 +40,7 @@ use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
+pub use literals::{is_regclass_cast, is_word, oid_literals};
 pub use objects::{
     AddedWith, Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition,
     ViewDefinition, rename_columns,
@@ -54,7 +64,11 @@ pub fn name_key(schema: &str, name: &str) -> String {
 }
 
 pub fn function_key(schema: &str, name: &str, parameters: usize) -> String {
-    format!("function/{}.{}/{parameters}", quote_identifier(schema), quote_identifier(name))
+    format!("{}{parameters}", functions_prefix(schema, name))
+}
+
+fn functions_prefix(schema: &str, name: &str) -> String {
+    format!("function/{}.{}/", quote_identifier(schema), quote_identifier(name))
 }
 
 fn members_prefix(schema: &str) -> String {
@@ -74,12 +88,24 @@ fn uses_prefix(used: Oid) -> String {
     format!("use/{}/", used.0)
 }
 
+fn owned_prefix(table: Oid) -> String {
+    format!("owned/{}/", table.0)
+}
+
+fn drawn_prefix(sequence: Oid) -> String {
+    format!("drawn/{}/", sequence.0)
+}
+
+fn index_prefix(schema: &str, name: &str) -> String {
+    format!("index/{}.{}/", quote_identifier(schema), quote_identifier(name))
+}
+
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     codec::decode(bytes)
         .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
 }
 
-/// Every relation. The transaction is not taken to rely on these, or on those of the next four
+/// Every relation. The transaction is not taken to rely on these, or on those of the next two
 /// functions.
 pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
     catalog.scan("relation/").map(|(_, entry)| decode(&entry.value)).collect()
@@ -107,11 +133,33 @@ pub fn temporary_relations(
 
 /// The views, materialized or not, whose queries name a relation.
 pub fn views_of(catalog: &Catalog, used: Oid) -> Result<Vec<Relation>> {
-    let prefix = uses_prefix(used);
-    let view = |key: &str| {
-        relation(catalog, Oid(key[prefix.len()..].parse().map_err(SqlError::internal)?))
+    pointed_to(catalog, &uses_prefix(used))
+}
+
+/// The sequences that belong to a table's columns.
+pub fn sequences_owned_by(catalog: &Catalog, table: Oid) -> Result<Vec<Relation>> {
+    pointed_to(catalog, &owned_prefix(table))
+}
+
+/// The tables that have a default which names the sequence.
+pub fn tables_drawing_from(catalog: &Catalog, sequence: Oid) -> Result<Vec<Relation>> {
+    pointed_to(catalog, &drawn_prefix(sequence))
+}
+
+/// The table that has an index or a primary key of this name.
+pub fn holder_of_index(catalog: &Catalog, schema: &str, name: &str) -> Result<Option<Relation>> {
+    Ok(pointed_to(catalog, &index_prefix(schema, name))?.into_iter().next())
+}
+
+/// The transaction relies on these relations, and on there being no others.
+fn pointed_to(catalog: &Catalog, prefix: &str) -> Result<Vec<Relation>> {
+    catalog.rely_on_all(prefix);
+    let follow = |(key, _): (&str, _)| {
+        let oid = Oid(key[prefix.len()..].parse().map_err(SqlError::internal)?);
+        catalog.rely_on(&relation_key(oid));
+        relation(catalog, oid)
     };
-    catalog.scan(&prefix).map(|(key, _)| view(key)).collect()
+    catalog.scan(prefix).map(follow).collect()
 }
 
 /// Every sequence. Entries that own rows are tables, and are passed over without being decoded.
@@ -150,9 +198,15 @@ pub fn rely_on_members(catalog: &Catalog, schema: &str) {
     catalog.rely_on_all(&members_prefix(schema));
 }
 
-/// Makes the commit fail if another transaction makes a view of the relation first.
-pub fn rely_on_views_of(catalog: &Catalog, relation: Oid) {
-    catalog.rely_on_all(&uses_prefix(relation));
+/// Makes the commit fail if another transaction gives the name to a relation or an index first.
+pub fn rely_on_name(catalog: &Catalog, schema: &str, name: &str) {
+    catalog.rely_on(&name_key(schema, name));
+    catalog.rely_on_all(&index_prefix(schema, name));
+}
+
+/// Makes the commit fail if another transaction adds or drops a function of this name first.
+pub fn rely_on_functions(catalog: &Catalog, schema: &str, name: &str) {
+    catalog.rely_on_all(&functions_prefix(schema, name));
 }
 
 /// Every schema that was created.
@@ -190,6 +244,7 @@ pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option
 /// Removes the comments on an object and on its columns.
 pub fn remove_comments(transaction: &mut Transaction, oid: Oid) {
     let prefix = comment_key(Subject::Object(oid));
+    transaction.catalog().rely_on_all(&prefix);
     let keys: Vec<_> =
         transaction.catalog().scan(&prefix).map(|(key, _)| key.to_string()).collect();
     keys.into_iter().for_each(|key| transaction.change_catalog(key, None));
@@ -211,7 +266,7 @@ pub fn store(transaction: &mut Transaction, relation: &Relation) {
         name_key(&relation.schema, &relation.name),
         Some(name),
     );
-    set_uses(transaction, relation, Some(CatalogEntry { value: Default::default(), table: None }));
+    set_pointers(transaction, relation, pointers(relation));
     let table = relation.table().map(|table| table.id);
     transaction.change_catalog_for(
         audience(relation),
@@ -226,8 +281,8 @@ pub fn remove(transaction: &mut Transaction, relation: &Relation) {
         name_key(&relation.schema, &relation.name),
         None,
     );
+    set_pointers(transaction, relation, BTreeSet::new());
     transaction.change_catalog_for(audience(relation), relation_key(relation.oid), None);
-    set_uses(transaction, relation, None);
     set_function_name(transaction, relation, None);
 }
 
@@ -238,14 +293,29 @@ fn set_function_name(transaction: &mut Transaction, relation: &Relation, to: Opt
     }
 }
 
-fn set_uses(transaction: &mut Transaction, relation: &Relation, entry: Option<CatalogEntry>) {
-    let Some(view) = relation.view() else { return };
-    for binding in &view.bindings {
-        transaction.change_catalog_for(
-            audience(relation),
-            format!("{}{}", uses_prefix(binding.oid), relation.oid.0),
-            entry.clone(),
-        );
+/// The keys of the pointers to a relation.
+fn pointers(relation: &Relation) -> BTreeSet<String> {
+    let bindings = relation.view().into_iter().flat_map(|view| &view.bindings);
+    let uses = bindings.map(|binding| uses_prefix(binding.oid));
+    let indexes = relation.index_names().map(|name| index_prefix(&relation.schema, name));
+    let owner = relation.sequence().and_then(|it| it.owner).map(|(table, _)| owned_prefix(table));
+    let columns = relation.table().into_iter().flat_map(|table| &table.columns);
+    let named = columns.flat_map(|column| &column.default).flat_map(oid_literals).flatten();
+    let prefixes = uses.chain(indexes).chain(owner).chain(named.map(|(_, oid)| drawn_prefix(oid)));
+    prefixes.map(|prefix| format!("{prefix}{}", relation.oid.0)).collect()
+}
+
+/// Call this while the relation's own entry is still the old one.
+fn set_pointers(transaction: &mut Transaction, relation: &Relation, new: BTreeSet<String>) {
+    let old = self::relation(transaction.catalog(), relation.oid);
+    for key in old.iter().flat_map(pointers).filter(|key| !new.contains(key)) {
+        transaction.change_catalog_for(audience(relation), key, None);
+    }
+    for key in new {
+        if transaction.catalog().peek(&key).is_none() {
+            let pointer = CatalogEntry { value: Bytes::new(), table: None };
+            transaction.change_catalog_for(audience(relation), key, Some(pointer));
+        }
     }
 }
 

@@ -138,6 +138,10 @@ impl Binding {
 }
 
 impl Relation {
+    pub fn index_names(&self) -> impl Iterator<Item = &String> {
+        self.table().into_iter().flat_map(TableDefinition::index_names)
+    }
+
     pub fn kind(&self) -> Kind {
         match self.body {
             Body::Table(TableDefinition { query: None, .. }) => Kind::Table,
@@ -210,6 +214,11 @@ impl ColumnDefinition {
 }
 
 impl TableDefinition {
+    /// That of its primary key too.
+    pub fn index_names(&self) -> impl Iterator<Item = &String> {
+        self.indexes.iter().map(|index| &index.name).chain(&self.key_name)
+    }
+
     /// The position of a column that the table has.
     pub fn position_of(&self, id: ColumnId) -> usize {
         self.columns

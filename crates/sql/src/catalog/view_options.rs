@@ -33,7 +33,7 @@ impl ViewOptions {
                 key,
                 Some(CatalogEntry { value: codec::encode(&self), table: None }),
             );
-        } else if transaction.catalog().peek(&key).is_some() {
+        } else if transaction.catalog().get(&key).is_some() {
             transaction.change_catalog(key, None);
         }
     }

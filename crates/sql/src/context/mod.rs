@@ -13,7 +13,7 @@ use futures::StreamExt;
 use understudy_dialect::{Context, Result, SqlState};
 use understudy_query::{BoundPlan, Engine, Reuse, Tuning, UserId};
 use understudy_rows::Filter;
-use understudy_transaction::{LockMode, ReadView, Transaction};
+use understudy_transaction::{BulkGrant, LockMode, ReadView, Transaction};
 
 pub use at_commit::{Bound, Bounds, ForeignKeyCheck};
 pub use client::ClientState;
@@ -38,6 +38,13 @@ pub struct StatementContext<'s> {
 }
 
 impl StatementContext<'_> {
+    /// Lets any node write to the table in bulk, until the next statement.
+    pub async fn bulk_grant(&mut self, table: &Table) -> Result<BulkGrant> {
+        let mut grant = self.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
+        grant.tracks_keys &= table.row_id().is_none();
+        Ok(grant)
+    }
+
     /// Starts a new step of the transaction, which sees the changes of the steps before it.
     pub async fn next_statement(&mut self) -> Result<()> {
         self.transaction.next_statement().await.map_err(failed)

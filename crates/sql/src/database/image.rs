@@ -52,6 +52,7 @@ impl Database {
             let mut entries = BTreeMap::from_iter(entries);
             // A backup is a reader like any other: no commit may be backdated behind its back.
             entries.keys().for_each(|key| catalog.rely_on(key));
+            catalog.note_listing("");
             let sequences = catalog::sequences(catalog)?;
             let sequences = sequences.iter().filter_map(|relation| relation.sequence());
             let counters = sequences.map(|sequence| self.0.services.counters().saved(sequence));
@@ -79,6 +80,7 @@ impl Database {
         }
         let mut transaction = self.0.services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
+        transaction.catalog().note_listing("");
         // Counters outlast their sequences.
         if transaction.catalog().scan("").any(|(key, _)| !key.starts_with(sequences::COUNTERS)) {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";

@@ -130,7 +130,7 @@ impl Database {
             connections: AtomicU64::default(),
         }));
         // The sessions of this gateway's earlier processes had no chance to clear up.
-        sweep_schemas(&database.0.services, move |schema| {
+        sweep_schemas(&database.0.services, None, move |schema| {
             schema.starts_with(&of_gateway) && !schema.starts_with(&of_process)
         });
         Ok(database)

@@ -12,9 +12,8 @@ use understudy_dialect::{Result, SqlError, SqlState, SqlText};
 use understudy_transaction::{Catalog, CatalogEntry};
 
 use super::{Database, Image, NamedTable, Tables};
-use crate::catalog::{self, Body, Entries, Oid, Relation, Subject};
+use crate::catalog::{self, Body, Entries, Oid, Relation, Subject, oid_literals};
 use crate::error::failed;
-use crate::scope::oid_literals;
 use crate::sequences::COUNTERS;
 use crate::statements::invented_name;
 
@@ -73,10 +72,9 @@ impl Database {
         (table.query, table.is_populated) = (None, true);
 
         // An index's name belongs to its schema, where the original may still have it.
+        let catalog = transaction.catalog().clone();
         let neighbours = catalog::relations_in(transaction.catalog(), &schema)?;
-        let tables = neighbours.iter().filter_map(Relation::table);
-        let indexes =
-            tables.flat_map(|it| it.indexes.iter().map(|it| &it.name).chain(&it.key_name));
+        let indexes = neighbours.iter().flat_map(Relation::index_names);
         let mut taken: Vec<_> =
             indexes.chain(neighbours.iter().map(|it| &it.name)).cloned().collect();
         let mut free_name = |wanted: &str, column: &str, label: &str| {
@@ -85,6 +83,7 @@ impl Database {
                 true => invented_name(&name, column, label, is_taken),
                 false => wanted.to_owned(),
             };
+            catalog::rely_on_name(&catalog, &schema, &free);
             taken.push(free.clone());
             free
         };

@@ -11,7 +11,8 @@ use understudy_dialect::{Context, Result, SqlType, assign_value, checkpoint};
 use understudy_rows::{Row, Value};
 
 use crate::catalog::Table;
-use crate::scope::{Identity, Moments, Scope, next_value_of, oid_literals};
+use crate::catalog::oid_literals;
+use crate::scope::{Identity, Moments, Scope, next_value_of};
 use crate::sequences::{Counters, Sequence};
 use crate::syntax::Privileges;
 

@@ -2,8 +2,7 @@
 //!
 //! A statement that uses them reads the whole catalog at its snapshot, once, and its plan is not
 //! kept. Its transaction's snapshot then cannot move past anybody's DDL, which fails it only if it
-//! goes on to lock a row that is newer. The listing is not validated at commit, as it is not in
-//! PostgreSQL.
+//! goes on to lock a row that is newer, or to commit a change that others can notice.
 
 use std::sync::Arc;
 
@@ -21,11 +20,41 @@ use crate::syntax::{FunctionDefinition, Generated, IndexKind, Kind};
 /// The entries that the system tables show. Counters are left out, since `nextval` changes them.
 const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
 
+/// The system tables and functions that show nothing of what users have defined. Drivers and pools
+/// use them all day, and a listing can fail another session's `CREATE TABLE AS`.
+const NOT_LISTINGS: [&str; 19] = [
+    "pg_am",
+    "pg_collation",
+    "pg_extension",
+    "pg_language",
+    "pg_settings",
+    "pg_tablespace",
+    "pg_type",
+    "format_type",
+    "getdatabaseencoding",
+    "pg_advisory_unlock_all",
+    "pg_client_encoding",
+    "pg_encoding_to_char",
+    "pg_is_in_recovery",
+    "pg_size_pretty",
+    "pg_type_is_visible",
+    "regprocin",
+    "regtypein",
+    "regtypeout",
+    "to_regtype",
+];
+
 impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
     pub(super) fn system_table(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
         match (self.system_schema_of(name)?, name.last()) {
-            (Some(schema), Some(name)) => Ok(self.inventory()?.table(schema, name)),
+            (Some(schema), Some(name)) => {
+                // These show the state of the nodes at this moment, and not a snapshot.
+                let is_live = self.live_tables().iter().any(|it| it.name() == (schema, &**name));
+                let inventory =
+                    if is_live { self.unrecorded_inventory() } else { self.inventory_for(name) };
+                Ok(inventory?.table(schema, name))
+            }
             _ => Ok(None),
         }
     }
@@ -65,15 +94,24 @@ impl Scope {
     ) -> Result<Option<ForeignFunction>> {
         match self.settings_function(name).or_else(|| self.signal_function(name)) {
             Some(function) => Ok(Some(function)),
-            None => shown::catalog_function(name, arguments, || self.inventory()),
+            None => shown::catalog_function(name, arguments, || self.inventory_for(name)),
         }
     }
 
+    fn inventory_for(&self, name: &str) -> Result<Arc<SystemCatalog>> {
+        if NOT_LISTINGS.contains(&name) { self.unrecorded_inventory() } else { self.inventory() }
+    }
+
     pub(super) fn inventory(&self) -> Result<Arc<SystemCatalog>> {
+        LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
+        self.unrecorded_inventory()
+    }
+
+    /// For what is computed on the gateway, and shows no definition.
+    pub(super) fn unrecorded_inventory(&self) -> Result<Arc<SystemCatalog>> {
         if let Some(inventory) = self.notes.lock().inventories.get(&self.view_path) {
             return Ok(inventory.clone());
         }
-        LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
         let inventory = SystemCatalog::new(self.contents()?, self.live_tables());
         let mut notes = self.notes.lock();
         notes.dependencies.is_single_use = true;
@@ -182,7 +220,7 @@ impl Scope {
                         .map(|default| self.shown(default, spelling)),
                     default_uses: (it.default.iter().filter(|_| it.identity.is_none()))
                         .filter(|_| spelling == Spelling::Current)
-                        .flat_map(|default| super::oid_literals(default).unwrap_or_default())
+                        .flat_map(|default| catalog::oid_literals(default).unwrap_or_default())
                         .map(|(_, oid)| oid.0)
                         .collect(),
                     is_always_generated: it

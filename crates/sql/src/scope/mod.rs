@@ -37,7 +37,7 @@ use understudy_transaction::{Catalog, Transaction};
 
 pub use checks::OWN_NAMES;
 use sequence_functions::LastSequenceValues;
-pub use stored_sql::{next_value_of, oid_literals};
+pub use stored_sql::next_value_of;
 
 use crate::access::RoleId;
 use crate::catalog::{
@@ -568,10 +568,10 @@ impl dialect::Catalog for Scope {
         match name.join(".").as_str() {
             "understudy.locate" => self.locate(arguments).map(Some),
             "pg_show_all_settings" | "pg_catalog.pg_show_all_settings" if arguments.is_empty() => {
-                Ok(self.inventory()?.table("pg_catalog", "pg_settings"))
+                Ok(self.unrecorded_inventory()?.table("pg_catalog", "pg_settings"))
             }
             "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
-                Ok(Some(self.inventory()?.keywords()))
+                Ok(Some(self.unrecorded_inventory()?.keywords()))
             }
             _ => Ok(None),
         }

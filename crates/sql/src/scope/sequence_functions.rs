@@ -103,7 +103,7 @@ impl Scope {
             .column("last_value", Int8, |(last, _)| *last)
             .fixed("log_cnt", Int8, 0)
             .column("is_called", Bool, |(_, is_called)| *is_called);
-        Ok(self.inventory()?.bind(table.finish()))
+        Ok(self.unrecorded_inventory()?.bind(table.finish()))
     }
 
     /// Finds a sequence by its name or its oid.

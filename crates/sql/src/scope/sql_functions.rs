@@ -80,6 +80,7 @@ impl Scope {
         }
         let mut found = Vec::new();
         for schema in schema.map_or_else(|| self.search_path().collect(), |schema| vec![schema]) {
+            catalog::rely_on_functions(&self.catalog, schema, own);
             let mut members = catalog::relations_in(&self.catalog, schema)?;
             members.retain(|it| it.function().is_some_and(|function| function.name == own));
             found.extend(members);

@@ -14,13 +14,13 @@
 //! For people and dumps, oids and old names are turned into present names, so that the text shown
 //! defines the same object again.
 
-use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use understudy_dialect::{
     self as dialect, Binder, ColumnEncoder, Format, Result, SessionLiteral, SqlText, SqlType,
 };
 
 use super::Scope;
-use crate::catalog::{self, Oid, Relation, decode};
+use crate::catalog::{self, Oid, Relation, decode, is_regclass_cast, is_word, oid_literals};
 use crate::error::no_parameter;
 
 impl Scope {
@@ -131,28 +131,6 @@ pub(super) fn full_name(relation: &Relation) -> SqlText {
 /// The default of a `serial` or an identity column.
 pub fn next_value_of(sequence: Oid) -> SqlText {
     SqlText::of("nextval(").literal(&sequence.0.to_string()).cast(SqlType::RegClass).syntax(")")
-}
-
-/// The relations that a stored text names in literals, each with the place of its literal.
-pub fn oid_literals(text: &SqlText) -> Result<Vec<(Span, Oid)>> {
-    let tokens = text.tokens()?;
-    let oid_at = |(at, token): (usize, &TokenWithSpan)| match &token.token {
-        Token::SingleQuotedString(digits) if is_regclass_cast(&tokens[at + 1..]) => {
-            Some((token.span, Oid(digits.parse().ok()?)))
-        }
-        _ => None,
-    };
-    Ok(tokens.iter().enumerate().filter_map(oid_at).collect())
-}
-
-fn is_word(token: &TokenWithSpan, words: &[&str]) -> bool {
-    matches!(&token.token, Token::Word(word)
-        if words.iter().any(|it| word.value.eq_ignore_ascii_case(it)))
-}
-
-fn is_regclass_cast(tokens: &[TokenWithSpan]) -> bool {
-    matches!(tokens, [colons, name, ..]
-        if colons.token == Token::DoubleColon && is_word(name, &["regclass"]))
 }
 
 /// Whether the literal that ends before `tokens[after]` has a type's name before it, or `::` after

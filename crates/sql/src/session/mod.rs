@@ -268,7 +268,7 @@ impl Session {
                 }
                 let answer = self.dispatch(parsed, plan, values).await;
                 self.confirm_snapshot().await?;
-                self.declare_catalog_reads().await.and(answer)
+                self.confirm_answer().await.and(answer)
             };
             let answer = interrupt.guard(answering).await;
             let conflicts =
@@ -326,7 +326,13 @@ impl Session {
         let mut copy = self.copy.take().ok_or_else(no_copy)?;
         self.note_request();
         let interrupt = self.client.interrupt.clone();
-        interrupt.guard(copy.feed(&mut self.running_statement()?, chunk)).await?;
+        let feeding = async {
+            match copy.feed(&mut self.running_statement()?, chunk).await {
+                Err(error) => self.confirm_answer().await.and(Err(error)),
+                fed => fed,
+            }
+        };
+        interrupt.guard(feeding).await?;
         self.copy = Some(copy);
         Ok(())
     }
@@ -336,7 +342,11 @@ impl Session {
         let copy = self.copy.take().ok_or_else(no_copy)?;
         self.note_request();
         let interrupt = self.client.interrupt.clone();
-        let count = interrupt.guard(Box::pin(copy.finish(&mut self.running_statement()?))).await?;
+        let finishing = async {
+            let count = copy.finish(&mut self.running_statement()?).await;
+            self.confirm_answer().await.and(count)
+        };
+        let count = interrupt.guard(Box::pin(finishing)).await?;
         self.warn_of_skew()?;
         Ok(format!("COPY {count}"))
     }
@@ -380,7 +390,9 @@ impl Drop for Session {
         self.discard_at_commit();
         if self.client.has_temporary_schema {
             let own = self.client.identity.temporary_schema.clone();
-            sweep_schemas(&self.services, move |schema| *schema == *own);
+            sweep_schemas(&self.services, Some(self.client.identity.process_id), move |schema| {
+                *schema == *own
+            });
         }
     }
 }

@@ -237,10 +237,11 @@ impl Session {
             .is_some()
     }
 
-    /// Registers the catalog entries that the statement read. Even a statement that reads no rows,
-    /// or fails, tells its client something about the catalog, and that must be serializable too.
-    pub(super) async fn declare_catalog_reads(&mut self) -> Result<()> {
+    /// Even a statement that reads no rows, or fails, tells its client something about the catalog
+    /// or about the keys that it inserted. That must be serializable too.
+    pub(super) async fn confirm_answer(&mut self) -> Result<()> {
         let Some(open) = &mut self.open else { return Ok(()) };
+        open.transaction.confirm_bulk_inserts().await.map_err(failed)?;
         open.transaction.declare_catalog_reads().await.map_err(failed)
     }
 
@@ -373,7 +374,7 @@ impl Session {
         let began = Instant::now();
         let outcome = async {
             let prepared = interrupt.guard(transaction.prepare().map_err(failed)).await?;
-            self.may_have_committed.store(true, Ordering::Relaxed);
+            self.may_have_committed.store(prepared.has_changes(), Ordering::Relaxed);
             prepared.commit().await.map_err(failed)
         };
         let outcome = outcome.await;

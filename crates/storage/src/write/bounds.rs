@@ -11,7 +11,7 @@ use arrow::array::ArrayRef;
 use understudy_rows::{Column, TableShape, Value};
 
 use crate::key;
-use crate::zone_map::ZoneMap;
+use crate::zone_map::{ZoneMap, bounds_of};
 
 /// The least and the greatest value that some keys have in each column.
 pub(super) struct KeyBounds(Vec<(Column, Value, Value)>);
@@ -28,13 +28,7 @@ impl KeyBounds {
     }
 
     pub fn of_arrays<'a>(shape: &TableShape, array: impl Fn(usize) -> &'a ArrayRef) -> KeyBounds {
-        KeyBounds::of(shape, |position| {
-            let zone_map = ZoneMap::of(array(position));
-            zone_map
-                .bounds()
-                .filter(|_| !zone_map.has_nulls)
-                .map(|(least, greatest)| (least.clone(), greatest.clone()))
-        })
+        KeyBounds::of(shape, |position| bounds_of(array(position)))
     }
 
     fn of(shape: &TableShape, ends: impl Fn(usize) -> Option<(Value, Value)>) -> KeyBounds {

@@ -88,16 +88,19 @@ impl Write {
         let added = findings.in_escrow.iter().find_map(|(key, row)| {
             row.adders.iter().find(|adder| **adder != own).map(|adder| (*key, *adder))
         });
+        let changed = || match findings.changed.iter().max_by_key(|(_, at)| at) {
+            Some(&(key, at)) => Err(StorageError::ChangedSince { key: self.key_values(key), at }),
+            None => Ok(()),
+        };
         if let Some(&(key, by)) = findings.pending.first() {
             Err(StorageError::Pending { key: self.key_values(key), by })
         } else if let Some((_, hit)) = inserting.then(|| findings.current().next()).flatten() {
-            Err(StorageError::DuplicateKey { key: self.key_values(hit.key) })
+            // A key is only reported as taken if it was so at the writer's snapshot too.
+            changed().and(Err(StorageError::DuplicateKey { key: self.key_values(hit.key) }))
         } else if let Some((key, by)) = added {
             Err(StorageError::Pending { key: self.key_values(key), by })
-        } else if let Some(&(key, at)) = findings.changed.iter().max_by_key(|(_, at)| at) {
-            Err(StorageError::ChangedSince { key: self.key_values(key), at })
         } else {
-            Ok(())
+            changed()
         }
     }
 }

@@ -5,7 +5,7 @@
 //! allowed to delay its writers. Instead the transaction is *backdated*: it takes its place in the
 //! serial order at its snapshot, and its rows get that timestamp. This is the write rule of
 //! timestamp ordering, applied to whole tables. The tables and catalog entries that it writes are
-//! its *targets*.
+//! its *targets*. One that only creates objects is treated in the same way, whoever runs it.
 //!
 //! - Every transaction declares to its gateway what it is about to read, and at what snapshot.
 //! - A transaction that may be backdated reserves its targets at the council. From then on a reader
@@ -37,6 +37,7 @@ use understudy_host::{Bug, NetworkError, Service, probe};
 use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
+use super::catalog::resources_of;
 use super::reading::Reads;
 use super::{Catalog, Coordinator, Transaction};
 use crate::protocol::{GatewayRequest, LockMode};
@@ -104,7 +105,7 @@ impl Transaction {
     /// fatal.
     pub async fn reserve_catalog_entry(&mut self, key: &str) -> Result<()> {
         self.require_snapshot()?;
-        self.reserve(BTreeSet::from([Resource::catalog_key(key)])).await
+        self.reserve(resources_of(key).collect()).await
     }
 
     pub(super) fn may_lock(&mut self, table: TableId) -> bool {
@@ -122,10 +123,9 @@ impl Transaction {
     /// have locked what it read simply fails then, since a retry costs it less.
     pub(super) fn may_backdate(&mut self) -> bool {
         let tables = Vec::from_iter(self.reads.tables());
+        let is_worthwhile = self.backdating.wrote_in_bulk || self.only_creates();
         !self.backdating.snapshot_is_shared
-            && tables
-                .into_iter()
-                .any(|table| self.backdating.wrote_in_bulk || !self.may_lock(table))
+            && tables.into_iter().any(|table| is_worthwhile || !self.may_lock(table))
     }
 
     /// Must be called before the transaction reads these tables, with or without a lock.
@@ -175,20 +175,24 @@ impl Transaction {
     /// Everything shared that it has read or written, if its commit gives it a new place in the
     /// order.
     pub(super) fn resources_used(&mut self) -> Vec<Resource> {
-        if !self.wrote_shared {
+        if !self.is_noticeable() {
             return Vec::new();
         }
         self.note_use(&Vec::from_iter(self.written.iter().copied()));
-        // A listing need not hold at commit: see `Catalog::note_listing`.
-        self.backdating.used.iter().copied().filter(|&used| used != Resource::LISTING).collect()
+        self.backdating.used.iter().copied().collect()
     }
 
     /// Readies the snapshot for a read of these tables that no lock may cover.
     pub(super) async fn prepare_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
-        if self.reads_lock
-            && (tables.iter().any(|&table| !self.may_lock(table))
-                || !self.backdating.reserved.is_empty())
-        {
+        let is_fill = if self.reads_lock {
+            tables.iter().any(|&table| !self.may_lock(table))
+                || !self.backdating.reserved.is_empty()
+        } else {
+            self.backdating.wrote_in_bulk
+                && tables.iter().any(|table| !self.private.contains(table))
+                && self.only_creates()
+        };
+        if is_fill {
             Box::pin(self.reserve_targets()).await?;
         }
         // This is the last moment at which it can surely get a timestamp of its own.
@@ -221,7 +225,7 @@ impl Transaction {
 
     async fn reserve_targets(&mut self) -> Result<()> {
         let tables = self.written.difference(&self.private).copied().map(Resource::table);
-        let entries = self.catalog.changed_keys().map(Resource::catalog_key);
+        let entries = self.catalog.changed_keys().flat_map(resources_of);
         let is_listed =
             self.catalog.changed_keys().any(|key| self.backdating.listed_changes.contains(key));
         let targets = tables.chain(entries).chain(is_listed.then_some(Resource::LISTING)).collect();
@@ -238,7 +242,10 @@ impl Transaction {
         let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         coordinator.council().reserve(id, self.first_snapshot(), targets.clone()).await?;
         let now = coordinator.timestamp().await?;
-        if self.reads.is_empty() && self.catalog.check_listed(coordinator.council(), now).is_ok() {
+        if self.reads.is_empty()
+            && self.catalog.check_listed(coordinator.council(), now).is_ok()
+            && self.catalog.check_definitions(coordinator.council(), now).is_ok()
+        {
             self.move_snapshot(now).await?;
         } else {
             probe!("transaction: gateways are asked who has read a target");
@@ -259,7 +266,10 @@ impl Transaction {
     /// Reserves the rest of its targets, and says whether only the council's decision is still
     /// needed.
     pub(super) async fn ready_to_backdate(&mut self) -> Result<bool> {
-        assert!(!self.reads.is_empty(), "without reads its snapshot could move during the commit");
+        assert!(
+            !self.reads.is_empty() || self.catalog.was_listed(),
+            "without reads its snapshot could move during the commit"
+        );
         self.reserve_targets().await?;
         if self.backdating.has_too_many_targets {
             return Ok(false);

@@ -71,6 +71,14 @@ impl KeysByTimestamp {
     }
 }
 
+const SEPARATORS: [char; 2] = ['/', '.'];
+
+/// What a reader of this entry may have declared: the entry itself, or any prefix of its key.
+pub(super) fn resources_of(key: &str) -> impl Iterator<Item = Resource> {
+    let prefixes = key.match_indices(SEPARATORS).map(|(at, _)| format!("{}*", &key[..=at]));
+    prefixes.chain([key.to_owned()]).map(|key| Resource::catalog_key(&key))
+}
+
 pub(super) type OwnChanges = Arc<BTreeMap<String, Option<CatalogEntry>>>;
 
 impl Catalog {
@@ -89,14 +97,16 @@ impl Catalog {
     }
 
     /// Notes that the transaction relies on no entry under `prefix` being added, changed or
-    /// removed.
+    /// removed. The prefix must end in `/` or `.`.
     pub fn rely_on_all(&self, prefix: &str) {
+        assert!(prefix.ends_with(SEPARATORS), "a backdated commit reserves only such prefixes");
         self.rely_on(&format!("{prefix}*"));
     }
 
     /// Notes that the client has been shown the entries under `prefix`. The snapshot will not move
-    /// past a change to them, but unlike [`rely_on_all`](Self::rely_on_all) this cannot fail the
-    /// commit. Otherwise no tool that lists tables before it writes could commit on a busy system.
+    /// past any change to them. Unlike with [`rely_on_all`](Self::rely_on_all), the commit fails
+    /// only for a change that [everybody](super::Audience::Everybody) can notice, and only if the
+    /// transaction has changed something shared.
     pub fn note_listing(&self, prefix: &str) {
         let mut reads = self.reads.lock();
         if reads.listed.add(self.snapshot, &format!("{prefix}*")) {
@@ -150,6 +160,20 @@ impl Catalog {
         self.reads.lock().listed.check(council, upto)
     }
 
+    pub(super) fn was_listed(&self) -> bool {
+        !self.reads.lock().listed.0.is_empty()
+    }
+
+    /// Fails if a listing would have shown other definitions by `upto`.
+    pub(super) fn check_definitions(
+        &self,
+        council: &Client,
+        upto: Timestamp,
+    ) -> Result<(), CouncilError> {
+        let Some(&listed_at) = self.reads.lock().listed.0.keys().next() else { return Ok(()) };
+        council.check_catalog([&CatalogChange::LISTING.to_owned()], listed_at, upto)
+    }
+
     /// Moves to a later snapshot, unless something that has been read is different there.
     pub(super) fn advance(
         &mut self,
@@ -177,12 +201,13 @@ impl Catalog {
         snapshot: Timestamp,
         lists: bool,
     ) -> Result<(), CouncilError> {
-        let is_used =
-            |key| lists || self.reads.lock().used.0.values().any(|keys| keys.contains(key));
+        let is_used = |change: &CatalogChange| {
+            lists || self.reads.lock().used.0.values().flatten().any(|key| change.affects(key))
+        };
         let changes = council.backdated_changes(snapshot);
         let missed = changes
             .iter()
-            .find(|it| self.committed.get(&it.key) != it.entry.as_ref() && is_used(&it.key));
+            .find(|it| self.committed.get(&it.key) != it.entry.as_ref() && is_used(it));
         missed.map_or(Ok(()), |change| Err(CouncilError::Conflict { key: change.key.clone() }))
     }
 
@@ -206,10 +231,13 @@ impl Catalog {
         changed.map(|(key, _)| key.as_str())
     }
 
-    pub(super) fn changes(&self) -> Vec<CatalogChange> {
-        self.own
-            .iter()
-            .map(|(key, entry)| CatalogChange { key: key.clone(), entry: entry.clone() })
-            .collect()
+    /// `listed` has the keys whose entries a listing shows.
+    pub(super) fn changes(&self, listed: &BTreeSet<String>) -> Vec<CatalogChange> {
+        let change = |(key, entry): (&String, &Option<CatalogEntry>)| CatalogChange {
+            key: key.clone(),
+            entry: entry.clone(),
+            is_listed: listed.contains(key) && self.committed.get(key) != entry.as_ref(),
+        };
+        self.own.iter().map(change).collect()
     }
 }

@@ -32,11 +32,12 @@
 //! single slice.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
-use understudy_council::{CommitDecision, CouncilError, Positions, Proposal, When};
+use understudy_council::{CatalogChange, CommitDecision, CouncilError, Positions, Proposal, When};
 use understudy_host::{Bug, probe};
-use understudy_placement::{Outcome, Timestamp, TransactionId};
+use understudy_placement::{Outcome, SliceId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Transaction;
@@ -44,8 +45,11 @@ use super::backdating::as_target_used;
 use super::registry::Phase;
 use super::settling::Completion;
 use super::transaction::SliceProgress;
-use crate::protocol::Prepared;
+use crate::protocol::{Prepared, TableReads};
 use crate::{Result, TransactionError};
+
+/// How long a commit that has been proposed once, and so cannot be cancelled, waits for a writer.
+const MAX_UNCANCELLABLE_WAIT: Duration = Duration::from_secs(1);
 
 fn unknown(error: impl Into<TransactionError>) -> TransactionError {
     TransactionError::OutcomeUnknown(Box::new(error.into()))
@@ -76,6 +80,11 @@ enum Decision {
 }
 
 impl PreparedTransaction {
+    /// If not, it makes no difference whether it commits.
+    pub fn has_changes(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Commits, and gives the transaction's timestamp if it wrote anything. Once this has been
     /// polled it runs to its end, even if the future is dropped. Any error but
     /// [`TransactionError::OutcomeUnknown`] means that the transaction was rolled back.
@@ -155,12 +164,14 @@ impl Transaction {
         }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
-        // If nobody else can have read what it wrote, it is serialized at its snapshot, and its
-        // reads need no validation.
-        let must_validate = self.wrote_shared && !self.reads.is_empty();
+        let must_validate = self.is_noticeable() && !self.reads.is_empty();
         let has_unprepared_rows = |it: &SliceProgress| it.written_upto.is_some() && !it.is_prepared;
         let is_costly = changes_catalog || self.slices.values().any(has_unprepared_rows);
-        let takes_early_stamp = must_validate && !changes_catalog;
+        // A listing that is out of date is still true at the snapshot.
+        let mut backdates = self.catalog.was_listed()
+            && self.is_noticeable()
+            && Box::pin(self.ready_to_backdate_listing()).await?;
+        let takes_early_stamp = must_validate && !changes_catalog && !backdates;
         let mut edits = self.buffered_edits()?;
         // Every slice has to know that readers may wait for an early stamp.
         for (&slice, _) in self.slices.iter().filter(|(_, it)| !it.is_prepared || takes_early_stamp)
@@ -179,14 +190,12 @@ impl Transaction {
 
         let may_backdate = must_validate && self.may_backdate();
         // Forward validation cannot be tried first, because a failure of it is final.
-        let backdates =
-            may_backdate && changes_catalog && Box::pin(self.ready_to_backdate()).await?;
-        let validates_forward = must_validate && changes_catalog && !backdates;
-        let mut read_sets = BTreeMap::new();
-        if validates_forward && !self.coordinator.host().planted(Bug::SkipReadCheck) {
-            read_sets = self.reads.by_slice(&self.coordinator.council().map().layout);
-            read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
+        if may_backdate && changes_catalog && !backdates {
+            backdates = Box::pin(self.ready_to_backdate()).await?;
         }
+        let validates_forward = must_validate && changes_catalog && !backdates;
+        let read_sets = if validates_forward { self.read_sets() } else { BTreeMap::new() };
+        read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
         let prepare = Prepared { takes_early_stamp, statement: self.statement };
         let prepared = self.send_edits(edits, Some(prepare), read_sets).await;
         prepared.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
@@ -199,10 +208,58 @@ impl Transaction {
         }))
     }
 
+    fn read_sets(&self) -> BTreeMap<SliceId, Vec<TableReads>> {
+        match self.coordinator.host().planted(Bug::SkipReadCheck) {
+            true => BTreeMap::new(),
+            false => self.reads.by_slice(&self.coordinator.council().map().layout),
+        }
+    }
+
+    fn check_listing(&self, upto: Timestamp) -> Result<()> {
+        if self.is_noticeable() {
+            self.catalog.check_definitions(self.coordinator.council(), upto)?;
+        }
+        Ok(())
+    }
+
+    /// False if the listing still holds. Fails if it does not, and the transaction cannot be
+    /// backdated either.
+    async fn ready_to_backdate_listing(&mut self) -> Result<bool> {
+        let Err(outdated) = self.check_listing(self.coordinator.timestamp().await?) else {
+            return Ok(false);
+        };
+        match !self.backdating.snapshot_is_shared && self.ready_to_backdate().await? {
+            true => Ok(true),
+            false => Err(outdated),
+        }
+    }
+
+    /// For one whose target was used at the last moment, and whose reads may well still hold.
+    async fn prepare_read_sets(&mut self) -> Result<()> {
+        self.check_listing(self.coordinator.newest_timestamp())?;
+        self.lock_timeout = Some(MAX_UNCANCELLABLE_WAIT);
+        let read_sets = self.read_sets();
+        let edits = read_sets.keys().map(|&slice| (slice, Vec::new())).collect();
+        let prepare = Prepared { takes_early_stamp: false, statement: self.statement };
+        match self.send_edits(edits, Some(prepare), read_sets).await {
+            Err(TransactionError::LockTimeout) => Err(CouncilError::TargetUsed.into()),
+            prepared => prepared.map_err(as_target_used),
+        }
+    }
+
     async fn reach_outcome(&mut self, id: TransactionId, decision: Decision) -> Result<Timestamp> {
         self.coordinator.registry().set_phase(id, Phase::Proposed);
         let (is_costly, validates_forward, may_backdate) = match decision {
-            Decision::Backdated => return Box::pin(self.backdate(id)).await,
+            Decision::Backdated => {
+                let positions = self.unrecorded.clone();
+                match Box::pin(self.backdate(id)).await {
+                    Err(TransactionError::Council(CouncilError::TargetUsed)) => {}
+                    decided => return decided,
+                }
+                self.unrecorded = positions;
+                Box::pin(self.prepare_read_sets()).await?;
+                (false, true, true)
+            }
             Decision::AtEarlyStamp { may_backdate } => {
                 return Box::pin(self.check_and_decide(id, may_backdate)).await;
             }
@@ -231,11 +288,15 @@ impl Transaction {
     }
 
     async fn propose(&mut self, id: TransactionId) -> Result<Timestamp> {
-        let catalog_changes = self.catalog.changes();
+        let catalog_changes = self.catalog.changes(&self.backdating.listed_changes);
         let relies_on_catalog = self.wrote_shared || !catalog_changes.is_empty();
+        let mut catalog_keys = if relies_on_catalog { self.catalog.used() } else { Vec::new() };
+        if self.catalog.was_listed() && self.is_noticeable() {
+            catalog_keys.push(CatalogChange::LISTING.to_owned());
+        }
         let when = When::Now {
             snapshot: self.snapshot,
-            catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
+            catalog_keys,
             catalog_changes,
             author: self.catalog.author,
             written: self.written.iter().copied().collect(),
@@ -263,8 +324,15 @@ impl Transaction {
 
         self.check_catalog(timestamp)?;
         if !self.coordinator.host().planted(Bug::SkipReadCheck) {
-            match self.check_reads(timestamp).await {
-                Err(TransactionError::Conflict { .. }) if may_backdate => {
+            let checked = async {
+                self.check_listing(timestamp)?;
+                self.check_reads(timestamp).await
+            };
+            match checked.await {
+                Err(
+                    TransactionError::Conflict { .. }
+                    | TransactionError::Council(CouncilError::Conflict { .. }),
+                ) if may_backdate => {
                     // Any reader of its targets now revokes its reservation and so aborts it.
                     // Readers therefore need not wait for it.
                     self.coordinator.council().withdraw_stamp(id).await?;
@@ -288,7 +356,7 @@ impl Transaction {
         let when = When::AtSnapshot {
             snapshot: self.snapshot,
             catalog_keys: self.catalog.used(),
-            catalog_changes: self.catalog.changes(),
+            catalog_changes: self.catalog.changes(&self.backdating.listed_changes),
             author: self.catalog.author,
             written: self.written.iter().copied().collect(),
         };

@@ -9,6 +9,7 @@ mod buffer;
 mod catalog;
 mod commit;
 mod deadlock;
+mod findings;
 mod locking;
 mod operations;
 mod provisional;
@@ -150,8 +151,13 @@ impl Coordinator {
             GatewayRequest::Enlist { transaction, statement, table, slices, rows } => {
                 codec::encode(&self.registry().enlist(transaction, statement, table, slices, rows))
             }
-            GatewayRequest::Delivered { transaction, statement, positions } => {
-                codec::encode(&self.registry().note_delivery(transaction, statement, &positions))
+            GatewayRequest::Delivered { transaction, statement, positions, findings } => {
+                codec::encode(&self.registry().note_delivery(
+                    transaction,
+                    statement,
+                    &positions,
+                    findings,
+                ))
             }
             GatewayRequest::Blocked { transaction, writer, blockers, waited } => {
                 codec::encode(&self.advise(transaction, Some(writer), blockers, waited).await)

@@ -278,7 +278,7 @@ impl Transaction {
         ReadView { snapshot: self.snapshot, own, outcomes }
     }
 
-    fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
+    pub(super) fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
         // A lock keeps rows as they were when it was taken, which may be after a pinned snapshot.
         let is_safe = match self.backdating.is_pinned {
             true => self.private.contains(&table.id),

@@ -14,7 +14,7 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
-use crate::protocol::{Blocker, LockOrder, Waiter};
+use crate::protocol::{Blocker, Finding, LockOrder, Waiter};
 
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
 const WAIT_EXPIRY: Duration = Duration::from_secs(5);
@@ -48,6 +48,8 @@ pub struct ActiveTransaction {
     pub bulk: Option<BulkStatement>,
     /// See [`take_bulk_inserts`](crate::Transaction::take_bulk_inserts).
     pub bulk_inserts: BTreeMap<TableId, BTreeMap<SliceId, u64>>,
+    /// What bulk writers have reported, and the transaction has yet to collect.
+    pub findings: Vec<(Statement, Finding)>,
 }
 
 pub struct Wait {
@@ -111,6 +113,7 @@ impl Registry {
             is_awaited: false,
             waits: BTreeMap::new(),
             bulk: None,
+            findings: Vec::new(),
             bulk_inserts: BTreeMap::new(),
         };
         self.open.insert(sequence, active);
@@ -208,10 +211,13 @@ impl Registry {
         transaction: TransactionId,
         statement: Statement,
         positions: &Positions,
+        findings: Vec<Finding>,
     ) -> bool {
         let noted = self.update(transaction, |active| {
-            let bulk = active.bulk.as_mut().filter(|bulk| bulk.first <= statement);
-            bulk.map(|bulk| bulk.positions.merge(positions))
+            let bulk = active.bulk.as_mut().filter(|bulk| bulk.first <= statement)?;
+            bulk.positions.merge(positions);
+            active.findings.extend(findings.into_iter().map(|finding| (statement, finding)));
+            Some(())
         });
         noted.flatten().is_some()
     }

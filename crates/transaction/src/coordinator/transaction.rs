@@ -78,8 +78,12 @@ pub struct Transaction {
     /// A flush or an undo was cut short, so the slices' statements from this one on are in doubt.
     pub(super) doubtful_from: Option<Statement>,
     pub(super) granted_bulk: bool,
-    /// It has changed something that others may have read since its snapshot.
+    /// The ranges of keys that bulk inserts found vacant, and that only their rows keep so.
+    pub(super) vacancies: Vec<(Statement, Arc<TableShape>, Filter)>,
+    /// It has changed rows or entries that others may have read since its snapshot.
     pub(super) wrote_shared: bool,
+    /// The keys of the new entries that others may have found missing.
+    pub(super) new_entries: BTreeSet<String>,
     pub(super) written: BTreeSet<TableId>,
     /// It has asked the council for a timestamp at which to validate its reads.
     pub(super) has_early_stamp: bool,
@@ -141,7 +145,9 @@ impl Transaction {
             open_call: None,
             doubtful_from: None,
             granted_bulk: false,
+            vacancies: Vec::new(),
             wrote_shared: false,
+            new_entries: BTreeSet::new(),
             written: BTreeSet::new(),
             has_early_stamp: false,
             catalog: Catalog::default(),
@@ -161,6 +167,7 @@ impl Transaction {
             (self.snapshot, self.hold) = (snapshot, Some(hold));
         }
         self.close_grants();
+        self.confirm_bulk_inserts().await?;
         if self.has_unrecorded_batches {
             Box::pin(self.record_writes()).await?;
         }
@@ -213,14 +220,27 @@ impl Transaction {
         key: String,
         entry: Option<CatalogEntry>,
     ) {
-        self.wrote_shared |=
-            audience != Audience::OwnSession && self.catalog.committed.get(&key).is_some();
+        match (audience, self.catalog.committed.get(&key)) {
+            (Audience::OwnSession, _) => {}
+            (_, Some(_)) => self.wrote_shared = true,
+            (_, None) => _ = self.new_entries.insert(key.clone()),
+        }
         if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {
             self.backdating.listed_changes.insert(key.clone());
         }
         self.catalog.rely_on(&key);
         Arc::make_mut(&mut self.catalog.own).insert(key, entry);
         self.catalog_changed = true;
+    }
+
+    /// Whether all that others can notice of it is new entries, as with `CREATE TABLE AS`.
+    pub(super) fn only_creates(&self) -> bool {
+        !self.wrote_shared && self.catalog.changed_keys().any(|key| self.new_entries.contains(key))
+    }
+
+    /// If not, it is serialized at its snapshot like a reader, and its reads need no validation.
+    pub(super) fn is_noticeable(&self) -> bool {
+        self.wrote_shared || self.only_creates()
     }
 
     /// Charges the transaction's catalog changes to a user's quota. By default nobody is charged.

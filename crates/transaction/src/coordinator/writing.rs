@@ -48,6 +48,8 @@ impl Transaction {
     pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
         self.require_snapshot()?;
         self.confirm_snapshot().await?;
+        // An insert reads its keys.
+        self.declare_reads(&[table.id]).await?;
         self.flush().await?;
         self.note_write(table.id);
         self.reads_lock |= self.wrote_shared;
@@ -55,7 +57,8 @@ impl Transaction {
         if self.snapshot_is_behind || self.backdating.is_pinned {
             self.refresh_snapshot().await?;
         }
-        self.open_grant(table.clone(), false).await
+        let tracks_keys = self.has_savepoint && !self.private.contains(&table.id);
+        self.open_grant(table.clone(), false, tracks_keys).await
     }
 
     /// About how many rows bulk writers have inserted in each slice of each table, since this was
@@ -71,7 +74,12 @@ impl Transaction {
         self.written.insert(table);
     }
 
-    async fn open_grant(&mut self, table: Arc<TableShape>, once_only: bool) -> Result<BulkGrant> {
+    async fn open_grant(
+        &mut self,
+        table: Arc<TableShape>,
+        once_only: bool,
+        tracks_keys: bool,
+    ) -> Result<BulkGrant> {
         // Batches are not numbered, so a slice that had lost an earlier write or undo would judge
         // them by the wrong rows.
         self.record_writes().await?;
@@ -94,6 +102,7 @@ impl Transaction {
         Ok(BulkGrant {
             table,
             once_only,
+            tracks_keys,
             transaction,
             statement,
             start_order,
@@ -136,7 +145,7 @@ impl Transaction {
         view: ReadView,
     ) -> Result<(BulkGrant, ReadView)> {
         self.undo(grant.statement, None).await?;
-        Ok((self.open_grant(grant.table.clone(), grant.once_only).await?, view))
+        Ok((self.open_grant(grant.table.clone(), grant.once_only, grant.tracks_keys).await?, view))
     }
 
     /// Undoes what the statement that began with `grant` has written to these slices, and gives the
@@ -159,7 +168,7 @@ impl Transaction {
             withdraws: None,
         });
         self.send_until_granted(requests).await?;
-        self.open_grant(grant.table.clone(), grant.once_only).await
+        self.open_grant(grant.table.clone(), grant.once_only, grant.tracks_keys).await
     }
 
     /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.
@@ -172,6 +181,14 @@ impl Transaction {
     /// Undoes all changes since the savepoint. Locks are kept, since the client has seen what they
     /// guard.
     pub async fn rollback_to(&mut self, savepoint: &Savepoint) -> Result<()> {
+        self.close_grants();
+        self.remember_findings(savepoint.statement);
+        self.retry_from(savepoint).await
+    }
+
+    /// Like [`rollback_to`](Self::rollback_to), for changes that the client has not heard of and
+    /// that are about to be made again.
+    pub async fn retry_from(&mut self, savepoint: &Savepoint) -> Result<()> {
         self.catalog_changed |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
         self.catalog.own = savepoint.catalog.clone();
         self.undo(savepoint.statement, None).await

@@ -23,7 +23,7 @@ use understudy_storage::{Attempt, BulkAction, StorageError, Write};
 use super::SliceState;
 use super::slice_request::{Blocked, SliceRequest, StepResult};
 use super::state::Step;
-use crate::protocol::{Answer, Blocker, BulkRequest, RequestNumber, columns_of};
+use crate::protocol::{Answer, BatchOutcome, Blocker, BulkRequest, RequestNumber, columns_of};
 use crate::{Result, TransactionError};
 
 /// Longer than a small request's, because a batch that is asked for again is built again.
@@ -35,6 +35,9 @@ const WAITING_PER_BUILDING: u32 = 10;
 const SHIPPING_TIMEOUT: Duration = Duration::from_secs(60);
 /// A smaller batch may use the disk as far as a small transaction may.
 const LARGE_BATCH_BYTES: usize = 32 << 10;
+
+/// A batch's ticket and outcome, or the answer for one that was not logged.
+type Logged = Result<(Ticket, BatchOutcome), Answer>;
 
 /// A batch, ready to be compared with other transactions' locks.
 struct Footprint {
@@ -51,22 +54,26 @@ impl SliceRequest<'_> {
     pub async fn write_bulk(&self, request: BulkRequest) -> Result<Answer> {
         let logged = {
             let state = self.primary()?;
-            self.already_logged(&state, &request)?.map(|affected| (state.ticket(), affected))
+            self.already_logged(&state, &request)?.map(|outcome| (state.ticket(), outcome))
         };
-        let (ticket, affected) = match logged {
+        let (ticket, outcome) = match logged {
             Some(logged) => logged,
             None => match self.log_batch(&request).await? {
                 Ok(logged) => logged,
-                Err(waiting) => return Ok(waiting),
+                Err(answer) => return Ok(answer),
             },
         };
         let position = self.committed(ticket).await?;
         self.participant
             .charge(self, request.transaction)
-            .map(|()| Answer::Written(affected, position))
+            .map(|()| Answer::Written(outcome, position))
     }
 
-    fn already_logged(&self, state: &SliceState, request: &BulkRequest) -> Result<Option<u64>> {
+    fn already_logged(
+        &self,
+        state: &SliceState,
+        request: &BulkRequest,
+    ) -> Result<Option<BatchOutcome>> {
         state.transactions.require_live(self.slice, request.transaction)?;
         let Some(record) = state.transactions.open.get(&request.transaction) else {
             return Ok(None);
@@ -78,8 +85,7 @@ impl SliceRequest<'_> {
         Ok(record.batches.get(&request.batch).copied())
     }
 
-    /// Gives the batch's ticket and count, or the answer for one that must be sent again.
-    async fn log_batch(&self, request: &BulkRequest) -> Result<Result<(Ticket, u64), Answer>> {
+    async fn log_batch(&self, request: &BulkRequest) -> Result<Logged> {
         self.room().await?;
         if request.action != BulkAction::Delete {
             self.participant.check_temporary_quota(request.table.id)?;
@@ -111,7 +117,7 @@ impl SliceRequest<'_> {
         let until = Instant::now() + max_wait;
         loop {
             match self.try_batch(request, &mut write, &mut footprint)? {
-                StepResult::Done(logged) => return Ok(Ok(logged)),
+                StepResult::Done(logged) => return Ok(logged),
                 StepResult::Cold => {
                     let fetch = move || {
                         footprint.test_ranges();
@@ -145,11 +151,11 @@ impl SliceRequest<'_> {
         request: &BulkRequest,
         write: &mut Write,
         footprint: &mut Footprint,
-    ) -> Result<StepResult<(Ticket, u64)>> {
+    ) -> Result<StepResult<Logged>> {
         let BulkRequest { transaction, batch, action, ref table, .. } = *request;
         let mut state = self.primary()?;
-        if let Some(affected) = self.already_logged(&state, request)? {
-            return Ok(StepResult::Done((state.ticket(), affected)));
+        if let Some(outcome) = self.already_logged(&state, request)? {
+            return Ok(StepResult::Done(Ok((state.ticket(), outcome))));
         }
         let Attempt::Ready(blockers) = footprint.blockers(&state, request, write) else {
             return Ok(StepResult::Cold);
@@ -157,10 +163,18 @@ impl SliceRequest<'_> {
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
             return Ok(StepResult::Blocked(blocked));
         }
-        // Under the range that the caller should hold this cannot fail, and without it no update is
-        // lost.
-        let unchanged_since = (action != BulkAction::Insert).then_some(request.snapshot);
-        match state.rows.plan(write, transaction, unchanged_since) {
+        // A replacement or a delete holds a range, under which nothing has changed since the
+        // snapshot. An insert holds none. It goes by the newest rows, and reports that they are
+        // newer, which it must assume if they may have changed before the horizon.
+        let (inserts, horizon) = (action == BulkAction::Insert, state.rows.horizon());
+        let mut changed_by = Some(horizon).filter(|&horizon| inserts && horizon > request.snapshot);
+        let mut planned =
+            state.rows.plan(write, transaction, changed_by.or(Some(request.snapshot)));
+        if let (true, Err(StorageError::ChangedSince { at, .. })) = (inserts, &planned) {
+            changed_by = Some(*at);
+            planned = state.rows.plan(write, transaction, None);
+        }
+        match planned {
             // The statement found its rows under a lock, so one that is gone was deleted by the
             // statement itself.
             Ok(Attempt::Ready(planned))
@@ -171,13 +185,15 @@ impl SliceRequest<'_> {
                 Err(TransactionError::ChangedTwice { table: table.id })
             }
             Ok(Attempt::Ready(planned)) => {
-                let step = Step::Bulk {
-                    batch,
-                    table: table.id,
-                    change: planned.change,
+                let outcome = BatchOutcome {
                     affected: planned.affected,
+                    is_after_snapshot: changed_by.is_some(),
                 };
-                Ok(StepResult::Done((state.append(step.of(transaction)), planned.affected)))
+                let step = Step::Bulk { batch, table: table.id, change: planned.change, outcome };
+                Ok(StepResult::Done(Ok((state.append(step.of(transaction)), outcome))))
+            }
+            Err(StorageError::DuplicateKey { key }) => {
+                Ok(StepResult::Done(Err(Answer::Taken { key, changed_by })))
             }
             Ok(Attempt::Cold) => Ok(StepResult::Cold),
             Err(StorageError::Pending { by, .. }) => {

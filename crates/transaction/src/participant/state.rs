@@ -22,7 +22,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::locks::{Locks, QueuedLock};
 use super::transaction_table::TransactionTable;
 use crate::TransactionError;
-use crate::protocol::{BatchId, LockOrder, Prepared, Range, ReadSet, RequestNumber, Settlement};
+use crate::protocol::{
+    BatchId, BatchOutcome, LockOrder, Prepared, Range, ReadSet, RequestNumber, Settlement,
+};
 
 /// Everything that the two copies of a slice keep identical, by applying the same log.
 pub struct SliceState {
@@ -84,7 +86,7 @@ pub(super) enum Step {
         batch: BatchId,
         table: TableId,
         change: Change,
-        affected: u64,
+        outcome: BatchOutcome,
     },
     Undo {
         number: RequestNumber,
@@ -189,9 +191,9 @@ impl SliceState {
                 );
                 self.rows.apply(&change);
             }
-            Step::Bulk { batch, table, change, affected } => {
+            Step::Bulk { batch, table, change, outcome } => {
                 let record = self.transactions.record(transaction);
-                record.batches.insert(batch, affected);
+                record.batches.insert(batch, outcome);
                 record.prepared = None;
                 self.transactions.bulk_writers.insert((table, transaction));
                 self.rows.apply(&change);

@@ -14,7 +14,7 @@ use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, Transacti
 use understudy_rows::TableId;
 use understudy_storage::Applied;
 
-use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
+use crate::protocol::{BatchId, BatchOutcome, Caller, Prepared, ReadSet, RequestNumber};
 use crate::{Result, TransactionError};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub struct TransactionRecord {
     /// Bulk rows of earlier statements come too late: those have been undone, or are over.
     pub first_live_statement: Statement,
     /// How many rows each batch changed.
-    pub batches: BTreeMap<BatchId, u64>,
+    pub batches: BTreeMap<BatchId, BatchOutcome>,
 }
 
 impl TransactionRecord {

@@ -59,7 +59,7 @@ pub async fn run(
                 }
             };
             if !rounds.run_next(read).await? {
-                transaction.rollback_to(&before).await.map_err(database_error)?;
+                transaction.retry_from(&before).await.map_err(database_error)?;
                 *progress.lock() = progress_before;
             }
         }

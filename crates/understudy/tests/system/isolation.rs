@@ -3,6 +3,7 @@
 
 use std::pin::pin;
 
+use nix::sys::signal::Signal;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::support::{System, connect, rows, until};
@@ -351,4 +352,137 @@ async fn nowait_does_not_last_into_the_commit() {
         rows(&batch, "ROLLBACK").await
     };
     tokio::join!(rows(&small, "COMMIT"), release);
+}
+
+#[tokio::test]
+async fn a_session_that_is_ended_in_its_commit_is_told_so_and_leaves_no_temporary_table() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, watcher) = (system.connect().await, system.connect().await);
+    let pid = answer(&client, "SELECT pg_backend_pid()").await;
+    rows(&client, "BEGIN; CREATE TABLE kept (k int); CREATE TEMP TABLE scratch (k int)").await;
+    // With its snapshot taken, it needs no council.
+    rows(&watcher, "BEGIN; SELECT count(*) FROM pg_stat_activity").await;
+    let council = |signal| (0..3).for_each(|it| system.signal(&format!("council-{it}"), signal));
+    council(Signal::SIGSTOP);
+    let terminate = async {
+        until(&watcher, "SELECT count(*) FROM pg_stat_activity WHERE query = 'COMMIT'", &["1"])
+            .await;
+        rows(&watcher, &format!("SELECT pg_terminate_backend({pid})")).await
+    };
+    let (told, _) = tokio::join!(answer(&client, "COMMIT"), terminate);
+    council(Signal::SIGCONT);
+    assert_eq!(told, "40003");
+    rows(&watcher, "ROLLBACK").await;
+    until(&watcher, "SELECT relname FROM pg_class WHERE relname IN ('kept', 'scratch')", &["kept"])
+        .await;
+}
+
+#[tokio::test]
+async fn what_a_bulk_insert_learns_of_its_keys_is_a_read() {
+    let (system, loader, _) = start().await;
+    let other = system.connect().await;
+    let insert =
+        |key: i32| format!("INSERT INTO a SELECT i, 0 FROM generate_series({key}, {key}) i");
+    // The insert is rolled back, and what it found then changes or does not.
+    for (key, found, change, outcome) in [
+        (1, "23505", "DELETE FROM a WHERE k = 1", "40001"),
+        (1, "23505", "DELETE FROM a WHERE k = 2", "0 rows"),
+        (7, "1 rows", "INSERT INTO a VALUES (7, 0)", "40001"),
+        (7, "1 rows", "INSERT INTO a VALUES (8, 0)", "0 rows"),
+    ] {
+        rows(&other, TABLES).await;
+        rows(&loader, "BEGIN; SAVEPOINT s").await;
+        assert_eq!(answer(&loader, &insert(key)).await, found);
+        rows(&loader, "ROLLBACK TO s; INSERT INTO b VALUES (2, 0)").await;
+        rows(&other, change).await;
+        assert_eq!(answer(&loader, "COMMIT").await, outcome, "{change}");
+    }
+    // The key changes between the snapshot and the insert.
+    for (key, change, unread) in
+        [(1, "DELETE FROM a WHERE k = 1", "1 rows"), (7, "INSERT INTO a VALUES (7, 0)", "23505")]
+    {
+        for (table, outcome) in [("a", "40001"), ("b", unread)] {
+            rows(&other, TABLES).await;
+            rows(&loader, &format!("BEGIN; SELECT * FROM {table} WHERE k = {key}")).await;
+            rows(&other, change).await;
+            assert_eq!(answer(&loader, &insert(key)).await, outcome, "{change}");
+            rows(&loader, "ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn ddl_conflicts_with_the_ddl_that_its_search_of_the_catalog_missed() {
+    let (system, first, _) = start().await;
+    let second = system.connect().await;
+    let pairs = [
+        ("CREATE INDEX i ON a (k)", "CREATE INDEX i ON b (k)"),
+        ("CREATE INDEX i ON a (k)", "CREATE TABLE i (k int)"),
+        ("ALTER INDEX a_pkey RENAME TO i", "ALTER TABLE b RENAME CONSTRAINT b_pkey TO i"),
+        ("CREATE INDEX i ON a (k)", "CREATE TABLE c (k int CONSTRAINT i PRIMARY KEY)"),
+        ("DROP SEQUENCE s", "CREATE TABLE c (k int DEFAULT nextval('s'))"),
+        ("DROP TABLE a", "ALTER SEQUENCE s OWNED BY a.k"),
+        ("DROP TABLE a", "COMMENT ON COLUMN a.k IS 'key'"),
+        ("DROP TABLE a", "GRANT SELECT ON ALL TABLES IN SCHEMA own TO ann"),
+        ("DROP ROLE team", "GRANT team TO ann"),
+    ];
+    for client in [&first, &second] {
+        rows(client, "SET search_path = own").await;
+    }
+    for (one, other) in pairs.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]) {
+        let objects = "DROP SCHEMA IF EXISTS own CASCADE; DROP ROLE IF EXISTS team;
+            CREATE SCHEMA own; CREATE ROLE team; CREATE SEQUENCE s;
+            CREATE TABLE a (k int PRIMARY KEY); CREATE TABLE b (k int PRIMARY KEY)";
+        rows(&first, objects).await;
+        rows(&first, &format!("BEGIN; {one}")).await;
+        rows(&second, other).await;
+        assert_eq!(answer(&first, "COMMIT").await, "40001", "{one}, after {other}");
+    }
+}
+
+#[tokio::test]
+async fn a_listing_is_validated_if_its_transaction_changes_something_shared() {
+    let (system, tool, _) = start().await;
+    let other = system.connect().await;
+    for (own, others, outcome) in [
+        (
+            "CREATE TABLE job_a (k int)",
+            "SELECT 1 FROM pg_tables; CREATE TABLE job_b (k int)",
+            "40001",
+        ),
+        ("INSERT INTO a VALUES (3, 0)", "DELETE FROM a WHERE k = 1; DROP TABLE spare", "40001"),
+        // It can be ordered first, since the other has not used what it writes.
+        ("INSERT INTO a VALUES (3, 0)", "DROP TABLE spare", "0 rows"),
+        (
+            "INSERT INTO a VALUES (3, 0)",
+            "DELETE FROM a WHERE k = 1; TRUNCATE b; CREATE TEMP TABLE t (k serial)",
+            "0 rows",
+        ),
+        ("CREATE TEMP TABLE t (k serial)", "DROP TABLE spare", "0 rows"),
+    ] {
+        rows(&other, TABLES).await;
+        rows(&tool, &format!("BEGIN; SELECT count(*) FROM pg_tables; {own}")).await;
+        rows(&other, others).await;
+        assert_eq!(answer(&tool, "COMMIT").await, outcome, "{own}, after {others}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_table_is_missing_for_nobody_who_sees_a_later_state_of_its_source() {
+    let (system, administrator, ann) = start().await;
+    let feed = system.connect().await;
+    rows(&feed, "GRANT CREATE ON SCHEMA public TO ann; SET lock_timeout = 1").await;
+    for (look, outcome) in [
+        ("SELECT count(*) FROM b, pg_stat_activity, pg_settings, pg_type", "0 rows"),
+        ("DROP TABLE IF EXISTS fresh", "40001"),
+        ("SELECT to_regclass('fresh')", "40001"),
+    ] {
+        for copier in [&administrator, &ann] {
+            rows(&administrator, TABLES).await;
+            rows(copier, "BEGIN; CREATE TABLE fresh AS SELECT * FROM a").await;
+            rows(&feed, "UPDATE a SET v = 1 WHERE k = 1").await;
+            rows(&feed, look).await;
+            assert_eq!(answer(copier, "COMMIT").await, outcome, "{look}");
+        }
+    }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use understudy_placement::GatewayId;
-use understudy_rows::Filter;
-use understudy_transaction::{CatalogEntry, LockMode, Transaction};
+use understudy_placement::{GatewayId, WorkerId};
+use understudy_rows::{Filter, TableShape};
+use understudy_transaction::{Audience, BulkAction, CatalogEntry, LockMode, Transaction};
 
 use crate::system::*;
 
@@ -91,7 +91,12 @@ fn listing_the_catalog_fails_nobody_who_locks_only_unchanged_rows() {
         system.open(0..3).await;
         let mut tool = system.begin(0).await;
         tool.catalog().note_listing("table/");
-        change_a_row_and_the_catalog(&system).await;
+        let mut other = system.begin(1).await;
+        other.add(&[(1, 1)]).await.unwrap();
+        let entry = CatalogEntry { value: Bytes::new(), table: None };
+        // As for `TRUNCATE`. Any other change would make the tool's commit depend on backdating.
+        other.change_catalog_for(Audience::Users, "table/new".to_owned(), Some(entry));
+        other.commit().await.unwrap();
         tool.lock_where(&accounts(), &in_branch(2), LockMode::Exclusive).await.unwrap();
         assert_eq!(tool.total(&in_branch(2)).await, Ok(100));
         assert!(tool.catalog().peek("table/new").is_none());
@@ -191,4 +196,87 @@ fn a_deadlock_through_a_read_set_is_detected() {
         assert_eq!(sqlstate(writer.join().await), "40P01");
         assert_eq!(system.begin(1).await.total(&Filter::default()).await, Ok(1_001));
     });
+}
+
+#[test]
+fn a_writer_fails_if_what_it_listed_has_changed() {
+    for has_plain_read in [false, true] {
+        transcript(async |system| {
+            system.open(0..3).await;
+            let mut tool = system.begin(0).await;
+            tool.catalog().note_listing("table/");
+            if has_plain_read {
+                tool.balances(&[0]).await.unwrap();
+            }
+            tool.add(&[(2, 1)]).await.unwrap();
+            change_a_row_and_the_catalog(&system).await;
+            assert_eq!(sqlstate(tool.commit().await), "40001");
+        });
+    }
+}
+
+/// `CREATE TABLE AS`, which has yet to commit.
+async fn copy_accounts(system: &System) -> Transaction {
+    let mut copier = system.begin(0).await;
+    let id = copier.create_table().await.unwrap();
+    let entry = CatalogEntry { value: Bytes::new(), table: Some(id) };
+    copier.change_catalog("table/new".to_owned(), Some(entry));
+    let copy = TableShape { id, ..(*accounts()).clone() }.into();
+    copier.bulk_grant(&copy).await.unwrap();
+    let total = copier.total(&Filter::default()).await.unwrap();
+    let grant = copier.bulk_grant(&copy).await.unwrap();
+    system.write_bulk(&grant, BulkAction::Insert, vec![account(0, total)]).await.unwrap();
+    copier
+}
+
+#[test]
+fn a_copy_of_a_changing_table_fails_only_if_somebody_finds_it_missing() {
+    let looks: [(fn(&Transaction), _); 4] = [
+        (|reader| reader.catalog().rely_on("table/other"), "00000"),
+        (|reader| reader.catalog().rely_on("table/new"), "40001"),
+        (|reader| reader.catalog().rely_on_all("table/"), "40001"),
+        (|reader| reader.catalog().note_listing("table/"), "40001"),
+    ];
+    for (look, expected) in looks {
+        transcript(async |system| {
+            system.open(0..3).await;
+            let copier = copy_accounts(&system).await;
+            add_and_commit(system.begin(1).await, vec![(1, 1)]).await.unwrap();
+            let mut reader = system.begin(1).await;
+            look(&reader);
+            assert_eq!(reader.balances(&[1]).await.unwrap(), [101]);
+            assert_eq!(sqlstate(copier.commit().await), expected);
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_changing_table_outlives_another_gateway_and_a_worker() {
+    transcript(async |system| {
+        system.open(0..3).await;
+        let copier = copy_accounts(&system).await;
+        add_and_commit(system.begin(1).await, vec![(1, 1)]).await.unwrap();
+        system.world.kill(GatewayId(1));
+        system.world.kill(WorkerId(0));
+        copier.commit().await.unwrap();
+        system.start_gateway(1).await;
+        system.start_worker(WorkerId(0)).await;
+    });
+}
+
+#[test]
+fn a_copy_of_a_still_table_commits_whenever_somebody_looks_for_it() {
+    for delay_ms in 0..30 {
+        transcript(async |system| {
+            system.open(0..3).await;
+            let copier = copy_accounts(&system).await;
+            let mut reader = system.begin(1).await;
+            let look = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                reader.catalog().rely_on("table/new");
+                _ = reader.declare_catalog_reads().await;
+            };
+            tokio::join!(copier.commit(), look).0.unwrap();
+        });
+    }
 }

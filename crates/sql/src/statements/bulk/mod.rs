@@ -174,7 +174,7 @@ async fn write_step(
     context.next_statement().await?;
     // The target's grant is requested even when staging, so that the reads are locked as for
     // writing the table itself.
-    let mut grant = context.transaction.bulk_grant(&write.table().shape).await.map_err(failed)?;
+    let mut grant = context.bulk_grant(write.table()).await?;
     if into.id != grant.table.id {
         grant = context.transaction.bulk_grant(into).await.map_err(failed)?;
     }

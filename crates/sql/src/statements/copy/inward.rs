@@ -12,7 +12,6 @@ use understudy_transaction::{BulkAction, BulkWriter};
 
 use super::decoder::{BadRow, Block, Decoder};
 use crate::context::StatementContext;
-use crate::error::failed;
 use crate::keyed::{Insert, KeyedResult, MAX_LOADED_ROWS};
 use crate::statements::integrity::{TableChange, enforce_constraints, lock_for_checks};
 use crate::statements::response::Response;
@@ -157,7 +156,7 @@ impl BulkLoad {
     async fn start(context: &mut StatementContext<'_>, decoder: Arc<Decoder>) -> Result<BulkLoad> {
         let (table, services) = (&decoder.constraints.table, context.services);
         lock_for_checks(context, Some(TableChange::loading(table.clone()))).await?;
-        let grant = context.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
+        let grant = context.bulk_grant(table).await?;
         // A worker holds each batch several times over while it decodes, sorts and encodes it.
         let held_back = WRITER_BYTES.min((services.all_workers_bytes() / 16) as usize);
         let writer =

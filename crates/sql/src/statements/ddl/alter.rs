@@ -180,6 +180,9 @@ fn rename_relation(
         return Err(SqlError::unsupported("moving a relation into or out of a temporary schema"));
     }
     ensure_free(context, &schema, &name)?;
+    for index in relation.index_names().filter(|_| schema != relation.schema) {
+        ensure_free(context, &schema, index)?;
+    }
     for mut sequence in if schema == relation.schema {
         Vec::new()
     } else {
@@ -289,7 +292,11 @@ async fn alter_table(
             return Err(no_constraint(from, &relation.name));
         }
         Alteration::RenameConstraint { from, to } => {
-            table.ensure_no_constraint(to, &relation.name).map(|()| table.rename_part(from, to))?
+            table.ensure_no_constraint(to, &relation.name)?;
+            if table.index_names().any(|index| index == from) {
+                ensure_free(context, &relation.schema, to)?;
+            }
+            table.rename_part(from, to)
         }
         Alteration::AddConstraint(constraint) => {
             add_constraint(context, relation, constraint).await?
@@ -400,7 +407,8 @@ async fn add_constraint(
         Constraint::PrimaryKey { name, columns } => {
             // What was left to the default followed the hidden key, and now follows the new one.
             table.columns.retain(|column| !column.is_hidden());
-            let key = Some((key_name(&old.name, name), &columns[..]));
+            let key =
+                Some((key_name(&context.scope(), &old.schema, &old.name, name)?, &columns[..]));
             table.arrange(key, &old.distribution(), &old.order_by())?;
             relation.body = Body::Table(table);
             rewrite(context, relation, &old).await
@@ -554,7 +562,6 @@ async fn views_using(
     column: ColumnId,
 ) -> Result<Vec<Relation>> {
     let scope = context.scope();
-    catalog::rely_on_views_of(&scope.catalog, table);
     context.services.on_planning_thread(move || scope.views_using(table, column)).await
 }
 

@@ -10,16 +10,17 @@ use super::columns::MAX_COLUMNS;
 use super::indexes::{add_foreign_key, add_index};
 use super::like::copy_comments;
 use super::sequences::default_for;
-use super::{ensure_free, give_to_user, new_oid, new_table_id, store_relation};
+use super::{ensure_free, ensure_free_in, give_to_user, new_oid, new_table_id, store_relation};
 use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
 use crate::catalog::{
     self, Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions,
+    oid_literals,
 };
 use crate::context::StatementContext;
 use crate::error::no_parameter;
 use crate::expression::Compiler;
-use crate::scope::{Purpose, Scope, oid_literals};
+use crate::scope::{Purpose, Scope};
 use crate::statements::bulk::run_bulk_write;
 use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use crate::targets::RowPattern;
@@ -77,7 +78,7 @@ pub(super) async fn create_table(
 
     let mut definition = TableDefinition::empty(new_table_id(context, &schema).await?);
     let oid = Oid::numbered(definition.id.number());
-    fill_in(&mut definition, &context.scope(), &name, &columns, layout)?;
+    fill_in(&mut definition, &context.scope(), (&schema, &name), &columns, layout)?;
     if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
         copy_comments(context, like, oid, &definition)?;
     }
@@ -239,7 +240,7 @@ pub(super) async fn create_schema(
 fn fill_in(
     definition: &mut TableDefinition,
     scope: &Scope,
-    table: &str,
+    (schema, table): (&str, &str),
     columns: &[ColumnSpec],
     new: &NewTable,
 ) -> Result<()> {
@@ -257,15 +258,24 @@ fn fill_in(
                 return Err(second_primary_key(table));
             }
             Constraint::PrimaryKey { name, columns } => {
-                primary_key = Some((key_name(table, name), &columns[..]))
+                primary_key = Some((key_name(scope, schema, table, name)?, &columns[..]))
             }
         }
     }
     definition.arrange(primary_key, &new.distribution, &new.order_by)
 }
 
-pub(super) fn key_name(table: &str, written: &Option<String>) -> String {
-    written.clone().unwrap_or_else(|| super::names::invented_name(table, "", "pkey", |_| false))
+/// A primary key counts as an index, whose name belongs to the schema.
+pub(super) fn key_name(
+    scope: &Scope,
+    schema: &str,
+    table: &str,
+    written: &Option<String>,
+) -> Result<String> {
+    let is_taken = |name: &str| ensure_free_in(scope, schema, name).is_err();
+    let name =
+        written.clone().unwrap_or_else(|| super::names::invented_name(table, "", "pkey", is_taken));
+    ensure_free_in(scope, schema, &name).map(|()| name)
 }
 
 pub(super) fn second_primary_key(table: &str) -> SqlError {

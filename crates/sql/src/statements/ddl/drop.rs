@@ -18,6 +18,7 @@ use crate::services::Services;
 use crate::syntax::{Kind, Name, Privileges};
 
 const SWEEP_PAUSE: Duration = Duration::from_secs(5);
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) async fn drop_objects(
     context: &mut StatementContext<'_>,
@@ -86,15 +87,7 @@ pub async fn drop_relations(
     cascade: bool,
 ) -> Result<()> {
     let mut seen: HashSet<Oid> = to_drop.iter().map(|relation| relation.oid).collect();
-    let (catalog, own) = (context.transaction.catalog(), &context.client.identity.temporary_schema);
-    // Scratch tables come and go all day, and their sequences can only be in the session's own
-    // schema.
-    let mut sequences = match to_drop.iter().all(Relation::is_temporary) {
-        true => catalog::relations_in(catalog, own)?,
-        false => catalog::sequences(catalog)?,
-    };
     while let Some(relation) = to_drop.pop() {
-        catalog::rely_on_views_of(context.transaction.catalog(), relation.oid);
         let views = catalog::views_of(context.transaction.catalog(), relation.oid)?;
         for view in views.into_iter().filter(|view| seen.insert(view.oid)) {
             if !cascade {
@@ -103,12 +96,8 @@ pub async fn drop_relations(
             context.client.notice(format!("drop cascades to {} {}", view.kind(), view.name));
             to_drop.push(view);
         }
-        let is_owned = |other: &mut Relation| {
-            other.sequence().and_then(|it| it.owner).is_some_and(|(table, _)| table == relation.oid)
-        };
-        to_drop.extend(
-            sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)),
-        );
+        let owned = sequences_of(context, relation.oid, None)?;
+        to_drop.extend(owned.into_iter().filter(|sequence| seen.insert(sequence.oid)));
         catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
@@ -193,13 +182,20 @@ pub(super) fn needed_by(what: &str, by: &str) -> SqlError {
         .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
 }
 
-/// Drops, in the background, what is in the temporary schemas of sessions that have ended.
+/// Drops, in the background, what is in the temporary schemas of sessions that have ended. If
+/// `session` has left a commit running, that may yet add to them.
 pub fn sweep_schemas(
     services: &Services,
+    session: Option<i32>,
     is_abandoned: impl Fn(&str) -> bool + Send + Sync + 'static,
 ) {
     let coordinator = services.coordinator().clone();
     services.host().spawn(async move {
+        while session.is_some()
+            && coordinator.open_transactions().iter().any(|it| it.session == session)
+        {
+            tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
+        }
         loop {
             let mut transaction = coordinator.begin();
             let swept = async {

@@ -31,34 +31,13 @@ pub(super) async fn create_index(
 ) -> Result<()> {
     let mut relation = context.scope().require(table)?;
     if let Some(Err(taken)) =
-        spec.name.as_ref().map(|name| ensure_no_index(context, &relation.schema, name))
+        spec.name.as_ref().map(|name| ensure_free(context, &relation.schema, name))
     {
         return context.client.fail_or_skip(taken, if_not_exists);
     }
     context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
 
     add_index(context, &mut relation, spec, true).await
-}
-
-fn ensure_no_index(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<()> {
-    match holder_of_index(context, schema, name)? {
-        Some(_) => {
-            Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists")))
-        }
-        None => ensure_free(context, schema, name),
-    }
-}
-
-fn holder_of_index(
-    context: &StatementContext<'_>,
-    schema: &str,
-    name: &str,
-) -> Result<Option<Relation>> {
-    let holds = |table: &TableDefinition| {
-        table.key_name.as_deref() == Some(name) || table.indexes.iter().any(|it| it.name == name)
-    };
-    let mut relations = catalog::relations_in(context.transaction.catalog(), schema)?.into_iter();
-    Ok(relations.find(|relation| relation.table().is_some_and(holds)))
 }
 
 /// Stores the relation too.
@@ -85,10 +64,10 @@ pub(super) async fn add_index(
     let label = if spec.kind == IndexKind::UniqueConstraint { "key" } else { "idx" };
     let name = spec.name.clone().unwrap_or_else(|| {
         invented_name(&table.name, &words, label, |name| {
-            ensure_no_index(context, &table.schema, name).is_err()
+            ensure_free(context, &table.schema, name).is_err()
         })
     });
-    ensure_no_index(context, &table.schema, &name)?;
+    ensure_free(context, &table.schema, &name)?;
     if spec.kind == IndexKind::Plain && keys.iter().any(|key| key.column().is_none()) {
         context.client.notice(format!(
             "index \"{name}\" will find rows only by those of its keys that are plain columns"
@@ -111,7 +90,7 @@ fn find_index(context: &StatementContext<'_>, name: &Name) -> Result<(Relation, 
     for schema in
         schema.map_or_else(|| scope.schemas_searched(true).collect(), |schema| vec![schema])
     {
-        if let Some(relation) = holder_of_index(context, schema, own)? {
+        if let Some(relation) = catalog::holder_of_index(&scope.catalog, schema, own)? {
             return scope.must_own_relation(&relation).map(|()| (relation, own.to_owned()));
         }
     }
@@ -154,7 +133,7 @@ pub(super) fn rename_index(
         }
         found => found?,
     };
-    ensure_no_index(context, &relation.schema, new)?;
+    ensure_free(context, &relation.schema, new)?;
     relation.table_mut()?.rename_part(&name, new);
     store_relation(context, &relation);
     Ok(())

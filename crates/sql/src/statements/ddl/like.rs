@@ -14,7 +14,7 @@ use crate::syntax::{
 /// What one table takes from another, as if it had been written out.
 pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {
     let (_, model) = model(scope, like)?;
-    let relations = catalog::sequences(&scope.catalog)?;
+    let relations = catalog::sequences_owned_by(&scope.catalog, model.oid)?;
     let options_of = |id| {
         let its = relations
             .iter()
@@ -103,6 +103,7 @@ pub(super) fn copy_comments(
 ) -> Result<()> {
     let scope = context.scope();
     let (model_oid, model) = model(&scope, like)?;
+    scope.catalog.rely_on_all(&catalog::comment_key(Subject::Object(model_oid)));
     let theirs = model.definition.columns.iter().filter(|column| !column.is_hidden());
     for (theirs, ours) in theirs.zip(&new.columns) {
         if let Some(text) = catalog::comment(&scope.catalog, Subject::Column(model_oid, theirs.id))

@@ -37,6 +37,7 @@ use crate::access::Object;
 use crate::catalog::{self, Oid, Relation};
 use crate::context::StatementContext;
 use crate::error::failed;
+use crate::scope::Scope;
 use crate::syntax::Definition;
 
 /// Returns the command tag.
@@ -116,12 +117,17 @@ async fn new_table_id(context: &mut StatementContext<'_>, schema: &str) -> Resul
 }
 
 fn ensure_free(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<()> {
-    match context.scope().find_in(schema, name)? {
-        Some(_) => {
-            Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists")))
-        }
-        None => Ok(()),
+    ensure_free_in(&context.scope(), schema, name)
+}
+
+/// Relations and indexes share the names of a schema.
+fn ensure_free_in(scope: &Scope, schema: &str, name: &str) -> Result<()> {
+    if scope.find_in(schema, name)?.is_some()
+        || catalog::holder_of_index(&scope.catalog, schema, name)?.is_some()
+    {
+        return Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists")));
     }
+    Ok(())
 }
 
 /// Makes the user the owner of a relation that it has just created.

@@ -243,6 +243,7 @@ fn drop_role(context: &mut StatementContext<'_>, id: &RoleId) -> Result<()> {
                 .with_hint("Revoke its privileges, and drop or give away what it owns."));
         }
     }
+    catalog.rely_on_all("role/");
     for mut member in all_roles(&catalog)?.into_iter().filter(|role| role.member_of.contains(id)) {
         member.member_of.retain(|group| group != id);
         store_role(context, &member)?;
@@ -288,6 +289,7 @@ fn change_rights(
         Target::AllIn(schemas) | Target::AllSequencesIn(schemas) => {
             let wants_sequences = matches!(target, Target::AllSequencesIn(_));
             scope.require_schemas(schemas)?;
+            schemas.iter().for_each(|schema| catalog::rely_on_members(&scope.catalog, schema));
             let all = catalog::relations(&scope.catalog)?.into_iter();
             all.filter(|relation| {
                 schemas.contains(&relation.schema)

@@ -8,9 +8,9 @@ use super::columns::compile_default;
 use super::names::invented_name;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::access::Object;
-use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table};
+use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table, oid_literals};
 use crate::context::StatementContext;
-use crate::scope::{next_value_of, oid_literals};
+use crate::scope::next_value_of;
 use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 
 pub(super) async fn create_sequence(
@@ -124,7 +124,7 @@ pub fn sequences_of(
 ) -> Result<Vec<Relation>> {
     let is_owner =
         |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
-    let mut relations = catalog::sequences(context.transaction.catalog())?;
+    let mut relations = catalog::sequences_owned_by(context.transaction.catalog(), table)?;
     relations.retain(|relation| {
         relation.sequence().and_then(|sequence| sequence.owner).is_some_and(is_owner)
     });
@@ -191,15 +191,8 @@ pub(super) fn drop_defaults_of(
     let calls = |default: &Option<SqlText>| {
         default.iter().flat_map(oid_literals).flatten().any(|(_, oid)| oid == sequence.oid)
     };
-    let users = match sequence.is_temporary() {
-        true => catalog::relations_in(context.transaction.catalog(), &sequence.schema)?,
-        false => catalog::relations(context.transaction.catalog())?,
-    };
-    for mut relation in users {
-        let is_user = relation
-            .table()
-            .is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));
-        if !is_user || to_drop.iter().any(|other| other.oid == relation.oid) {
+    for mut relation in catalog::tables_drawing_from(context.transaction.catalog(), sequence.oid)? {
+        if to_drop.iter().any(|other| other.oid == relation.oid) {
             continue;
         } else if !cascade {
             let user = format!("a default of table {}", relation.name);

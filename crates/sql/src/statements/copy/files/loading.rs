@@ -74,7 +74,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
             services: &services,
             spec: &spec,
             tasks: &tasks,
-            grant: context.transaction.bulk_grant(&table.shape).await.map_err(failed)?,
+            grant: context.bulk_grant(&table).await?,
             meter: meter.id,
             rejected_before: loaded.counts.rejected_rows,
             loaded: Mutex::default(),
@@ -82,7 +82,7 @@ pub async fn load(context: &mut StatementContext<'_>, statement: &Load) -> Resul
         if needs_session {
             round.run_all_here(&decoder, runners).await?;
         } else if !rounds.run_next(|task, worker| round.run_on(task, worker)).await? {
-            context.transaction.rollback_to(&before).await.map_err(failed)?;
+            context.transaction.retry_from(&before).await.map_err(failed)?;
             continue;
         }
         let more = round.loaded.into_inner();

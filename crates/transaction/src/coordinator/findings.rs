@@ -1,0 +1,72 @@
+//! What a bulk insert learns of its keys, as reads of its transaction.
+//!
+//! A bulk insert takes no lock, and its slices compare it with their newest rows. Its client learns
+//! either that all the keys were vacant, or that one was taken. Like any read, that must agree with
+//! the snapshot, and must still hold at commit.
+//!
+//! - If a key has changed since the snapshot, the snapshot moves, as it does for a lock.
+//! - A key that was taken becomes a plain read.
+//! - Keys that were vacant are kept so by the new rows. If those are rolled back to a savepoint,
+//!   the range of their keys becomes a plain read.
+
+use understudy_placement::Statement;
+use understudy_rows::Filter;
+
+use super::Transaction;
+use crate::Result;
+use crate::protocol::Finding;
+
+impl Transaction {
+    /// Call this before telling the client the outcome of a bulk insert, even if that is an error.
+    pub async fn confirm_bulk_inserts(&mut self) -> Result<()> {
+        let (mut taken, mut is_behind) = (Vec::new(), false);
+        for (statement, finding) in self.take_findings() {
+            match finding {
+                Finding::Vacant(table, filter) => self.vacancies.push((statement, table, filter)),
+                Finding::AfterSnapshot => is_behind = true,
+                Finding::Taken { table, key, changed_by } => {
+                    taken.push((changed_by, statement, table, key))
+                }
+            }
+        }
+        if is_behind && taken.is_empty() {
+            Box::pin(self.move_snapshot(self.coordinator.timestamp().await?)).await?;
+        }
+        // Several slices may have refused, and the client may be told of any one of them.
+        taken.sort_by_key(|(changed_by, ..)| *changed_by);
+        for (changed_by, failed, table, key) in taken {
+            // A statement that fails says nothing of its other keys.
+            self.vacancies.retain(|(statement, ..)| *statement != failed);
+            // At any later timestamp the key might be vacant again.
+            if let Some(changed_by) = changed_by.filter(|&it| it > self.snapshot) {
+                Box::pin(self.move_snapshot(changed_by)).await?;
+                self.backdating.snapshot_is_shared = true;
+            }
+            self.note_read(&table, &Filter::for_key(&table, &key));
+        }
+        Ok(())
+    }
+
+    /// Turns into reads what was learned by the statements that are about to be rolled back.
+    pub(super) fn remember_findings(&mut self, from: Statement) {
+        for (statement, finding) in self.take_findings() {
+            match finding {
+                Finding::Vacant(table, filter) => self.vacancies.push((statement, table, filter)),
+                Finding::Taken { table, key, .. } => {
+                    self.note_read(&table, &Filter::for_key(&table, &key))
+                }
+                Finding::AfterSnapshot => {}
+            }
+        }
+        let undone = self.vacancies.extract_if(.., |(statement, ..)| *statement >= from);
+        for (_, table, filter) in Vec::from_iter(undone) {
+            self.note_read(&table, &filter);
+        }
+    }
+
+    fn take_findings(&mut self) -> Vec<(Statement, Finding)> {
+        let take =
+            |id| self.coordinator.registry().update(id, |it| std::mem::take(&mut it.findings));
+        self.id.filter(|_| self.backdating.wrote_in_bulk).and_then(take).unwrap_or_default()
+    }
+}

@@ -1,0 +1,23 @@
+# A listing of the catalog was not validated
+
+**How it showed.** Two transactions each found no table named `job%`, each created one, and both
+committed.
+
+**Cause.** Listings were left out of the commit on purpose, since any temporary table or `TRUNCATE`
+would have failed them. The simulator's replay excused them.
+
+**Fix.** Each change to the catalog says whether a listing would show it. A transaction that has
+listed, and changes anything shared, cannot commit after such a change. It is backdated to its
+snapshot, where its listing is true, or fails. The live tables and those that show no definition no
+longer count as listings.
+
+**Test.** `a_listing_is_validated_if_its_transaction_changes_something_shared`,
+`a_writer_fails_if_what_it_listed_has_changed`, and the simulator.
+
+**Cost.** A tool that lists and writes in one transaction gets `40001` if any other DDL commits
+meanwhile, however unrelated, and somebody also uses what the tool writes. Its commit takes one more
+timestamp. Functions such as `to_regclass` count as listings. A change to the catalog has one more
+field in the council's log.
+
+**What is left.** `pg_class` shows other sessions' temporary tables, and their coming and going
+fails no commit.

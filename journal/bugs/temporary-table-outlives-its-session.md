@@ -1,0 +1,14 @@
+# A temporary table outlived a session that was ended during its commit
+
+**How it showed.** The table stayed until the gateway was restarted.
+
+**Cause.** The sweep of the session's schema took its snapshot before the commit was decided.
+
+**Fix.** The sweep waits until the session has no transaction.
+
+**Test.** `a_session_that_is_ended_in_its_commit_is_told_so_and_leaves_no_temporary_table`.
+
+**Cost.** None.
+
+**What is left.** A commit whose outcome the gateway gave up on, after 8 s without a council, might
+still be decided after the sweep.
