@@ -7,8 +7,8 @@ use crate::entry::Entry;
 use crate::log::{self, Batch, FileName};
 use crate::machine::Machine;
 use crate::messages::{
-    Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, Piece, ReplicationRequest,
-    Request, Retained,
+    Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, Piece, RecordSnapshot,
+    ReplicationRequest, Request, Retained,
 };
 use crate::recovery::checkpoint::Checkpoint;
 use crate::third_copy::Span;
@@ -24,6 +24,7 @@ pub fn messages(bytes: &[u8]) {
     exercise::<PeerLogReport>(bytes);
     exercise::<Option<Admission>>(bytes);
     exercise::<Option<Retained>>(bytes);
+    exercise::<Option<RecordSnapshot>>(bytes);
     exercise::<Option<Span>>(bytes);
     exercise::<Vec<Entry>>(bytes);
     exercise::<Result<Chunk, String>>(bytes);

@@ -2,7 +2,8 @@
 //!
 //! The log is trimmed from its old end only. A file there stays while recovery would replay any of
 //! it, or while it holds part of a missed-change record and what is kept for such records fits the
-//! budget.
+//! budget. Past that, the worker's own record is abandoned. The entries of one that it stores for
+//! another worker are carried forward to the end of the log, since they are the only second copy.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +14,10 @@ use understudy_placement::{Position, SliceId};
 use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
 use crate::files::{compare, sweep};
-use crate::log::{LogFile, Lsn};
+use crate::log::{self, FileName, LogFile, Lsn, Record};
 use crate::machine::{Machine, Role};
+use crate::node::Node;
 use crate::recovery::checkpoint;
-use crate::third_worker;
 
 /// Every start adds a file, however little is written.
 const MAX_REPLAYED_FILES: usize = 24;
@@ -62,7 +63,7 @@ pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: boo
         // has yet to begin.
         let spared = usize::from(!rewrite).min(sealed.len());
         let checkpointed = checkpointed_files(&local, &sealed[..sealed.len() - spared]).await;
-        let unneeded = before_missed_changes(&local, &sealed[..checkpointed]);
+        let unneeded = before_missed_changes(&local, &sealed[..checkpointed]).await;
         if let Some(last) = sealed[..unneeded].last() {
             probe!("the log is trimmed");
             local.node.log_summary(last.name.number + 1).await;
@@ -109,28 +110,57 @@ async fn write_checkpoints<M: Machine>(
 }
 
 /// How many of the oldest files no missed-change record needs.
-fn before_missed_changes<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
+async fn before_missed_changes<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
+    let node = &local.node;
     let own = local.copies().map(|copy| before_record_of(copy, files)).min().unwrap_or(files.len());
-    own.min(before_third_copies(local, files))
-}
-
-fn before_third_copies<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
-    let copies = &mut *local.node.third_copies.lock();
-    let starts: Vec<_> =
-        copies.records.iter().map(|(slice, record)| (*slice, record.span.after)).collect();
-    let mut unneeded = files.len();
-    for (slice, after) in starts {
-        match first_needed(files, slice, after, local.node.missed_change_budget.limit) {
-            Some(first) => unneeded = unneeded.min(first),
-            None => third_worker::abandon_record(
-                &local.node,
-                copies,
-                slice,
-                "the log that holds it has outgrown the budget",
-            ),
+    for (number, file) in files[..own].iter().enumerate() {
+        let (is_needed, entry_bytes) = {
+            let copies = node.third_copies.lock();
+            let mut starts = copies.records.iter().map(|(slice, it)| (*slice, it.span.after));
+            let is_needed =
+                starts.any(|(slice, it)| file.contents.has_entry_after(slice, it.index));
+            (is_needed, copies.entry_bytes())
+        };
+        // Carrying entries forward gains nothing while the files hold little else.
+        let limit = node.missed_change_budget.limit.max(2 * entry_bytes);
+        if is_needed && (bytes(&files[number..]) <= limit || !carry_forward(node, file.name).await)
+        {
+            return number;
         }
     }
-    unneeded
+    own
+}
+
+/// Logs again the entries in `file` that belong to stored records, so that it can be trimmed.
+/// Returns false if it cannot be read.
+async fn carry_forward(node: &Node, file: FileName) -> bool {
+    let disk = node.host.disk.clone();
+    let read = move || {
+        let contents = disk.read(&file.path()).ok()??;
+        let mut stored = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (_, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+            if let Record::ThirdCopyEntries { slice, entries } = record {
+                stored
+                    .entry(slice)
+                    .or_default()
+                    .extend(entries.into_iter().map(|it| (it.position, it)));
+            }
+        }
+        Some(stored)
+    };
+    let Some(stored) = node.host.compute(read).await else { return false };
+    for (slice, entries) in stored {
+        let copies = node.third_copies.lock();
+        let Some(span) = copies.span(slice) else { continue };
+        let entries: Vec<_> =
+            entries.into_values().filter(|it| span.contains(it.position)).collect();
+        if !entries.is_empty() {
+            probe!("a third worker carries a record's entries forward");
+            node.log.append(&Record::ThirdCopyEntries { slice, entries });
+        }
+    }
+    node.log.sync_all().await;
+    true
 }
 
 /// How many of the oldest files hold no entry of the slice past `after`. Returns `None` if the rest
@@ -148,7 +178,10 @@ fn before_record_of<M: Machine>(copy: &SliceCopy<M>, files: &[LogFile]) -> usize
     let (state, budget) = (&mut *copy.state.lock(), &copy.node.missed_change_budget);
     // A copy that has restarted will need its record again as soon as it is confirmed.
     let is_named = state.roles.copies().any(|member| member.worker == copy.node.me.worker);
-    let Some(base) = state.missed.base().filter(|_| is_named) else { return files.len() };
+    if !is_named || state.missed.is_abandoned() {
+        return files.len();
+    }
+    let base = state.missed.base();
     if state.roles.standby.is_some() {
         // The peer takes these entries from here if both copies lose power. Without them, the slice
         // would come back with one copy. A peer that lags for long is evicted, and the limit is

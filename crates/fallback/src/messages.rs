@@ -91,8 +91,9 @@ pub enum Refusal {
     /// The third worker is fetching what its missed-change record lacks: send it again. The count
     /// rises meanwhile.
     Backfilling { fetched_bytes: u64 },
-    /// The third worker cannot store the missed-change record: go on without.
-    RecordAbandoned,
+    /// The third worker's disk has no room for a file of the record: appoint another, or else send
+    /// it again.
+    NoRoom,
 }
 
 /// Identifies one attempt to catch up.
@@ -121,6 +122,12 @@ pub enum Request {
     /// From the third worker. The answer is [`Retained`], if the copy is the acting primary in this
     /// epoch.
     Retained { epoch: Epoch, files: Vec<FilePath> },
+    /// From the third worker. The answer is a [`RecordSnapshot`], if the copy is the acting primary
+    /// in this epoch.
+    Snapshot { epoch: Epoch },
+    /// To a third worker. The answer is the sealed position and snapshot with which its record
+    /// begins, if it does.
+    StoredSnapshot,
     /// Asks to catch up. The answer is an optional [`Admission`]. Without a `last` position, the
     /// backlog is a snapshot. `claimed_in` is the last epoch in which the sender asked the council
     /// for the slice.
@@ -192,6 +199,17 @@ pub struct Admission {
 pub enum Backlog {
     MissedChanges { bytes: u64 },
     Snapshot(Bytes),
+}
+
+/// The survivor's machine at a position that is replicated, for a third worker to store.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RecordSnapshot {
+    pub position: Position,
+    pub encoded: Bytes,
+    /// The last position that both copies are known to have synced.
+    pub base: Position,
+    /// The files that it names, less those that the evicted copy is known to have.
+    pub missed_files: Vec<FilePath>,
 }
 
 /// Which of some files the acting primary still has.

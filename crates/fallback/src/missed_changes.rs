@@ -9,8 +9,9 @@
 //! `third_copy`.
 //!
 //! Past its budget the record is abandoned. That fails nothing: the peer takes a snapshot
-//! instead, and again only the files that it lacks.
+//! instead, and again only the files that it lacks. The third worker's record is not affected.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,16 +19,16 @@ use serde::{Deserialize, Serialize};
 use understudy_host::probe;
 use understudy_placement::Position;
 
+use crate::machine::FilePath;
+
 /// Logged with every entry, so that it outlives a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MissedChanges {
     /// The peer has the entries up to `after`. The later ones that were written alone come to
     /// `bytes`.
-    Kept {
-        after: Position,
-        bytes: u64,
-    },
-    Abandoned,
+    Kept { after: Position, bytes: u64 },
+    /// The peer has the entries up to `after`, but the log need not keep the later ones.
+    Abandoned { after: Position },
 }
 
 /// Shared by the records of all of a worker's slices.
@@ -51,18 +52,20 @@ impl MissedChanges {
         MissedChanges::Kept { after: position, bytes: 0 }
     }
 
-    /// The last position that the peer is known to have synced, unless the record is abandoned.
-    pub fn base(self) -> Option<Position> {
-        match self {
-            MissedChanges::Kept { after, .. } => Some(after),
-            MissedChanges::Abandoned => None,
-        }
+    /// The last position that the peer is known to have synced.
+    pub fn base(self) -> Position {
+        let (MissedChanges::Kept { after, .. } | MissedChanges::Abandoned { after }) = self;
+        after
+    }
+
+    pub fn is_abandoned(self) -> bool {
+        matches!(self, MissedChanges::Abandoned { .. })
     }
 
     fn bytes(self) -> u64 {
         match self {
             MissedChanges::Kept { bytes, .. } => bytes,
-            MissedChanges::Abandoned => 0,
+            MissedChanges::Abandoned { .. } => 0,
         }
     }
 
@@ -78,7 +81,7 @@ impl MissedChanges {
 
     pub fn abandon(&mut self, budget: &Budget) {
         probe!("the missed-change record outgrows its budget");
-        self.replace(MissedChanges::Abandoned, budget);
+        self.replace(MissedChanges::Abandoned { after: self.base() }, budget);
     }
 
     /// The peer is current, and has made the entries up to `position` durable.
@@ -92,5 +95,32 @@ impl MissedChanges {
             let used = budget.used.fetch_sub(released, Relaxed);
             assert!(used >= released, "a record releases more of the budget than it was charged");
         }
+    }
+}
+
+/// When each of a copy's files entered its log. A third worker that starts from a snapshot needs
+/// only the files that came after the peer's last entry, and not the whole slice.
+pub struct FileAges {
+    named_at: BTreeMap<FilePath, u64>,
+    /// Any other file was named by an entry up to this index.
+    others_named_by: u64,
+}
+
+impl FileAges {
+    pub fn unknown_upto(last: Position) -> FileAges {
+        FileAges { named_at: BTreeMap::new(), others_named_by: last.index }
+    }
+
+    pub fn note(&mut self, files: &[FilePath], index: u64) {
+        self.named_at.extend(files.iter().map(|file| (file.clone(), index)));
+    }
+
+    pub fn may_be_named_after(&self, file: &str, base: Position) -> bool {
+        self.named_at.get(file).unwrap_or(&self.others_named_by) > &base.index
+    }
+
+    /// Forgets the files that had been dropped by `position`, at which the state named `live`.
+    pub fn forget_dropped(&mut self, live: &BTreeSet<FilePath>, position: Position) {
+        self.named_at.retain(|file, index| *index > position.index || live.contains(file));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// One worker's limits for replication. Workers need not agree on them.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Disk that one worker may spend on what its absent peers have missed.
+    /// Log that one worker keeps for missed-change records, before snapshots take its place.
     pub missed_change_budget: u64,
     /// The log is trimmed by checkpoints once it holds about this much.
     pub log_bytes: u64,

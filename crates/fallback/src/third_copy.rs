@@ -5,6 +5,9 @@
 //! third worker stores every entry since the last one that both copies synced, and the files that
 //! those entries name. Together with the evicted copy, that is a whole second copy of the slice.
 //!
+//! A record is never given up while the slice needs it. To keep it small, its older entries are
+//! replaced by a snapshot of the machine.
+//!
 //! This module is the bookkeeping, and does no I/O. The entries are in the physical log, which is
 //! not trimmed past them, and the files are in [`DIRECTORY`]. `third_worker` fills the record, and
 //! `takeover` reads it.
@@ -18,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, Position, SliceId};
 
 use crate::entry::Entry;
-use crate::machine::FilePath;
+use crate::machine::{FilePath, directory_of};
 
 /// Where the files of all the stored records are.
 pub const DIRECTORY: &str = "third-copies";
@@ -34,9 +37,17 @@ pub fn file_stored_as(name: &str) -> Option<FilePath> {
     (!name.ends_with(".partial")).then(|| name.replacen('.', "/", 1))
 }
 
+/// The name under which a record's snapshot is stored, as if it were one of the slice's files.
+pub fn snapshot_file(slice: SliceId, position: Position) -> FilePath {
+    format!("{}/snapshot-{}-{}", directory_of(slice), position.epoch.0, position.index)
+}
+
 /// The positions of an unbroken run of entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
+    /// The record serves a copy that has the log, and its files, up to here. If this is before
+    /// `after`, a snapshot stands for the entries in between.
+    pub base: Position,
     /// The position before the first entry.
     pub after: Position,
     /// The last position of each epoch from that of `after` on, in order. It is never empty.
@@ -45,7 +56,11 @@ pub struct Span {
 
 impl Span {
     fn empty(after: Position) -> Span {
-        Span { after, epoch_ends: vec![after] }
+        Span { base: after, after, epoch_ends: vec![after] }
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.base != self.after
     }
 
     pub fn last(&self) -> Position {
@@ -79,7 +94,28 @@ pub struct StoredRecord {
     pub span: Span,
     /// The latest epoch in which the survivor is known to have wanted it.
     pub epoch: Epoch,
-    entry_bytes: u64,
+    pub entry_bytes: u64,
+    /// How often this process has found the record in use.
+    #[serde(skip)]
+    pub reviews: u32,
+}
+
+impl StoredRecord {
+    /// A record that consists of a snapshot at `position`.
+    pub fn of_snapshot(base: Position, position: Position, epoch: Epoch) -> StoredRecord {
+        let span = Span { base, ..Span::empty(position) };
+        StoredRecord { span, epoch, entry_bytes: 0, reviews: 0 }
+    }
+
+    /// This record with a snapshot in place of the entries up to `position`, which come to at least
+    /// `bytes`. Returns `None` unless it has that entry.
+    pub fn folded(&self, position: Position, bytes: u64) -> Option<StoredRecord> {
+        let mut folded = self.span.contains(position).then(|| self.clone())?;
+        folded.span.after = position;
+        folded.span.epoch_ends.retain(|end| end.index >= position.index);
+        folded.entry_bytes = self.entry_bytes.saturating_sub(bytes);
+        Some(folded)
+    }
 }
 
 /// All the records that a worker stores for others. The log's summary holds `records`.
@@ -93,8 +129,10 @@ pub struct ThirdCopies {
     pub busy_files: BTreeMap<FilePath, u64>,
     /// Slices for which a task is fetching entries or files that the record lacks.
     pub backfilling: BTreeSet<SliceId>,
-    /// For each slice, the last epoch in which its record was given up.
-    pub abandoned: BTreeMap<SliceId, Epoch>,
+    /// Slices for which a task is fetching a snapshot to replace the record's entries.
+    pub folding: BTreeSet<SliceId>,
+    /// Slices whose last backfill failed for lack of room on the disk.
+    pub without_room: BTreeSet<SliceId>,
     /// For each slice, the last epoch whose survivor is refused. This need not be durable, because
     /// entries are addressed to one incarnation, and so a restart fences every epoch.
     pub fenced: BTreeMap<SliceId, Epoch>,
@@ -110,8 +148,9 @@ impl ThirdCopies {
         let before = self.records.remove(&slice);
         if let Some(after) = after {
             let epoch = before.map_or(after.epoch, |before| before.epoch.max(after.epoch));
-            self.records
-                .insert(slice, StoredRecord { span: Span::empty(after), epoch, entry_bytes: 0 });
+            let record =
+                StoredRecord { span: Span::empty(after), epoch, entry_bytes: 0, reviews: 0 };
+            self.records.insert(slice, record);
         }
     }
 
@@ -137,10 +176,19 @@ impl ThirdCopies {
         self.records.get(&slice).map(|record| &record.span)
     }
 
+    /// The file that holds the snapshot with which the slice's record begins, if it has one.
+    pub fn snapshot_of(&self, slice: SliceId) -> Option<FilePath> {
+        let span = self.span(slice).filter(|span| span.has_snapshot())?;
+        Some(snapshot_file(slice, span.after))
+    }
+
+    pub fn entry_bytes(&self) -> u64 {
+        self.records.values().map(|record| record.entry_bytes).sum()
+    }
+
     /// The disk that entries and files take.
     pub fn bytes(&self) -> u64 {
-        let entries = self.records.values().map(|record| &record.entry_bytes);
-        entries.chain(self.files.values()).chain(self.busy_files.values()).sum()
+        self.entry_bytes() + self.files.values().chain(self.busy_files.values()).sum::<u64>()
     }
 }
 
@@ -176,6 +224,16 @@ mod tests {
         for last in [at(1, 9), at(2, 3), at(2, 7), at(4, 8), at(4, 20), at(5, 9)] {
             assert_eq!(span().divergence(last), None, "{last:?}");
         }
+    }
+
+    #[test]
+    fn a_snapshot_replaces_only_entries_of_the_record_and_leaves_the_later_ones() {
+        let record = StoredRecord { span: span(), epoch: Epoch(4), entry_bytes: 400, reviews: 0 };
+        assert!([at(2, 8), at(4, 10)].into_iter().all(|it| record.folded(it, 0).is_none()));
+        let folded = record.folded(at(4, 8), 300).unwrap().span;
+        assert_eq!((folded.base, folded.after, folded.last()), (at(2, 5), at(4, 8), at(4, 9)));
+        assert!(folded.contains(at(4, 9)) && !folded.contains(at(4, 8)));
+        assert_eq!(folded.divergence(at(2, 12)), None, "such a log takes the snapshot");
     }
 
     #[test]

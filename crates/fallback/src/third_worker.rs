@@ -7,14 +7,20 @@
 //! as when the worker is newly appointed, it *backfills*: it fetches what it lacks from the
 //! survivor, while the survivor sends the message again.
 //!
-//! A record that does not fit the budget, or that the survivor can no longer supply, is abandoned.
-//! That fails no write.
+//! A record is never given up while its slice has one copy, however large it grows:
+//!
+//! - Once its entries outgrow their share of the budget, they are *folded*: a snapshot from the
+//!   survivor replaces them. A backfill takes a snapshot too, if the survivor's log no longer has
+//!   the entries.
+//! - Its files are limited by the disk and not by the budget. They come to no more than the slice.
+//! - If the disk has no room, the message is refused, and the survivor appoints another worker.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
-use understudy_host::{Bug, probe};
+use understudy_host::{Bug, codec, probe};
 use understudy_placement::{Epoch, Member, Position, SliceId};
 
 use crate::copy::local::LocalCopies;
@@ -23,11 +29,14 @@ use crate::error::FileError;
 use crate::files::transfer::{self, RETRY_DELAY, partial_path};
 use crate::log::Record;
 use crate::machine::{FilePath, Machine, directory_of};
-use crate::messages::{Missed, Refusal, Request, Retained};
+use crate::messages::{Missed, RecordSnapshot, Refusal, Request, Retained};
 use crate::node::Node;
-use crate::third_copy::{Span, ThirdCopies, stored_path};
+use crate::third_copy::{Span, StoredRecord, ThirdCopies, snapshot_file, stored_path};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
+/// A record that has lasted for this many reviews is given a snapshot, however small it is. That
+/// serves an evicted copy whose diverged tail is too long or too damaged to be truncated.
+const REVIEWS_WITHOUT_SNAPSHOT: u32 = 5;
 
 /// The primary, and the epoch, from which a record is being filled.
 #[derive(Clone, Copy)]
@@ -41,12 +50,14 @@ struct Source {
 enum Failure {
     /// The survivor will ask again.
     Transient,
-    /// The record cannot be kept at all.
-    Permanent(&'static str),
+    NoRoom,
 }
 
-const OVER_BUDGET: Failure = Failure::Permanent("it does not fit the missed-change budget");
-const DISK_FULL: Failure = Failure::Permanent("the disk is full");
+impl From<FileError> for Failure {
+    fn from(error: FileError) -> Failure {
+        if matches!(error, FileError::DiskFull(_)) { Failure::NoRoom } else { Failure::Transient }
+    }
+}
 
 /// Releases a file's name, and the space reserved for it, even if its download is cancelled.
 struct Reservation<'a>(&'a Node, &'a str);
@@ -74,10 +85,7 @@ pub(crate) fn store_missed_changes<M: Machine>(
         let planted = node.host.planted(Bug::AcceptOldEpoch);
         return if planted { Ok(0) } else { Err(Refusal::Unwilling) };
     }
-    if copies.abandoned.get(&slice).is_some_and(|abandoned| *abandoned >= epoch) {
-        return Err(Refusal::RecordAbandoned);
-    }
-    let covers_base = |span: &Span| (span.after.index..=span.last().index).contains(&base.index);
+    let covers_base = |span: &Span| (span.base.index..=span.last().index).contains(&base.index);
     if !copies.span(slice).is_some_and(covers_base) {
         reset_record(node, copies, slice, Some(base));
     }
@@ -87,14 +95,11 @@ pub(crate) fn store_missed_changes<M: Machine>(
     let last = record.span.last();
     let new =
         &missed.entries[missed.entries.iter().take_while(|entry| !entry.follows(last)).count()..];
-    if exceeds_budget(node, copies, new.iter().map(Entry::bytes).sum()) {
-        give_up(node, copies, source, OVER_BUDGET);
-        return Err(Refusal::RecordAbandoned);
-    }
     let has_files =
         new.iter().flat_map(Entry::files::<M>).all(|file| copies.files.contains_key(&file));
     if has_files && (!new.is_empty() || reaches(copies, slice, missed.upto)) {
         copies.extend(slice, new);
+        copies.without_room.remove(&slice);
         return Ok(node.log.append(&Record::ThirdCopyEntries { slice, entries: new.to_vec() }));
     }
     if copies.backfilling.insert(slice) {
@@ -103,8 +108,14 @@ pub(crate) fn store_missed_changes<M: Machine>(
             let outcome = backfill::<M>(&node, source, &missed).await;
             let copies = &mut *node.third_copies.lock();
             copies.backfilling.remove(&slice);
-            outcome.unwrap_or_else(|failure| give_up(&node, copies, source, failure));
+            if let Err(Failure::NoRoom) = outcome {
+                probe!("a third worker has no room for a record");
+                copies.without_room.insert(slice);
+            }
         });
+    }
+    if copies.without_room.remove(&slice) {
+        return Err(Refusal::NoRoom);
     }
     Err(Refusal::Backfilling { fetched_bytes: copies.fetched_bytes })
 }
@@ -119,15 +130,20 @@ pub(crate) async fn store_files<M: Machine>(
     files: Vec<FilePath>,
 ) {
     let source = Source { slice, survivor, epoch };
-    if local.node.third_copies.lock().records.contains_key(&slice)
-        && let Err(failure) = fetch_for_record(&local.node, source, files).await
-    {
-        give_up(&local.node, &mut local.node.third_copies.lock(), source, failure);
+    if local.node.third_copies.lock().records.contains_key(&slice) {
+        // A failure shows again when the entry arrives.
+        _ = fetch_for_record(&local.node, source, files).await;
     }
 }
 
-/// Drops the records of slices that have two copies again, and deletes the files that no record
-/// needs.
+/// The sealed position and snapshot with which the slice's record begins.
+pub(crate) async fn read_snapshot(node: &Node, slice: SliceId) -> Option<Bytes> {
+    let (file, disk) = (node.third_copies.lock().snapshot_of(slice)?, node.host.disk.clone());
+    node.host.compute(move || disk.read(&stored_path(&file)).ok()?).await
+}
+
+/// Drops the records of slices that have two copies again, folds those that have grown, and deletes
+/// the files that no record needs.
 pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
     let node = &local.node;
     loop {
@@ -158,35 +174,9 @@ fn is_of(slice: SliceId, file: &str) -> bool {
     file.split_once('/').is_some_and(|(directory, _)| directory == directory_of(slice))
 }
 
-pub(crate) fn reset_record(
-    node: &Node,
-    copies: &mut ThirdCopies,
-    slice: SliceId,
-    after: Option<Position>,
-) {
+fn reset_record(node: &Node, copies: &mut ThirdCopies, slice: SliceId, after: Option<Position>) {
     copies.reset(slice, after);
     node.log.append(&Record::ThirdCopyReset { slice, after });
-}
-
-/// Records that are stored for others get what the worker's own leave of the budget.
-fn exceeds_budget(node: &Node, copies: &ThirdCopies, more_bytes: u64) -> bool {
-    node.missed_change_budget.used() + copies.bytes() + more_bytes > node.missed_change_budget.limit
-}
-
-fn give_up(node: &Node, copies: &mut ThirdCopies, source: Source, failure: Failure) {
-    if let Failure::Permanent(reason) = failure
-        && copies.records.get(&source.slice).is_some_and(|record| record.epoch == source.epoch)
-    {
-        abandon_record(node, copies, source.slice, reason);
-    }
-}
-
-pub(crate) fn abandon_record(node: &Node, copies: &mut ThirdCopies, slice: SliceId, reason: &str) {
-    let Some(record) = copies.records.get(&slice) else { return };
-    probe!("a third worker abandons a missed-change record");
-    tracing::warn!(%slice, "no longer storing the missed-change record: {reason}");
-    copies.abandoned.insert(slice, record.epoch);
-    reset_record(node, copies, slice, None);
 }
 
 /// Brings the record up to the end of the message.
@@ -198,7 +188,6 @@ async fn backfill<M: Machine>(
     let Source { slice, survivor, epoch } = source;
     let first_sent =
         missed.entries.first().map_or(missed.upto.index + 1, |entry| entry.position.index);
-    let mut has_restarted = false;
     loop {
         let last = {
             let copies = node.third_copies.lock();
@@ -218,9 +207,13 @@ async fn backfill<M: Machine>(
             // The survivor has yet to sync the missing entries, and will send them again.
             return Err(Failure::Transient);
         };
+        if entries.is_empty() {
+            // The survivor has trimmed its log, or it has gone another way since what is stored.
+            restart_from_snapshot(node, source).await?;
+            continue;
+        }
         let files: Vec<_> = entries.iter().flat_map(Entry::files::<M>).collect();
-        // The answer also shows that no successor on some other disk gave an empty replay.
-        if entries.is_empty() || !files.is_empty() {
+        if !files.is_empty() {
             fetch_for_record(node, source, files).await?;
         }
 
@@ -228,21 +221,91 @@ async fn backfill<M: Machine>(
         if copies.records.get(&slice).is_none_or(|record| record.epoch != epoch) {
             return Err(Failure::Transient);
         }
-        if entries.is_empty() && copies.span(slice).is_some_and(|span| span.last() == last) {
-            // What is stored is left from an earlier outage, and the log has gone another way
-            // since.
-            if std::mem::replace(&mut has_restarted, true) {
-                return Err(Failure::Permanent("the survivor's log no longer holds it"));
-            }
-            reset_record(node, copies, slice, Some(missed.base));
-        }
         copies.fetched_bytes += entries.iter().map(Entry::bytes).sum::<u64>();
         copies.extend(slice, &entries);
         node.log.append(&Record::ThirdCopyEntries { slice, entries });
-        if exceeds_budget(node, copies, 0) {
-            return Err(OVER_BUDGET);
-        }
     }
+}
+
+/// Replaces a record that cannot be continued. The old one stays until the new one is whole.
+async fn restart_from_snapshot(node: &Node, source: Source) -> Result<(), Failure> {
+    let RecordSnapshot { position, encoded, base, missed_files } =
+        ask_snapshot(node, source).await?;
+    node.third_copies.lock().fetched_bytes += encoded.len() as u64;
+    fetch_for_record(node, source, missed_files).await?;
+    let restarted = |_: &_| Some(StoredRecord::of_snapshot(base, position, source.epoch));
+    store_snapshot(node, source, position, encoded, restarted).await?;
+    probe!("a third worker begins a record with a snapshot");
+    Ok(())
+}
+
+/// Replaces the record's entries by a snapshot. Their files are here already.
+async fn fold(node: &Node, source: Source, entry_bytes: u64) -> Result<(), Failure> {
+    let RecordSnapshot { position, encoded, .. } = ask_snapshot(node, source).await?;
+    // The snapshot may have overtaken its last entries.
+    let arrived = async {
+        while !reaches(&node.third_copies.lock(), source.slice, position) {
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    timeout(node.settings.stall_timeout(), arrived).await.map_err(|_| Failure::Transient)?;
+    let folded = |record: &StoredRecord| record.folded(position, entry_bytes);
+    store_snapshot(node, source, position, encoded, folded).await?;
+    probe!("a third worker folds a record into a snapshot");
+    Ok(())
+}
+
+/// A snapshot is not taken for less than its own size in entries, or a large state would be written
+/// again and again for the sake of a small budget.
+fn is_due_for_folding(node: &Node, copies: &ThirdCopies, slice: SliceId) -> bool {
+    let record = &copies.records[&slice];
+    // The other half of the budget is for the entries of other slices that lie between these.
+    let share = node.missed_change_budget.limit / 2 / copies.records.len() as u64;
+    match copies.snapshot_of(slice).and_then(|file| copies.files.get(&file)) {
+        _ if record.span.last() == record.span.after => false,
+        Some(&snapshot_bytes) => record.entry_bytes > share.max(snapshot_bytes),
+        None => record.entry_bytes > share || record.reviews > REVIEWS_WITHOUT_SNAPSHOT,
+    }
+}
+
+async fn ask_snapshot(node: &Node, source: Source) -> Result<RecordSnapshot, Failure> {
+    let request = Request::Snapshot { epoch: source.epoch };
+    let answer: Result<Option<_>, _> =
+        node.ask(source.survivor.worker, source.slice, request).await;
+    answer.ok().flatten().ok_or(Failure::Transient)
+}
+
+/// Makes the snapshot durable, and then replaces the record by what `revise` makes of it.
+async fn store_snapshot(
+    node: &Node,
+    Source { slice, epoch, .. }: Source,
+    position: Position,
+    encoded: Bytes,
+    revise: impl FnOnce(&StoredRecord) -> Option<StoredRecord>,
+) -> Result<(), Failure> {
+    let file = snapshot_file(slice, position);
+    let sealed = node.host.compute(move || codec::seal(&(position, encoded))).await;
+    let bytes = sealed.len() as u64;
+    let write = async |partial: &str| transfer::write_whole(node, partial, sealed).await;
+    store(node, &file, bytes, write).await?;
+    let replaced = {
+        let copies = &mut *node.third_copies.lock();
+        // After a fence the evicted copy is reading the record, and must find it unchanged.
+        let is_wanted = copies.is_open(slice, epoch) && copies.files.contains_key(&file);
+        let record = copies.records.get(&slice).filter(|_| is_wanted).and_then(revise);
+        let record = record.ok_or(Failure::Transient)?;
+        let replaced = copies.snapshot_of(slice);
+        copies.records.insert(slice, record.clone());
+        node.log.append(&Record::ThirdCopySnapshot { slice, record });
+        replaced
+    };
+    let is_replaced = |copies: &ThirdCopies, file: &str| !is_snapshot_in_use(copies, slice, file);
+    delete_stored_files(node, Vec::from_iter(replaced), is_replaced).await;
+    Ok(())
+}
+
+fn is_snapshot_in_use(copies: &ThirdCopies, slice: SliceId, file: &str) -> bool {
+    copies.snapshot_of(slice).as_deref() == Some(file)
 }
 
 /// Downloads those of the files that the survivor still has. Later entries have dropped the
@@ -270,6 +333,21 @@ async fn ask_retained(node: &Node, source: Source, files: Vec<FilePath>) -> Opti
 }
 
 async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Result<(), Failure> {
+    let download = async |partial: &str| {
+        let progress = |length| node.third_copies.lock().fetched_bytes += length;
+        transfer::download(node, source.survivor.worker, source.slice, file, partial, progress)
+            .await
+    };
+    store(node, file, bytes, download).await
+}
+
+/// Unless the file is stored already, has `write` make it under another name, and publishes it.
+async fn store(
+    node: &Node,
+    file: &str,
+    bytes: u64,
+    write: impl AsyncFnOnce(&str) -> Result<(), FileError>,
+) -> Result<(), Failure> {
     let _reserved = loop {
         {
             let copies = &mut *node.third_copies.lock();
@@ -277,23 +355,21 @@ async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Resu
                 return Ok(());
             }
             if !copies.busy_files.contains_key(file) {
-                if exceeds_budget(node, copies, bytes) {
-                    return Err(OVER_BUDGET);
-                }
                 copies.busy_files.insert(file.to_owned(), bytes);
                 break Reservation(node, file);
             }
         }
         sleep(RETRY_DELAY).await;
     };
-    if !node.has_room_for(bytes) {
-        return Err(DISK_FULL);
+    // Large writes stop at twice the reserve. Those that are under way, and the files of small
+    // ones, may use the second reserve but must not cost this worker its own copies.
+    let needed = node.settings.disk_reserve.saturating_add(bytes);
+    if node.host.disk.free_bytes().is_ok_and(|free| free < needed) {
+        return Err(Failure::NoRoom);
     }
     let (path, partial) = (stored_path(file), partial_path(&stored_path(file)));
     let stored = async {
-        let progress = |length| node.third_copies.lock().fetched_bytes += length;
-        transfer::download(node, source.survivor.worker, source.slice, file, &partial, progress)
-            .await?;
+        write(&partial).await?;
         transfer::publish(node, &partial, &path).await
     };
     match stored.await {
@@ -304,28 +380,38 @@ async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Resu
         }
         Err(error) => {
             _ = node.host.disk.remove(&partial);
-            Err(if matches!(error, FileError::DiskFull(_)) {
-                DISK_FULL
-            } else {
-                Failure::Transient
-            })
+            Err(error.into())
         }
     }
 }
 
-async fn review_record(node: &Node, slice: SliceId) -> Option<()> {
+async fn review_record(node: &Arc<Node>, slice: SliceId) -> Option<()> {
     let roles = *node.council.map().roles(slice);
+    let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
     let stored: Vec<_> = {
         let copies = &mut *node.third_copies.lock();
-        let epoch = copies.records.get(&slice)?.epoch;
+        let record = copies.records.get_mut(&slice)?;
+        record.reviews = record.reviews.saturating_add(1);
+        let (epoch, entry_bytes) = (record.epoch, record.entry_bytes);
         if roles.epoch > epoch && roles.standby.is_some() {
             reset_record(node, copies, slice, None);
             return None;
+        }
+        if roles.epoch == epoch
+            && is_due_for_folding(node, copies, slice)
+            && copies.folding.insert(slice)
+        {
+            let folder = node.clone();
+            node.host.spawn(async move {
+                _ = fold(&folder, source, entry_bytes).await;
+                folder.third_copies.lock().folding.remove(&slice);
+            });
         }
         copies
             .files
             .keys()
             .filter(|file| roles.epoch == epoch && is_of(slice, file))
+            .filter(|file| !is_snapshot_in_use(copies, slice, file))
             .cloned()
             .collect()
     };
@@ -335,7 +421,6 @@ async fn review_record(node: &Node, slice: SliceId) -> Option<()> {
     // A file that the survivor has deleted was compacted away, and a copy that replays the
     // whole record will not need it. So a long outage costs the size of what changed, and not
     // that of all its compactions.
-    let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
     let retained =
         timeout(node.settings.heartbeat_timeout, ask_retained(node, source, stored.clone()))
             .await
@@ -345,7 +430,9 @@ async fn review_record(node: &Node, slice: SliceId) -> Option<()> {
     let dropped: Vec<_> = stored.into_iter().filter(|file| !is_needed(file)).collect();
     if !dropped.is_empty() {
         sleep(node.settings.tick()).await;
-        let is_dropped = |copies: &ThirdCopies, _: &str| reaches(copies, slice, retained.as_of);
+        let is_dropped = |copies: &ThirdCopies, file: &str| {
+            reaches(copies, slice, retained.as_of) && !is_snapshot_in_use(copies, slice, file)
+        };
         delete_stored_files(node, dropped, is_dropped).await;
     }
     Some(())

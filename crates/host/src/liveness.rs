@@ -53,8 +53,8 @@ pub struct PingReply {
     pub incarnation: Incarnation,
     /// The slices that it is making progress in taking over.
     pub taking_over: Vec<SliceId>,
-    /// The slices whose entries it is committing to its own disk alone.
-    pub committing_alone: Vec<SliceId>,
+    /// The slices of which it has the only current copy, and for which no third worker is up.
+    pub stranded: Vec<SliceId>,
 }
 
 #[derive(Clone)]

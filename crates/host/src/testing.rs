@@ -37,6 +37,8 @@ pub enum Bug {
     /// A last copy does not wait for the third worker, so an evicted copy may take over without its
     /// commits.
     AcknowledgeBeforeThirdCopy,
+    /// A last copy whose missed-change record has outgrown its budget commits to its own disk alone.
+    CommitAlonePastBudget,
     /// A commit leaves the council's list before its slices have logged it.
     UnlistBeforeSettling,
     /// A reader does not wait for a transaction that is validating at an earlier timestamp.
@@ -56,7 +58,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 26] = [
+    pub const ALL: [Bug; 27] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -75,6 +77,7 @@ impl Bug {
         Bug::IgnoreReadSets,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,
+        Bug::CommitAlonePastBudget,
         Bug::UnlistBeforeSettling,
         Bug::IgnoreUndecidedStamps,
         Bug::TrustAnyDisk,

@@ -74,6 +74,9 @@ impl Workload {
 pub const FIRST_LOSSY_SEED: u64 = 10_000_000_000;
 /// And those from this one up have wrong evictions, for which a cluster needs a third worker.
 pub const FIRST_WRONG_EVICTION_SEED: u64 = 20_000_000_000;
+/// From this one up, the missed-change record outgrows its budget before the survivor is destroyed,
+/// and a cluster may be a pair, whose third worker is outside it.
+pub const FIRST_SMALL_BUDGET_SEED: u64 = 25_000_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -105,6 +108,17 @@ impl Plan {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
             return Plan { machines, ..plan };
+        }
+        if seed >= FIRST_SMALL_BUDGET_SEED {
+            let (workers, cluster_size) = dice.pick(&[(3, 3), (4, 4), (4, 4), (6, 3), (4, 2)]);
+            return Plan {
+                regime: Regime::WrongEviction,
+                workers,
+                cluster_size,
+                missed_change_budget: dice.pick(&[1 << 10, 16 << 10]),
+                undo_budget: Plan::AMPLE_BYTES,
+                ..plan
+            };
         }
         if seed >= FIRST_WRONG_EVICTION_SEED {
             let (workers, cluster_size) = dice.pick(&[(3, 3), (3, 3), (4, 4), (4, 4), (6, 3)]);

@@ -1,7 +1,8 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
 use understudy_sim::{
-    Bug, FIRST_LOSSY_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
+    Bug, FIRST_LOSSY_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate,
+    specimens, sweep,
 };
 
 const SEEDS: u64 = 400;
@@ -218,4 +219,27 @@ fn a_wrong_eviction_costs_no_row_and_no_request() {
 fn catches_acknowledging_before_the_third_worker_syncs() {
     let is_refusal = |violation: &Violation| matches!(violation, Violation::Refused(_));
     catches_as(FIRST_WRONG_EVICTION_SEED, Bug::AcknowledgeBeforeThirdCopy, is_refusal);
+}
+
+#[test]
+fn a_small_budget_and_then_a_destroyed_survivor_cost_no_row_and_no_request() {
+    let seeds = FIRST_SMALL_BUDGET_SEED..FIRST_SMALL_BUDGET_SEED + 32;
+    let totals = sweep(seeds, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "probes: the missed-change record outgrows its budget",
+        "probes: a third worker folds a record into a snapshot",
+        "probes: a third worker carries a record's entries forward",
+        "probes: an evicted copy takes a snapshot from a third worker",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+/// The council keeps the evicted copy from answering, so the lost commits show as a slice that
+/// never comes back.
+#[test]
+fn catches_committing_to_one_disk_past_the_budget() {
+    let is_lost = |violation: &Violation| matches!(violation, Violation::NoConvergence(_));
+    catches_as(FIRST_SMALL_BUDGET_SEED, Bug::CommitAlonePastBudget, is_lost);
 }

@@ -55,6 +55,16 @@ pub enum TransactionError {
         /// The worker that holds its fallback copy.
         fallback: WorkerId,
     },
+    /// The slice has one current copy, and no other worker is up to store a write as well.
+    #[error(
+        "a write to {slice} would be on the disk of {worker} alone: no other worker is up for it"
+    )]
+    NoSecondDisk {
+        /// The slice that the request needed.
+        slice: SliceId,
+        /// The worker that has its only current copy.
+        worker: WorkerId,
+    },
     /// This copy cannot serve the request, for example because it is no longer the primary. The
     /// caller should ask the other copy, or ask again under a newer map.
     #[error("{worker} cannot serve {slice} just now")]
@@ -132,9 +142,10 @@ impl TransactionError {
             Self::LockTimeout => "55P03",
             Self::DuplicateKey { .. } => "23505",
             Self::ChangedTwice { .. } => "21000",
-            Self::Unavailable { .. } | Self::TryOtherCopy { .. } | Self::GatewayUnreachable(_) => {
-                "58000"
-            }
+            Self::Unavailable { .. }
+            | Self::NoSecondDisk { .. }
+            | Self::TryOtherCopy { .. }
+            | Self::GatewayUnreachable(_) => "58000",
             Self::OutcomeUnknown(_) => "40003",
             Self::UndoBudget(_) | Self::TemporaryQuota(_) => "53400",
             Self::LockBudget(_) => "53200",

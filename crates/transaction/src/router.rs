@@ -6,7 +6,8 @@
 //! are left running and the first answer wins. That is safe because every request is idempotent.
 //!
 //! Slowness is never a reason to give up. A request fails only if both copies of its slice are
-//! down, or if it needs the council and the council is down.
+//! down, if it needs the council and the council is down, or if it writes and the slice's only
+//! current copy finds no other worker to store the write.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
-use understudy_host::{HUNG_AFTER, Host, NetworkError, codec, probe};
+use understudy_host::{HUNG_AFTER, Host, NetworkError, TAKEOVER_TIMEOUT, codec, probe};
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
@@ -71,6 +72,8 @@ impl Route {
 #[derive(Default)]
 struct RetryState {
     damage: Option<TransactionError>,
+    /// The latest answer, if it was that the slice has no second disk to write to.
+    no_second_disk: Option<TransactionError>,
     was_refused: bool,
     /// How long the request had waited when it last saw a takeover make progress.
     waited_for_takeover: Duration,
@@ -279,7 +282,12 @@ impl Router {
     ) -> Option<Result<Answer>> {
         match result {
             Some(Err(error @ TransactionError::Damaged { .. })) => retry_state.damage = Some(error),
+            Some(Err(error @ TransactionError::NoSecondDisk { .. })) => {
+                (retry_state.was_refused, retry_state.no_second_disk) = (true, Some(error));
+                self.refresh(slice);
+            }
             None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
+                retry_state.no_second_disk = None;
                 retry_state.was_refused = true;
                 self.refresh(slice);
             }
@@ -300,6 +308,13 @@ impl Router {
         }
         if retry_state.damage.is_some() && waited >= REPAIR_TIMEOUT {
             return retry_state.damage.clone();
+        }
+        let roles = map.roles(slice);
+        if retry_state.no_second_disk.is_some()
+            && roles.standby.or(roles.third_worker).is_none()
+            && waited >= retry_state.waited_for_takeover + TAKEOVER_TIMEOUT
+        {
+            return retry_state.no_second_disk.clone();
         }
         // Only a slice whose roles must change needs the council.
         let needs_council = retry_state.was_refused || self.is_silent(map.roles(slice).acting);

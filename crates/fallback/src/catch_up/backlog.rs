@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::files::transfer;
 use crate::log::{self, FileName};
 use crate::machine::{FilePath, Machine, Role};
-use crate::messages::{Admission, Backlog, Retained, Session};
+use crate::messages::{Admission, Backlog, RecordSnapshot, Retained, Session};
 use crate::missed_changes::MissedChanges;
 use crate::node::Node;
 
@@ -36,7 +36,8 @@ pub(crate) async fn admit<M: Machine>(
         let state = &mut *copy.state.lock();
         let primary =
             state.primary.as_mut().filter(|it| it.phase == Phase::Normal && it.is_established())?;
-        if state.roles.standby.is_some() || node.health.borrow().fault(joiner).is_some() {
+        let fault = copy.candidates.fault_of_peer(joiner, &node.health.borrow());
+        if state.roles.standby.is_some() || fault.is_some() {
             return None;
         }
         if claimed_in >= Some(state.roles.epoch) {
@@ -110,6 +111,37 @@ pub(crate) async fn retained_files<M: Machine>(
     })
 }
 
+/// Gives a third worker a snapshot for its record. Returns `None` unless this copy is the acting
+/// primary in `epoch`.
+pub(crate) async fn record_snapshot<M: Machine>(
+    copy: &SliceCopy<M>,
+    epoch: Epoch,
+) -> Option<RecordSnapshot> {
+    let (snapshot, position, record) = {
+        let state = &mut *copy.state.lock();
+        state.primary.as_ref().filter(|_| state.roles.epoch == epoch)?;
+        copy.request_sync(state);
+        copy.propagate(state);
+        (state.machine.snapshot(), state.last, state.last_record())
+    };
+    copy.node.log.sync(record).await;
+    let mut missed_files = M::files_of_snapshot(&snapshot);
+    let base = {
+        let state = copy.state.lock();
+        // A copy whose promotion may be on its way has every replicated entry. So it is never
+        // behind this snapshot, and never installs it just as it becomes current.
+        let primary = state.primary.as_ref().filter(|_| state.roles.epoch == epoch)?;
+        if primary.replicated < position || state.roles.standby.is_some() {
+            return None;
+        }
+        let base = state.missed.base();
+        missed_files.retain(|file| state.file_ages.may_be_named_after(file, base));
+        base
+    };
+    let encoded = copy.node.host.compute(move || M::encode(snapshot)).await;
+    Some(RecordSnapshot { position, encoded, base, missed_files })
+}
+
 /// Reads the entries that follow `after` from one file of the log. They belong to this worker's
 /// copy of the slice, or to the record that it stores as a third worker. The result is empty if the
 /// log does not continue from `after`.
@@ -119,8 +151,25 @@ pub(crate) async fn missed_changes(
     after: Position,
     upto: u64,
 ) -> Vec<Entry> {
+    let holders = || node.log.files.with_entry(slice, after.index.saturating_add(1));
+    loop {
+        let files = holders();
+        let entries = read_entries(node, files.clone(), slice, after, upto).await;
+        // The entries may have been carried forward, and their file trimmed, during the read.
+        if !entries.is_empty() || files == holders() {
+            return entries;
+        }
+    }
+}
+
+async fn read_entries(
+    node: &Node,
+    files: Vec<FileName>,
+    slice: SliceId,
+    after: Position,
+    upto: u64,
+) -> Vec<Entry> {
     let disk = node.host.disk.clone();
-    let files = node.log.files.with_entries_after(slice, after.index);
     // The log may still hold earlier records of the slice, with tails that were overwritten.
     let span = node.third_copies.lock().span(slice).cloned();
     let is_wanted = move |position: Position| {

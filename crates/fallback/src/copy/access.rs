@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use understudy_host::{Bug, codec};
-use understudy_placement::{Epoch, Position};
+use understudy_placement::{Epoch, Position, WorkerId};
 
 use crate::copy::primary_state::{Phase, PrimaryState, Redundancy};
 use crate::copy::{PublishedState, SliceCopy, State};
@@ -159,9 +159,23 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
+    /// True if nothing can be committed, because the other copy is stale and no worker that could
+    /// store its missed-change record is up.
+    pub fn is_stranded(&self) -> bool {
+        self.published.borrow().is_stranded
+    }
+
+    /// A worker whose lack of room keeps the slice from having a third copy.
+    fn third_worker_without_room(&self) -> Option<WorkerId> {
+        let is_held_up = self.state.lock().primary.as_ref().is_some_and(|primary| {
+            primary.redundancy == Redundancy::Awaited || primary.third_worker.has_no_room
+        });
+        is_held_up.then(|| self.candidates.last_without_room(&self.node.health.borrow()))?
+    }
+
     /// Applies back pressure. Await it before taking on a new write, but not before finishing an
     /// old one. It waits while too much of the log has yet to reach the other copy, and fails while
-    /// a current copy's disk is nearly full.
+    /// a current copy's disk is nearly full, or that of every possible third worker.
     pub async fn wait_for_room(&self) -> Result<(), DiskFull> {
         let published = *self.published.borrow();
         if self.node.is_disk_full() {
@@ -169,6 +183,11 @@ impl<M: Machine> SliceCopy<M> {
         }
         if published.has_standby && self.node.health.borrow().is_full(self.peer) {
             return Err(DiskFull(self.peer));
+        }
+        if !published.has_standby
+            && let Some(full) = self.third_worker_without_room()
+        {
+            return Err(DiskFull(full));
         }
         if published.congested {
             _ = self.published.subscribe().wait_for(|published| !published.congested).await;
@@ -258,10 +277,12 @@ impl<M: Machine> Primary<'_, M> {
     fn body_of(&mut self, entry: &M::Entry) -> Body {
         let named = M::files_of_entry(entry);
         if !named.is_empty() {
+            let index = self.state.last.index + 1;
+            self.state.file_ages.note(&named, index);
             let unshipped = self.copy.files.lock().name(named);
             assert!(unshipped.is_empty(), "an entry names {unshipped:?}, which were not shipped");
             self.state.primary.as_mut().expect("the acting primary has its state").files_named_at =
-                self.state.last.index + 1;
+                index;
         }
         Body::Machine(codec::encode(entry))
     }

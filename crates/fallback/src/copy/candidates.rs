@@ -5,10 +5,12 @@
 
 use understudy_placement::{Layout, Member, Slice, WorkerId};
 
-use crate::node::health::Health;
+use crate::node::health::{Fault, Health};
 
-/// How many workers outside the cluster may be asked.
-const MAX_OUTSIDE_CANDIDATES: usize = 2;
+/// How many workers outside the cluster are tried first. The others are watched only if these fail.
+const PREFERRED_OUTSIDE: usize = 2;
+/// Whole clusters are added until this many workers outside the cluster may be asked.
+const MIN_OUTSIDE: usize = 16;
 
 /// The workers that may be one slice's third worker, in order of preference.
 #[derive(Clone, Debug)]
@@ -34,24 +36,24 @@ impl Candidates {
             (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0))
         });
 
-        if in_cluster.is_empty() {
-            // One worker of every cluster may be down at once, and a pair has only outside
-            // candidates, which could all be among them.
-            return Candidates {
-                in_cluster,
-                outside_cluster: Vec::new(),
-                on_own_machine: Vec::new(),
-            };
-        }
-
         let count = layout.worker_count() as u32;
         let following = (1..count).map(|step| WorkerId((slice.fallback.0 + step) % count));
         let outside = following.filter(|worker| !members.contains(worker));
         let mut outside_cluster: Vec<_> =
-            outside.clone().filter(apart).take(MAX_OUTSIDE_CANDIDATES).collect();
-        if outside_cluster.is_empty() {
-            outside_cluster = outside.take(MAX_OUTSIDE_CANDIDATES).collect();
+            outside.clone().filter(apart).take(PREFERRED_OUTSIDE).collect();
+        // One worker of every cluster may be down at once, so only a whole cluster is sure to have
+        // one that is up.
+        for worker in outside {
+            if outside_cluster.len() >= MIN_OUTSIDE {
+                break;
+            }
+            for member in layout.members(layout.cluster_of(worker)) {
+                if !outside_cluster.contains(member) {
+                    outside_cluster.push(*member);
+                }
+            }
         }
+        outside_cluster.sort_by_key(|worker| (!apart(worker), machine(worker) == machine(&me)));
         let mut on_own_machine: Vec<_> =
             in_cluster.iter().chain(&outside_cluster).copied().collect();
         // If every candidate shares this machine, none is worse than another.
@@ -64,7 +66,26 @@ impl Candidates {
         self.in_cluster.iter().chain(&self.outside_cluster).copied()
     }
 
-    pub fn shares_own_machine(&self, worker: WorkerId) -> bool {
+    /// The candidates outside the cluster that must be watched for a good third worker to be known.
+    pub fn outside_to_watch(&self, health: &Health) -> &[WorkerId] {
+        let preferred = &self.outside_cluster[..self.outside_cluster.len().min(PREFERRED_OUTSIDE)];
+        if self.in_cluster.iter().any(|&it| health.is_promising(it) && !self.shares_own_machine(it))
+        {
+            &[]
+        } else if preferred.iter().any(|&it| health.is_promising(it)) {
+            preferred
+        } else {
+            &self.outside_cluster
+        }
+    }
+
+    /// A candidate that is short of room, if no better one is left to try.
+    pub fn last_without_room(&self, health: &Health) -> Option<WorkerId> {
+        let has_choice = self.all().any(|it| health.is_promising(it));
+        self.all().find(|&it| !has_choice && health.is_short_of_room(it))
+    }
+
+    fn shares_own_machine(&self, worker: WorkerId) -> bool {
         self.on_own_machine.contains(&worker)
     }
 
@@ -75,7 +96,14 @@ impl Candidates {
     /// The best healthy candidate. It should be on another machine than this worker.
     pub fn best(&self, health: &Health, except: Option<WorkerId>) -> Option<Member> {
         let fit = self.all().filter(|it| Some(*it) != except).filter_map(|it| health.fit(it));
-        fit.min_by_key(|&member| self.distance(Some(member)))
+        fit.min_by_key(|&member| self.distance(Some(member), health))
+    }
+
+    /// Why the slice should do without its other copy. One that is merely a poor choice is kept
+    /// while no third worker could take its place, since nothing would then be committed.
+    pub fn fault_of_peer(&self, peer: Member, health: &Health) -> Option<Fault> {
+        let is_needed = || !self.is_empty() && self.best(health, None).is_none();
+        health.fault(peer).filter(|_| health.fit(peer.worker) != Some(peer) || !is_needed())
     }
 
     /// For a copy that is about to serve alone: the present third worker, which has the record
@@ -83,12 +111,17 @@ impl Candidates {
     pub fn keep_or_replace(&self, present: Option<Member>, health: &Health) -> Option<Member> {
         let best = self.best(health, None);
         let kept = present.and_then(|present| health.fit(present.worker));
-        if self.distance(kept) <= self.distance(best) { kept } else { best }
+        if self.distance(kept, health) <= self.distance(best, health) { kept } else { best }
     }
 
     /// Ranks a third worker, and lower is better. One is not replaced merely for being outside the
     /// cluster, because its successor would have to fetch the whole record.
-    pub fn distance(&self, third_worker: Option<Member>) -> u8 {
-        third_worker.map_or(2, |member| u8::from(self.shares_own_machine(member.worker)))
+    pub fn distance(&self, third_worker: Option<Member>, health: &Health) -> u8 {
+        match third_worker {
+            None => 4,
+            Some(member) if health.is_short_of_room(member.worker) => 3,
+            Some(member) if health.fault(member) == Some(Fault::Quarantined) => 2,
+            Some(member) => u8::from(self.shares_own_machine(member.worker)),
+        }
     }
 }

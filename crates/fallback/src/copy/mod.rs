@@ -43,7 +43,7 @@ use crate::entry::{Body, Entry};
 use crate::log::{Lsn, Record};
 use crate::machine::{FilePath, Machine, Role};
 use crate::messages::Session;
-use crate::missed_changes::MissedChanges;
+use crate::missed_changes::{FileAges, MissedChanges};
 use crate::node::Node;
 
 /// This worker's copy of one slice. Requests reach its machine through [`current`](Self::current)
@@ -82,6 +82,7 @@ pub struct State<M: Machine> {
     /// The entries after `durable`, with the numbers of their records in the physical log.
     unsynced: VecDeque<(u64, Position)>,
     pub missed: MissedChanges,
+    pub file_ages: FileAges,
     /// Present exactly while the role is `Acting`.
     pub primary: Option<PrimaryState>,
     /// Present while a stale copy is receiving the live log in order to catch up.
@@ -111,11 +112,11 @@ pub struct PublishedState {
     pub handing_back: bool,
     pub congested: bool,
     pub has_standby: bool,
-    /// The copy is the acting primary, and what it acknowledges is on no other disk.
+    /// The copy is the acting primary, and its latest commits are on no other disk that is up.
     pub on_one_disk: bool,
     pub awaits_third_worker: bool,
-    /// Entries are being committed with neither a standby nor a third copy.
-    pub commits_alone: bool,
+    /// It awaits a third worker, and the council confirms that none is to be had.
+    pub is_stranded: bool,
 }
 
 impl<M: Machine> State<M> {
@@ -136,6 +137,7 @@ impl<M: Machine> State<M> {
         assert_eq!(self.role, Role::Stale, "only a stale copy is replaced");
         (self.last, self.durable, self.permanent) = (position, position, position.index);
         self.unsynced.clear();
+        self.file_ages = FileAges::unknown_upto(position);
         std::mem::replace(&mut self.machine, machine)
     }
 }
@@ -157,6 +159,7 @@ impl<M: Machine> SliceCopy<M> {
             permanent: 0,
             unsynced: VecDeque::new(),
             missed,
+            file_ages: FileAges::unknown_upto(last),
             primary: None,
             following: None,
             claimed_in: None,
@@ -245,17 +248,13 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     fn redundancy(&self, state: &State<M>) -> Redundancy {
-        let may_write_to_one_disk =
-            state.primary.as_ref().is_some_and(|primary| primary.may_write_to_one_disk);
-        let is_abandoned =
-            state.primary.as_ref().is_some_and(|primary| primary.third_copy_abandoned);
-        match (state.missed.base().filter(|_| !is_abandoned), state.roles.third_worker) {
+        let gives_up =
+            || state.missed.is_abandoned() && self.node.host.planted(Bug::CommitAlonePastBudget);
+        match state.roles.third_worker {
             _ if state.roles.standby.is_some() => Redundancy::Standby,
-            (Some(base), Some(_)) => Redundancy::ThirdCopy { base },
-            (Some(_), None) if !self.candidates.is_empty() && !may_write_to_one_disk => {
-                Redundancy::Awaited
-            }
-            _ => Redundancy::None,
+            _ if self.candidates.is_empty() || gives_up() => Redundancy::None,
+            Some(_) => Redundancy::ThirdCopy { base: state.missed.base() },
+            None => Redundancy::Awaited,
         }
     }
 
@@ -337,22 +336,22 @@ impl<M: Machine> SliceCopy<M> {
             published.on_one_disk = match redundancy {
                 Redundancy::Standby => false,
                 Redundancy::None => true,
+                Redundancy::Awaited if primary.is_stranded => true,
                 // A new third worker has the earlier commits once an entry has been committed under
                 // it.
                 _ => state.last_published.on_one_disk && primary.committed_in < state.roles.epoch,
             };
             published.awaits_third_worker = redundancy == Redundancy::Awaited;
-            published.commits_alone = redundancy == Redundancy::None;
+            published.is_stranded = published.awaits_third_worker && primary.is_stranded;
         }
-        match (state.last_published.commits_alone, published.commits_alone) {
-            (false, true) => _ = self.node.committing_alone.lock().insert(self.slice.id),
-            (true, false) => _ = self.node.committing_alone.lock().remove(&self.slice.id),
+        match (state.last_published.is_stranded, published.is_stranded) {
+            (false, true) => _ = self.node.stranded.lock().insert(self.slice.id),
+            (true, false) => _ = self.node.stranded.lock().remove(&self.slice.id),
             _ => {}
         }
-        if published.on_one_disk && !state.last_published.on_one_disk && !self.candidates.is_empty()
-        {
-            probe!("commits are acknowledged from one disk");
-            tracing::warn!(slice = %self.slice.id, "new commits are on this disk only");
+        if published.is_stranded && !state.last_published.is_stranded {
+            probe!("a survivor finds no third worker");
+            tracing::warn!(slice = %self.slice.id, "no third worker is up, so nothing is committed");
         }
         if std::mem::replace(&mut state.last_published, published) != published {
             self.published.send_replace(published);

@@ -64,10 +64,9 @@ pub enum Redundancy {
     ThirdCopy {
         base: Position,
     },
-    /// There is no third worker, which may be this worker's own fault. Nothing is committed until
-    /// there is one, or until the council confirms that the others are down.
+    /// There is no third worker, and nothing is committed until there is one.
     Awaited,
-    /// The entry is on this disk only. `docs/promises.md` lists the cases in which that happens.
+    /// The entry is on this disk only, because the system has only two workers.
     None,
 }
 
@@ -125,11 +124,8 @@ pub struct PrimaryState {
     /// standby, an entry is then received only once it is committed, or a lock could be granted
     /// that the successor knows nothing of.
     pub may_be_taken_over: bool,
-    /// The council has confirmed, in this epoch, that no third worker is to be had.
-    pub may_write_to_one_disk: bool,
-    /// The third worker could not store the record. It is not tried again until the slice has had
-    /// two copies.
-    pub third_copy_abandoned: bool,
+    /// The council confirms that no third worker is to be had, so writes may be refused.
+    pub is_stranded: bool,
     /// The replicated index that the follower was last sent.
     announced: u64,
     announcement_due: bool,
@@ -173,8 +169,7 @@ impl PrimaryState {
                 Redundancy::Awaited
             },
             may_be_taken_over: false,
-            may_write_to_one_disk: false,
-            third_copy_abandoned: false,
+            is_stranded: false,
             announced: 0,
             announcement_due: false,
             sync_upto: last.index + 1,
@@ -189,8 +184,7 @@ impl PrimaryState {
 
     /// Continues as the primary in a new epoch.
     pub fn continue_under(&mut self, roles: &Roles) {
-        (self.phase, self.may_write_to_one_disk) = (Phase::Normal, false);
-        self.third_copy_abandoned &= roles.standby.is_none();
+        (self.phase, self.is_stranded) = (Phase::Normal, false);
         self.third_worker = Stream::after(self.committed.index, self.new_attempt());
         let attempt = self.new_attempt();
         self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());
@@ -393,7 +387,7 @@ impl PrimaryState {
             Ok(()) => stream.acknowledge(message),
             Err(Refusal::Unwilling) => stream.refused = true,
             Err(refusal) => {
-                self.third_copy_abandoned |= matches!(refusal, Refusal::RecordAbandoned);
+                stream.has_no_room |= matches!(refusal, Refusal::NoRoom);
                 if let Refusal::Backfilling { fetched_bytes } = refusal {
                     stream.note_backfill(fetched_bytes);
                 }

@@ -19,6 +19,8 @@ pub struct Stream {
     pub durable: u64,
     /// The receiver will take no more in this epoch.
     pub refused: bool,
+    /// The receiver's disk has refused a file, and nothing has been acknowledged since.
+    pub has_no_room: bool,
     /// While the receiver is backfilling, its last count of what it has fetched.
     backfilled: Option<u64>,
     ticks_without_progress: u32,
@@ -43,6 +45,7 @@ impl Stream {
             received: index,
             durable: index,
             refused: false,
+            has_no_room: false,
             backfilled: None,
             ticks_without_progress: 0,
         }
@@ -67,7 +70,7 @@ impl Stream {
     }
 
     pub fn acknowledge(&mut self, message: SentMessage) {
-        (self.in_flight, self.backfilled) = (self.in_flight - 1, None);
+        (self.in_flight, self.backfilled, self.has_no_room) = (self.in_flight - 1, None, false);
         self.received = self.received.max(message.upto);
         if message.sync && message.upto > self.durable {
             (self.durable, self.ticks_without_progress) = (message.upto, 0);

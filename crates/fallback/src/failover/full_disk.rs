@@ -28,6 +28,17 @@ pub async fn fail_over_from<M: Machine>(
 ) -> Result<(), DiskFull> {
     loop {
         let roles = copy.state.lock().roles;
+        if full != copy.peer && full != copy.node.me.worker {
+            // It was the third worker, or would have been.
+            if roles.standby.is_some() || roles.third_worker.is_some_and(|it| it.worker != full) {
+                return Ok(());
+            }
+            if copy.candidates.last_without_room(&copy.node.health.borrow()).is_some() {
+                return Err(DiskFull(full));
+            }
+            sleep(FAILOVER_POLL_PERIOD).await;
+            continue;
+        }
         if roles.copies().all(|copy| copy.worker != full) {
             probe!("a write waits for a full disk to be left behind");
             return Ok(());

@@ -75,7 +75,7 @@ pub struct LocalView<'a> {
 impl LocalView<'_> {
     /// Proposes to take over from a faulty primary.
     pub fn as_standby(&self) -> Option<Proposal> {
-        let fault = self.health.fault(self.roles.acting)?;
+        let fault = self.candidates.fault_of_peer(self.roles.acting, self.health)?;
         let third_worker = self.candidates.best(self.health, None);
         let roles = Roles { acting: self.me, standby: None, third_worker, ..self.roles };
         Some(Proposal { roles, reason: Reason::TakeOver(self.roles.acting.worker, fault) })
@@ -109,21 +109,31 @@ impl LocalView<'_> {
     }
 
     fn fault(&self, member: Member, stream: &Stream) -> Option<Fault> {
+        self.candidates.fault_of_peer(member, self.health).or(self.fault_of_stream(member, stream))
+    }
+
+    fn fault_of_stream(&self, member: Member, stream: &Stream) -> Option<Fault> {
         let is_excused = !self.is_responsive || self.health.is_busy(member.worker);
         let stalled = (stream.is_stalled() && !is_excused).then_some(Fault::Stalled);
-        self.health.fault(member).or(stream.refused.then_some(Fault::Refusing)).or(stalled)
+        stream.refused.then_some(Fault::Refusing).or(stalled)
     }
 
     fn new_third_worker(&self, primary: &PrimaryState) -> Option<(Option<Member>, Reason)> {
+        // One in quarantine is replaced only by a better one.
+        let fault_of = |member| {
+            let known = self.health.fault(member).filter(|fault| *fault != Fault::Quarantined);
+            known.or(self.fault_of_stream(member, &primary.third_worker))
+        };
         if let Some(member) = self.roles.third_worker
-            && let Some(fault) = self.fault(member, &primary.third_worker)
+            && let Some(fault) = fault_of(member)
         {
             let except = (fault == Fault::Stalled).then_some(member.worker);
             let reason = Reason::ReplaceThirdWorker(member.worker, fault);
             return Some((self.candidates.best(self.health, except), reason));
         }
         let best = self.candidates.best(self.health, None);
-        (self.candidates.distance(best) < self.candidates.distance(self.roles.third_worker))
+        let distance = |third_worker| self.candidates.distance(third_worker, self.health);
+        (distance(best) < distance(self.roles.third_worker))
             .then_some((best, Reason::BetterThirdWorker))
     }
 

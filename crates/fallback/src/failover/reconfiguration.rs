@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use understudy_council::{Change, Suspicion};
 use understudy_host::probe;
-use understudy_placement::{Incarnation, SliceId, WorkerId};
+use understudy_placement::{Epoch, Incarnation, SliceId};
 
 use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
@@ -105,7 +105,7 @@ async fn submit_proposals<M: Machine>(
     proposals.into_iter().map(|(slice, _)| slice).collect()
 }
 
-fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) {
+fn announce(slice: SliceId, epoch: Epoch, reason: Reason) {
     match reason {
         Reason::TakeOver(..) => probe!("a standby takes over"),
         Reason::Evict(..) => probe!("a standby is evicted"),
@@ -132,16 +132,22 @@ fn count_tick<M: Machine>(copy: &SliceCopy<M>) {
     }
 }
 
-/// Lets a copy that has no third worker write to its own disk alone, once the council confirms
-/// that the fault is not its own. A worker with a bad link finds all the others silent, and is
-/// the last that should hold the only copy.
+/// Marks a copy that has no third worker as stranded, for as long as the council confirms that the
+/// fault is not its own. A worker with a bad link finds all the others silent, and its slice's
+/// writes should wait for the evicted copy to take over, and not be refused.
 pub(crate) async fn confirm_lack_of_third_worker<M: Machine>(copy: Arc<SliceCopy<M>>) {
     let (node, mut published) = (&copy.node, copy.published.subscribe());
     loop {
         let awaited =
             published.wait_for(|published| published.awaits_third_worker).await.map(|it| it.epoch);
         let Ok(epoch) = awaited else { return };
-        copy.candidates.all().for_each(|candidate| node.watch(candidate));
+        let health = node.health.borrow().clone();
+        watch_outside_candidates_if_needed(&copy, &health);
+        if copy.candidates.all().any(|candidate| health.is_promising(candidate)) {
+            set_stranded(&copy, epoch, false);
+            sleep(RETRY_DELAY).await;
+            continue;
+        }
         let is_down = |worker| node.council.cannot_reach(worker, node.settings.tick());
         let is_unusable = |worker| async move {
             let (is_fit, has_said_why) = {
@@ -154,18 +160,17 @@ pub(crate) async fn confirm_lack_of_third_worker<M: Machine>(copy: Arc<SliceCopy
             };
             !is_fit && (has_said_why || is_down(worker).await)
         };
-        // If the evicted copy is down too, the loss of this one would be a second failure in
-        // any case.
-        let (peer_is_down, unusable) =
-            join(is_down(copy.peer), join_all(copy.candidates.all().map(is_unusable))).await;
-        if peer_is_down || unusable.into_iter().all(|is_unusable| is_unusable) {
-            let state = &mut *copy.state.lock();
-            if let Some(primary) = state.primary.as_mut().filter(|_| state.roles.epoch == epoch) {
-                primary.may_write_to_one_disk = true;
-                copy.propagate(state);
-            }
-        }
-        sleep(RETRY_DELAY).await;
+        let unusable = join_all(copy.candidates.all().map(is_unusable)).await;
+        set_stranded(&copy, epoch, unusable.into_iter().all(|is_unusable| is_unusable));
+        sleep(node.settings.tick()).await;
+    }
+}
+
+fn set_stranded<M: Machine>(copy: &SliceCopy<M>, epoch: Epoch, is_stranded: bool) {
+    let state = &mut *copy.state.lock();
+    if let Some(primary) = state.primary.as_mut().filter(|_| state.roles.epoch == epoch) {
+        primary.is_stranded = is_stranded;
+        copy.propagate(state);
     }
 }
 
@@ -205,14 +210,5 @@ fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal>
 /// Starts heartbeats to the candidates outside the cluster, but only once the cluster is short of a
 /// good third worker.
 pub(crate) fn watch_outside_candidates_if_needed<M: Machine>(copy: &SliceCopy<M>, health: &Health) {
-    let has_fault =
-        |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());
-    if copy
-        .candidates
-        .in_cluster
-        .iter()
-        .all(|it| has_fault(it) || copy.candidates.shares_own_machine(*it))
-    {
-        copy.candidates.outside_cluster.iter().for_each(|candidate| copy.node.watch(*candidate));
-    }
+    copy.candidates.outside_to_watch(health).iter().for_each(|it| copy.node.watch(*it));
 }

@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -44,8 +45,9 @@ impl Drop for FileLock<'_> {
     }
 }
 
-/// Checks that both copies have room for a large file, and should be awaited before writing one.
-/// Both disks are measured now, since a bulk write can fill one between two heartbeats.
+/// Checks that this copy and the standby or the third worker have room for a large file, and should
+/// be awaited before writing one. Both disks are measured now, since a bulk write can fill one
+/// between two heartbeats.
 pub async fn room_for<M: Machine>(copy: &SliceCopy<M>, bytes: u64) -> Result<(), DiskFull> {
     if !copy.node.has_room_for(bytes) {
         return Err(DiskFull(copy.node.me.worker));
@@ -58,6 +60,13 @@ pub async fn room_for<M: Machine>(copy: &SliceCopy<M>, bytes: u64) -> Result<(),
         )
     {
         return Err(DiskFull(copy.peer));
+    }
+    let third = copy.state.lock().roles.third_worker;
+    if let Some(Member { worker, .. }) = third
+        && let Ok(false) = copy.node.ask(worker, copy.slice.id, Request::HasRoom(bytes)).await
+    {
+        copy.node.note_short_of_room(worker);
+        return Err(DiskFull(worker));
     }
     Ok(())
 }
@@ -378,6 +387,17 @@ pub(crate) async fn download(
             host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
         }
         progress(length);
+    }
+    Ok(())
+}
+
+/// Writes and syncs a file in pieces, so that no commit waits for the device behind all of it.
+pub(crate) async fn write_whole(node: &Node, path: &str, bytes: Bytes) -> Result<(), FileError> {
+    let (host, failed) = (&node.host, |error| disk_error(node, path, error));
+    let file = host.disk.create(path).map_err(failed)?;
+    for offset in (0..bytes.len()).step_by(SYNC_EVERY_BYTES as usize) {
+        let piece = bytes.slice(offset..bytes.len().min(offset + SYNC_EVERY_BYTES as usize));
+        host.durably(file.write_and_sync(offset as u64, piece)).await.map_err(failed)?;
     }
     Ok(())
 }

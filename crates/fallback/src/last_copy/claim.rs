@@ -88,7 +88,8 @@ pub(crate) async fn serve_alone<M: Machine>(
             return;
         }
         state.claimed_in = Some(roles.epoch);
-        let known = state.missed.base().filter(|base| *base <= state.last).unwrap_or_default();
+        let known =
+            Some(state.missed.base()).filter(|base| *base <= state.last).unwrap_or_default();
         state.missed.clear(known.max(on_peer).min(state.last), &node.missed_change_budget);
     }
     let health = node.health.borrow().clone();

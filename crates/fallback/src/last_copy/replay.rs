@@ -3,9 +3,10 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use understudy_host::probe;
+use understudy_host::{codec, probe};
 use understudy_placement::{Epoch, Position, Roles, WorkerId};
 
 use crate::copy::SliceCopy;
@@ -15,7 +16,7 @@ use crate::files::transfer;
 use crate::machine::{FilePath, Machine, Role};
 use crate::messages::Request;
 use crate::node::health::Fault;
-use crate::recovery::truncation;
+use crate::recovery::{checkpoint, truncation};
 use crate::replication::receiving;
 use crate::third_copy::Span;
 
@@ -55,18 +56,25 @@ async fn follow_third_copy<M: Machine>(
     let span: Option<Span> = asked.ok()?.ok()?;
     let span = span?;
     let reachable = span.last().max(copy.state.lock().last);
-    node.takeovers.set_record_abandoned(slice, reachable < recorded);
+    node.takeovers.set_record_short(slice, reachable < recorded);
     // From here on its silence is noticed, and ends any wait for it.
     node.watch(third);
     loop {
         let last = stop_following(copy, epoch)?;
-        if let Some(common) = span.divergence(last) {
-            truncation::truncate(copy, common).await?;
+        let divergence = span.divergence(last);
+        if let Some(common) = divergence
+            && truncation::truncate(copy, common).await.is_some()
+        {
             note_progress(copy);
             continue;
         }
-        if last < span.after {
-            return None;
+        if divergence.is_some() || last < span.after {
+            // A copy that is behind the base lacks files that the record does not have.
+            if !span.has_snapshot() || last < span.base || may_be_granted(copy, recorded) {
+                return None;
+            }
+            install_snapshot(copy, third, epoch, span.after).await?;
+            continue;
         }
         if last >= span.last() {
             return fetch_stored(copy, third, transfer::lacking_files(copy)).await;
@@ -83,6 +91,38 @@ async fn follow_third_copy<M: Machine>(
         note_progress(copy);
         probe!("an evicted copy follows the record on a third worker");
     }
+}
+
+/// Whether an earlier claim of this copy's may yet make it current, so that its machine must not be
+/// replaced.
+fn may_be_granted<M: Machine>(copy: &SliceCopy<M>, recorded: Position) -> bool {
+    let state = copy.state.lock();
+    let is_named = state.roles.copies().any(|member| member.worker == copy.node.me.worker);
+    state.last >= recorded && (is_named || state.claimed_in == Some(state.roles.epoch))
+}
+
+/// Replaces the machine by the snapshot at `position`, with which the third worker's record begins.
+async fn install_snapshot<M: Machine>(
+    copy: &SliceCopy<M>,
+    third: WorkerId,
+    epoch: Epoch,
+    position: Position,
+) -> Option<()> {
+    let (context, slice) = (copy.context.clone(), copy.slice.id);
+    let sealed: Option<Bytes> = copy.node.ask(third, slice, Request::StoredSnapshot).await.ok()?;
+    let restore = move || {
+        let (at, encoded): (Position, Bytes) = codec::unseal(&sealed?).ok()?;
+        let encoded = Some(encoded).filter(|_| at == position)?;
+        Some((M::restore(&context, slice, encoded.clone()).ok()?, encoded))
+    };
+    let (machine, encoded) = copy.node.host.compute(restore).await?;
+    let files = M::files_of_snapshot(&machine.snapshot());
+    fetch_stored(copy, third, files).await?;
+    stop_following(copy, epoch)?;
+    checkpoint::install(copy, machine, encoded, position).await.ok()?;
+    note_progress(copy);
+    probe!("an evicted copy takes a snapshot from a third worker");
+    Some(())
 }
 
 /// Keeps the slice's requests waiting, unless the third worker is lost. The copy could not count on

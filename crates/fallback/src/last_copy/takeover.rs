@@ -8,7 +8,7 @@
 //!    entries in it. The third worker agrees only if it has lost the survivor too. Otherwise two
 //!    healthy workers that merely cannot hear each other would keep taking the slice from one
 //!    another. If there is no third worker, it asks the survivor through the council, and leaves
-//!    alone one that is still committing entries.
+//!    alone one that is stranded, for which the council has confirmed that none is to be had.
 //! 3. The record is now complete. The copy follows it to its end, so that no open transaction loses
 //!    a lock or a write, and claims the slice.
 //!
@@ -46,7 +46,7 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
             return None;
         }
         replay::follow_third_copies(copy, &roles, recorded).await;
-    } else if fault.needs_corroboration() && is_survivor_committing(copy).await? {
+    } else if fault.needs_corroboration() && is_survivor_stranded(copy).await? {
         probe!("a survivor with no third worker is left alone");
         node.takeovers.forget(copy.slice.id);
         return None;
@@ -63,12 +63,12 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
     Some(())
 }
 
-/// Whether the survivor says that it is committing entries to its own disk alone. The council would
-/// grant a claim until one of those is recorded, but the open transactions would lose their writes
-/// although no worker is down. Returns `None` if the council cannot be heard.
-async fn is_survivor_committing<M: Machine>(copy: &SliceCopy<M>) -> Option<bool> {
+/// Whether the survivor says that no third worker is to be had. This copy could commit nothing
+/// either, so the two would take turns, and the open transactions would lose their writes. Returns
+/// `None` if the council cannot be heard.
+async fn is_survivor_stranded<M: Machine>(copy: &SliceCopy<M>) -> Option<bool> {
     let node = &copy.node;
     let asked = node.council.ping_through_members(copy.peer, node.settings.tick());
     let reply = timeout(node.settings.heartbeat_timeout, asked).await.ok()?;
-    Some(reply.is_some_and(|reply| reply.committing_alone.contains(&copy.slice.id)))
+    Some(reply.is_some_and(|reply| reply.stranded.contains(&copy.slice.id)))
 }

@@ -31,20 +31,26 @@ const ZEROS_PER_SYNC: u64 = 512 << 10;
 /// through a whole unit, however little of it has changed.
 static ZEROS: [u8; 16 << 10] = [0; _];
 
-/// For each slice with entries in a stretch of the log, the last record and the highest index.
+/// For each slice with entries in a stretch of the log, the last record and the lowest and highest
+/// index.
 #[derive(Clone, Debug, Default)]
-pub struct Contents(BTreeMap<SliceId, (Lsn, u64)>);
+pub struct Contents(BTreeMap<SliceId, (Lsn, u64, u64)>);
 
 impl Contents {
     pub fn add(&mut self, lsn: Lsn, record: &Record) {
-        if let Some((slice, [.., entry])) = record.entries() {
-            self.extend_to(slice, lsn, entry.position.index);
+        if let Some((slice, entries @ [first, ..])) = record.entries() {
+            let highest = entries[entries.len() - 1].position.index;
+            self.extend_to(slice, (lsn, first.position.index, highest));
         }
     }
 
-    fn extend_to(&mut self, slice: SliceId, lsn: Lsn, index: u64) {
-        let known = self.0.entry(slice).or_default();
-        *known = (lsn, index.max(known.1));
+    fn extend_to(&mut self, slice: SliceId, (lsn, lowest, highest): (Lsn, u64, u64)) {
+        let known = self.0.entry(slice).or_insert((lsn, lowest, highest));
+        *known = (lsn, lowest.min(known.1), highest.max(known.2));
+    }
+
+    fn may_have_entry(&self, slice: SliceId, index: u64) -> bool {
+        self.0.get(&slice).is_some_and(|&(_, lowest, highest)| (lowest..=highest).contains(&index))
     }
 
     pub fn slices(&self) -> impl Iterator<Item = SliceId> {
@@ -52,11 +58,11 @@ impl Contents {
     }
 
     pub fn has_record_from(&self, slice: SliceId, lsn: Lsn) -> bool {
-        self.0.get(&slice).is_some_and(|(last, _)| *last >= lsn)
+        self.0.get(&slice).is_some_and(|(last, ..)| *last >= lsn)
     }
 
     pub fn has_entry_after(&self, slice: SliceId, index: u64) -> bool {
-        self.0.get(&slice).is_some_and(|(_, highest)| *highest > index)
+        self.0.get(&slice).is_some_and(|(.., highest)| *highest > index)
     }
 }
 
@@ -136,10 +142,7 @@ impl LogFiles {
         let (offset, active) = (state.written, &mut state.active.described);
         state.written += bytes;
         active.bytes = active.bytes.max(state.written);
-        contents
-            .0
-            .iter()
-            .for_each(|(slice, (lsn, index))| active.contents.extend_to(*slice, *lsn, *index));
+        contents.0.iter().for_each(|(slice, held)| active.contents.extend_to(*slice, *held));
         if state.written > active.bytes / 2 && state.spares.is_empty() {
             self.spare_wanted.notify_one();
         }
@@ -178,12 +181,18 @@ impl LogFiles {
     }
 
     pub fn with_entries_after(&self, slice: SliceId, index: u64) -> Vec<FileName> {
+        self.with(|contents| contents.has_entry_after(slice, index))
+    }
+
+    /// The files that may hold the slice's entry of this index.
+    pub fn with_entry(&self, slice: SliceId, index: u64) -> Vec<FileName> {
+        self.with(|contents| contents.may_have_entry(slice, index))
+    }
+
+    fn with(&self, is_wanted: impl Fn(&Contents) -> bool) -> Vec<FileName> {
         let state = self.state.lock();
         let files = state.sealed.iter().chain([&state.active.described]);
-        files
-            .filter(|file| file.contents.has_entry_after(slice, index))
-            .map(|file| file.name)
-            .collect()
+        files.filter(|file| is_wanted(&file.contents)).map(|file| file.name).collect()
     }
 
     pub fn bytes(&self) -> u64 {

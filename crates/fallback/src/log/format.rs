@@ -42,10 +42,16 @@ pub enum Record {
         slice: SliceId,
         after: Option<Position>,
     },
-    /// The next entries of such a record.
+    /// The next entries of such a record, or earlier ones that are carried forward from a file
+    /// that is to be trimmed.
     ThirdCopyEntries {
         slice: SliceId,
         entries: Vec<Entry>,
+    },
+    /// Such a record now begins with a snapshot, which is durable.
+    ThirdCopySnapshot {
+        slice: SliceId,
+        record: StoredRecord,
     },
 }
 
@@ -56,7 +62,9 @@ impl Record {
         match self {
             Record::Entry { slice, entry, .. } => Some((*slice, std::slice::from_ref(entry))),
             Record::ThirdCopyEntries { slice, entries } => Some((*slice, entries)),
-            Record::Summary(_) | Record::ThirdCopyReset { .. } => None,
+            Record::Summary(_)
+            | Record::ThirdCopyReset { .. }
+            | Record::ThirdCopySnapshot { .. } => None,
         }
     }
 }

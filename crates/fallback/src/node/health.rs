@@ -3,10 +3,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::time::Instant;
 use understudy_council::Suspicion;
 use understudy_placement::{Incarnation, Member, WorkerId};
+
+/// For how long other third workers are preferred to one that had no room for a file.
+const SHORTAGE_MEMORY: Duration = Duration::from_secs(60);
 
 /// Why a member cannot be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +83,7 @@ pub struct WorkerHealth {
     pub incarnation: Incarnation,
     pub fault: Option<Fault>,
     pub disk_full: bool,
+    pub(super) short_of_room_at: Option<Instant>,
     pub(super) busy: bool,
     /// That incarnation has answered a heartbeat.
     pub(super) has_answered: bool,
@@ -100,10 +106,12 @@ impl Health {
         }
     }
 
-    /// The worker's running incarnation, if it is known to be well.
+    /// The worker's running incarnation, if it is known to be fit to be a third worker. One in
+    /// quarantine is, since the slice can commit nothing without.
     pub fn fit(&self, worker: WorkerId) -> Option<Member> {
         let WorkerHealth { incarnation, fault, disk_full, .. } = *self.0.get(&worker)?;
-        (incarnation != Incarnation::default() && fault.is_none() && !disk_full)
+        let is_up = matches!(fault, None | Some(Fault::Quarantined));
+        (incarnation != Incarnation::default() && is_up && !disk_full)
             .then_some(Member { worker, incarnation })
     }
 
@@ -127,6 +135,20 @@ impl Health {
 
     pub fn is_busy(&self, worker: WorkerId) -> bool {
         self.0.get(&worker).is_some_and(|condition| condition.busy)
+    }
+
+    /// Its disk is full, or has lately had no room for a file of a missed-change record.
+    pub fn is_short_of_room(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|it| {
+            it.disk_full
+                || it.fault == Some(Fault::DiskFull)
+                || it.short_of_room_at.is_some_and(|at| at.elapsed() < SHORTAGE_MEMORY)
+        })
+    }
+
+    /// Nothing is known against it as a third worker, though it may not have been heard yet.
+    pub fn is_promising(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_none_or(|it| it.fault.is_none()) && !self.is_short_of_room(worker)
     }
 
     pub fn is_full(&self, worker: WorkerId) -> bool {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use understudy_host::{NetworkError, PingReply, Service, codec};
 use understudy_placement::{Member, WorkerId};
 
@@ -50,6 +50,12 @@ impl Node {
                 known
             }
         });
+    }
+
+    /// Records that a third worker had no room for a file, so that others are preferred to it.
+    pub fn note_short_of_room(&self, worker: WorkerId) {
+        let short_of_room_at = Some(Instant::now());
+        self.revise(worker, |known| WorkerHealth { short_of_room_at, ..known });
     }
 
     fn revise(&self, worker: WorkerId, revised: impl FnOnce(WorkerHealth) -> WorkerHealth) {
@@ -193,13 +199,12 @@ impl Node {
     }
 
     fn ping_reply(&self) -> PingReply {
-        // A worker whose disk or tasks have stalled commits nothing, whatever it is allowed to.
+        // A worker whose disk or tasks have stalled should be taken over from in any case.
         let delay = self.log.sync_latency().max(self.stall_detector.stuck_for());
         let is_working = delay < self.settings.stall_timeout();
-        let committing_alone =
-            self.committing_alone.lock().iter().copied().filter(|_| is_working).collect();
+        let stranded = self.stranded.lock().iter().copied().filter(|_| is_working).collect();
         let (incarnation, taking_over) = (self.me.incarnation, self.takeovers.progressing());
-        PingReply { incarnation, taking_over, committing_alone }
+        PingReply { incarnation, taking_over, stranded }
     }
 
     pub fn serve_heartbeats(self: &Arc<Node>) {

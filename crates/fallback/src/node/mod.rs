@@ -49,8 +49,8 @@ pub struct Node {
     pub started: Instant,
     pub stall_detector: StallDetector,
     pub takeovers: Takeovers,
-    /// The slices whose entries are committed with neither a standby nor a third copy.
-    pub committing_alone: Mutex<BTreeSet<SliceId>>,
+    /// The slices that have no standby, and for which no third worker is to be had.
+    pub stranded: Mutex<BTreeSet<SliceId>>,
     pub timers: AlignedTimers,
     pub remainders: Remainders,
     /// The slices that have something to send.

@@ -18,7 +18,7 @@ pub struct Takeovers(Mutex<BTreeMap<SliceId, Takeover>>);
 struct Takeover {
     last_progress: Option<Instant>,
     /// The record ends before the log does, so replaying it cannot lead to a takeover.
-    is_record_abandoned: bool,
+    is_record_short: bool,
     /// The most bytes of each file that any one download has fetched.
     fetched_bytes: BTreeMap<FilePath, u64>,
 }
@@ -37,8 +37,8 @@ impl Takeovers {
         std::mem::replace(most, bytes.max(*most)) < bytes
     }
 
-    pub fn set_record_abandoned(&self, slice: SliceId, is_abandoned: bool) {
-        self.0.lock().entry(slice).or_default().is_record_abandoned = is_abandoned;
+    pub fn set_record_short(&self, slice: SliceId, is_short: bool) {
+        self.0.lock().entry(slice).or_default().is_record_short = is_short;
     }
 
     pub fn forget(&self, slice: SliceId) {
@@ -51,7 +51,7 @@ impl Takeovers {
         let takeovers = self.0.lock();
         let recent = takeovers
             .iter()
-            .filter(|(_, it)| !it.is_record_abandoned && it.last_progress.is_some_and(is_recent));
+            .filter(|(_, it)| !it.is_record_short && it.last_progress.is_some_and(is_recent));
         recent.map(|(slice, _)| *slice).collect()
     }
 }

@@ -4,9 +4,10 @@
 //! checkpoint that is made from the other copy's snapshot also cancels any diverged entries that
 //! this copy had logged.
 //!
-//! A checkpoint holds only *permanent* entries, which no later primary will overwrite. That lets
-//! `truncation` rebuild the machine without a diverged tail. The rule is waived only when waiting
-//! would let the log outgrow its budget.
+//! A checkpoint's snapshot holds only *permanent* entries, which no later primary will overwrite.
+//! That lets `truncation` rebuild the machine without a diverged tail. When waiting for that would
+//! let the log outgrow its budget, the old snapshot stays, and the entries since then move from the
+//! log into the checkpoint.
 
 use std::io;
 use std::time::Duration;
@@ -14,21 +15,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use understudy_host::codec;
+use understudy_host::{Disk, codec, probe};
 use understudy_placement::{Position, SliceId};
 
 use crate::copy::SliceCopy;
 use crate::durable::Durably;
+use crate::entry::{Body, Entry};
 use crate::error::FileError;
 use crate::files::transfer;
-use crate::log::Lsn;
+use crate::log::{self, FileName, Lsn, Record};
 use crate::machine::{Machine, Role};
+use crate::missed_changes::MissedChanges;
 
 pub const DIRECTORY: &str = "checkpoints";
 /// A checkpoint is synced in pieces of this size, so that no commit has to wait for the device to
 /// write the whole file.
 const PIECE_BYTES: usize = 2 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A checkpoint's tail may be this much longer than two logs, which leaves room for all that a
+/// deposed primary wrote. A longer one came from a third worker's record that has had time to get a
+/// snapshot, with which the copy can do without truncating.
+const TAIL_ALLOWANCE_BYTES: u64 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -37,6 +44,64 @@ pub struct Checkpoint {
     /// Recovery replays the slice's records from this one on.
     pub replay_from: Lsn,
     pub snapshot: Bytes,
+    /// The entries after the snapshot's `position` and before `replay_from`.
+    pub tail: Vec<Entry>,
+    /// How far the peer has the log. The entries that say so too may all have been trimmed.
+    pub missed: MissedChanges,
+}
+
+impl Checkpoint {
+    /// The machine with the whole tail applied, and its position.
+    pub fn restore<M: Machine>(&self, context: &M::Context) -> Option<(M, Position)> {
+        let mut machine = M::restore(context, self.slice, self.snapshot.clone()).ok()?;
+        for entry in &self.tail {
+            if let Body::Machine(encoded) = &entry.body {
+                machine.apply(codec::decode(encoded).ok()?);
+            }
+        }
+        Some((machine, self.last()))
+    }
+
+    pub fn last(&self) -> Position {
+        self.tail.last().map_or(self.position, |entry| entry.position)
+    }
+
+    /// The slice's checkpoint, with the entries of the log `files` added to its tail, as far as they
+    /// are `wanted`. Returns `None` if something cannot be read.
+    pub fn read_with_log<M: Machine>(
+        disk: &dyn Disk,
+        context: &M::Context,
+        slice: SliceId,
+        files: &[FileName],
+        wanted: impl Fn(Lsn) -> bool,
+    ) -> Option<Checkpoint> {
+        let mut checkpoint = match disk.read(&path_of(slice)).ok()? {
+            Some(sealed) => codec::unseal(&sealed).ok()?,
+            None => {
+                let empty = M::encode(M::new(context, slice).snapshot());
+                Checkpoint::of_snapshot(slice, Position::default(), Lsn::default(), empty)
+            }
+        };
+        for &file in files {
+            let contents = disk.read(&file.path()).ok()?.unwrap_or_default();
+            for (lsn, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+                if let Record::Entry { slice: written, entry, .. } = record
+                    && written == slice
+                    && lsn >= checkpoint.replay_from
+                    && wanted(lsn)
+                    && entry.follows(checkpoint.last())
+                {
+                    checkpoint.tail.push(entry);
+                }
+            }
+        }
+        Some(checkpoint)
+    }
+
+    fn of_snapshot(slice: SliceId, position: Position, replay_from: Lsn, snapshot: Bytes) -> Self {
+        let missed = MissedChanges::nothing_after(position);
+        Checkpoint { slice, position, replay_from, snapshot, tail: Vec::new(), missed }
+    }
 }
 
 pub fn path_of(slice: SliceId) -> String {
@@ -54,12 +119,44 @@ pub(crate) async fn checkpoint<M: Machine>(
         let state = copy.state.lock();
         (state.machine.snapshot(), state.last, copy.node.log.next_lsn())
     };
-    if !force && !becomes_permanent(copy, position).await {
-        return Ok(false);
-    }
-    write_checkpoint(copy, position, replay_from, move || M::encode(snapshot)).await?;
+    let with_tail = match becomes_permanent(copy, position).await {
+        true => None,
+        false if force => extend_tail(copy, position, replay_from).await,
+        false => return Ok(false),
+    };
+    let live = M::files_of_snapshot(&snapshot).into_iter().collect();
+    let missed = {
+        let mut state = copy.state.lock();
+        state.file_ages.forget_dropped(&live, position);
+        Some(state.missed).filter(|missed| missed.base() < position)
+    };
+    let (slice, missed) = (copy.slice.id, missed.unwrap_or(MissedChanges::nothing_after(position)));
+    let make = move || {
+        let fresh = || Checkpoint::of_snapshot(slice, position, replay_from, M::encode(snapshot));
+        Checkpoint { replay_from, missed, ..with_tail.unwrap_or_else(fresh) }
+    };
+    write_checkpoint(copy, make).await?;
     *checkpointed = replay_from;
     Ok(true)
+}
+
+/// The present checkpoint, with a tail that reaches `last`. Returns `None` if that would be too
+/// long, or if damage is in the way.
+async fn extend_tail<M: Machine>(
+    copy: &SliceCopy<M>,
+    last: Position,
+    before: Lsn,
+) -> Option<Checkpoint> {
+    let (node, slice) = (&copy.node, copy.slice.id);
+    node.log.sync_all().await;
+    let (disk, context) = (node.host.disk.clone(), copy.context.clone());
+    let files = node.log.files.with_entries_after(slice, 0);
+    let read =
+        move || Checkpoint::read_with_log::<M>(&*disk, &context, slice, &files, |it| it < before);
+    let extended = node.host.compute(read).await.filter(|it| it.last() == last)?;
+    let bytes: u64 = extended.tail.iter().map(Entry::bytes).sum();
+    probe!("a checkpoint keeps a tail that may be overwritten");
+    (bytes <= 2 * node.settings.log_bytes + TAIL_ALLOWANCE_BYTES).then_some(extended)
 }
 
 /// Waits a short time for `position` to become permanent. Even on an idle slice, the standby hears
@@ -87,8 +184,9 @@ pub(crate) async fn install<M: Machine>(
     position: Position,
 ) -> Result<(), FileError> {
     let mut checkpointed = copy.checkpointed.lock().await;
-    let replay_from = copy.node.log.next_lsn();
-    write_checkpoint(copy, position, replay_from, move || encoded).await?;
+    let (slice, replay_from) = (copy.slice.id, copy.node.log.next_lsn());
+    let make = move || Checkpoint::of_snapshot(slice, position, replay_from, encoded);
+    write_checkpoint(copy, make).await?;
     *checkpointed = replay_from;
     let replaced = {
         let mut state = copy.state.lock();
@@ -102,14 +200,10 @@ pub(crate) async fn install<M: Machine>(
 
 async fn write_checkpoint<M: Machine>(
     copy: &SliceCopy<M>,
-    position: Position,
-    replay_from: Lsn,
-    encode: impl FnOnce() -> Bytes + Send + 'static,
+    make: impl FnOnce() -> Checkpoint + Send + 'static,
 ) -> Result<(), FileError> {
     let (host, slice) = (&copy.node.host, copy.slice.id);
-    let seal =
-        move || codec::seal(&Checkpoint { slice, position, replay_from, snapshot: encode() });
-    let sealed = host.compute(seal).await;
+    let sealed = host.compute(move || codec::seal(&make())).await;
     let path = path_of(slice);
     let partial = format!("{path}.partial");
     let written = async {

@@ -123,10 +123,8 @@ impl<M: Machine> Recovered<M> {
     ) -> Result<(), StartError> {
         let path = checkpoint::path_of(slice.id);
         let restore = |found: Checkpoint| {
-            let machine = M::restore(context, slice.id, found.snapshot)
-                .ok()
-                .filter(|_| found.slice == slice.id)?;
-            Some((machine, found.position, found.replay_from))
+            let (machine, last) = found.restore(context).filter(|_| found.slice == slice.id)?;
+            Some((machine, last, found.replay_from, found.missed))
         };
         let restored = match disk.read(&path)?.map(|sealed| codec::unseal(&sealed)) {
             None => None,
@@ -138,9 +136,11 @@ impl<M: Machine> Recovered<M> {
                 None
             }),
         };
-        let (machine, last, checkpointed) = restored
-            .unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Lsn::default()));
-        let (missed, files) = (MissedChanges::nothing_after(last), BTreeSet::new());
+        let (machine, last, checkpointed, missed) = restored.unwrap_or_else(|| {
+            let start = Position::default();
+            (M::new(context, slice.id), start, Lsn::default(), MissedChanges::nothing_after(start))
+        });
+        let files = BTreeSet::new();
         self.copies
             .insert(slice.id, RecoveredCopy { slice, machine, last, missed, checkpointed, files });
         Ok(())
@@ -190,6 +190,9 @@ impl<M: Machine> Recovered<M> {
                 Record::ThirdCopyEntries { slice, entries } => {
                     self.third_copies.extend(slice, &entries)
                 }
+                Record::ThirdCopySnapshot { slice, record } => {
+                    self.third_copies.records.insert(slice, record);
+                }
                 Record::Entry { slice, entry, missed } => {
                     self.read_entry(lsn, slice, entry, missed)?
                 }
@@ -231,7 +234,7 @@ impl<M: Machine> Recovered<M> {
             }
             copy.last = entry.position;
         }
-        if entry.position == copy.last {
+        if lsn >= copy.checkpointed && entry.position == copy.last {
             copy.missed = missed;
         } else if lsn >= copy.checkpointed {
             self.report_damage(format_args!(

@@ -1,17 +1,16 @@
 //! Log truncation: removes the uncommitted tail of a deposed primary's log.
 //!
 //! A machine cannot undo an entry, so it is rebuilt from its checkpoint and the entries before the
-//! tail. That is why a checkpoint holds only entries that can never be overwritten. A copy that can
-//! reach the acting primary takes a snapshot from it instead. Truncation is for a copy that has
-//! only a third worker's record to go by.
+//! tail. That is why a checkpoint's snapshot holds only entries that can never be overwritten. A
+//! copy that can reach the acting primary takes a snapshot from it instead. Truncation is for a
+//! copy that has only a third worker's record to go by.
 
 use bytes::Bytes;
-use understudy_host::{Disk, codec, probe};
+use understudy_host::{Disk, probe};
 use understudy_placement::{Position, SliceId};
 
 use crate::copy::SliceCopy;
-use crate::entry::Body;
-use crate::log::{self, FileName, Lsn, Record};
+use crate::log::FileName;
 use crate::machine::Machine;
 use crate::recovery::checkpoint::{self, Checkpoint};
 
@@ -45,33 +44,11 @@ fn rebuild<M: Machine>(
     keep: Position,
 ) -> Option<(M, Bytes, Position)> {
     let is_kept = |position: Position| position.epoch <= keep.epoch && position.index <= keep.index;
-    let (mut machine, mut last, replay_from) = match disk.read(&checkpoint::path_of(slice)).ok()? {
-        None => (M::new(context, slice), Position::default(), Lsn::default()),
-        Some(sealed) => {
-            let Checkpoint { position, replay_from, snapshot, .. } = codec::unseal(&sealed).ok()?;
-            (
-                M::restore(context, slice, snapshot).ok().filter(|_| is_kept(position))?,
-                position,
-                replay_from,
-            )
-        }
-    };
-    for &file in files {
-        let contents = disk.read(&file.path()).ok()?.unwrap_or_default();
-        for (lsn, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
-            let Record::Entry { slice: written, entry, .. } = record else { continue };
-            if written != slice || lsn < replay_from || !entry.follows(last) {
-                continue;
-            }
-            if !is_kept(entry.position) {
-                let encoded = M::encode(machine.snapshot());
-                return Some((machine, encoded, last));
-            }
-            if let Body::Machine(encoded) = &entry.body {
-                machine.apply(codec::decode(encoded).ok()?);
-            }
-            last = entry.position;
-        }
-    }
-    None
+    let mut checkpoint = Checkpoint::read_with_log::<M>(disk, context, slice, files, |_| true)
+        .filter(|checkpoint| is_kept(checkpoint.position))?;
+    let kept = checkpoint.tail.iter().position(|entry| !is_kept(entry.position))?;
+    checkpoint.tail.truncate(kept);
+    let (machine, last) = checkpoint.restore::<M>(context)?;
+    let encoded = M::encode(machine.snapshot());
+    Some((machine, encoded, last))
 }

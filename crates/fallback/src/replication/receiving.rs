@@ -110,6 +110,7 @@ pub(crate) fn follow<M: Machine>(
                 let change =
                     codec::decode(encoded).expect("an entry is checksummed on every journey");
                 let named = M::files_of_entry(&change);
+                state.file_ages.note(&named, entry.position.index);
                 let lacking = if named.is_empty() { named } else { copy.files.lock().name(named) };
                 if needs_files && !lacking.is_empty() {
                     return Err(lacking);

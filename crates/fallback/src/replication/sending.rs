@@ -70,7 +70,9 @@ fn send_request<M: Machine>(
     async move {
         let acks = call.await.ok().filter(|acks| acks.len() == sent.len());
         let acks = acks.unwrap_or_else(|| vec![Err(Refusal::Gap); sent.len()]);
-        if acks.iter().any(|ack| matches!(ack, Err(Refusal::Gap | Refusal::Backfilling { .. }))) {
+        if acks.iter().any(|ack| {
+            matches!(ack, Err(Refusal::Gap | Refusal::Backfilling { .. } | Refusal::NoRoom))
+        }) {
             sleep(RESEND_DELAY).await;
         }
         sent.into_iter().zip(acks).collect()
@@ -88,6 +90,11 @@ fn take_acks<M: Machine>(local: &LocalCopies<M>, acks: Vec<(Sent, Ack)>) {
             Ok(()) | Err(_) => {}
         }
         if let Some(primary) = &mut state.primary {
+            if let (Err(Refusal::NoRoom), Some(third)) = (ack, state.roles.third_worker)
+                && primary.third_worker.owns(message)
+            {
+                local.node.note_short_of_room(third.worker);
+            }
             primary.take_ack(message, ack);
             copy.propagate(state);
         }

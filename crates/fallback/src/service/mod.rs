@@ -79,7 +79,7 @@ impl<M: Machine> Fallback<M> {
             started: Instant::now(),
             stall_detector: StallDetector::of_ticks_every(settings.tick()),
             takeovers: Default::default(),
-            committing_alone: Default::default(),
+            stranded: Default::default(),
             timers: AlignedTimers::starting_now(),
             host,
             me,

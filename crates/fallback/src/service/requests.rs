@@ -54,6 +54,8 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         Request::Retained { epoch, files } => {
             encode(&backlog::retained_files(copy?, epoch, files).await)
         }
+        Request::Snapshot { epoch } => encode(&backlog::record_snapshot(copy?, epoch).await),
+        Request::StoredSnapshot => encode(&third_worker::read_snapshot(&local.node, slice).await),
         Request::AskPeer { from, roles } => encode(&claim::report_log(copy?, from, roles)),
         Request::Equalize { from, roles, upto } => {
             encode(&equalize::equalize_with(copy?, from, roles, upto).await)

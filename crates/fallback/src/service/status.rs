@@ -25,7 +25,7 @@ pub struct Status {
     pub missed_change_bytes: u64,
     /// The missed-change records that it stores for other workers, with their files.
     pub third_copy_bytes: u64,
-    /// The slices whose latest commits are on this worker's disk and no other.
+    /// The slices whose latest commits are on this worker's disk and no other that is up.
     pub slices_on_one_disk: Vec<SliceId>,
     /// The size of its write-ahead log on disk.
     pub log_bytes: u64,

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use tokio::time::sleep;
 use understudy_fallback::{DiskFull, Role, Settings};
-use understudy_host::simulated::{DiskFaults, DiskImage};
+use understudy_host::Bug;
+use understudy_host::simulated::{self, DiskFaults, DiskImage};
 use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
 
 use crate::ledger::FILES_KEPT;
@@ -25,16 +26,26 @@ fn in_every_shape<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Sc
     }
 }
 
-/// With no budget for a missed-change record, what a last copy writes is on its disk alone.
-fn no_third_copy() -> Settings {
-    Settings { missed_change_budget: 0, ..small_settings() }
+/// What a last copy writes is on its disk alone, as if its third worker were lost together with it.
+pub fn run_with_no_third_copy<Scenario: Future<Output = ()>>(
+    seed: u64,
+    (workers, cluster_size): (usize, usize),
+    scenario: impl FnOnce(System) -> Scenario,
+) {
+    let settings = Settings { missed_change_budget: 0, ..small_settings() };
+    simulated::run(seed, async |world| {
+        world.plant(Bug::CommitAlonePastBudget);
+        let system = System::new(world, Layout::even(workers, cluster_size).unwrap(), settings);
+        system.start().await;
+        scenario(system).await
+    });
 }
 
 fn in_every_shape_with_no_third_copy<Scenario: Future<Output = ()>>(
     scenario: impl Fn(System) -> Scenario,
 ) {
-    for (seed, (workers, cluster_size)) in (0..).zip(SHAPES.repeat(2)) {
-        run_with(seed, Layout::even(workers, cluster_size).unwrap(), no_third_copy(), &scenario);
+    for (seed, shape) in (0..).zip(SHAPES.repeat(2)) {
+        run_with_no_third_copy(seed, shape, &scenario);
     }
 }
 
@@ -56,8 +67,12 @@ fn a_new_system_takes_one_change_of_roles_for_each_slice_and_then_none() {
 fn a_killed_worker_is_failed_over_at_once_and_catches_up() {
     in_every_shape(async |system| {
         system.world.kill(A);
-        assert_all_slices_work(&system).await;
-        assert!(system.worker(B).unwrap().status().missed_change_bytes > 0);
+        // The record is looked at early, because its budget lasts for only 1.5 s of this log.
+        let keeps_a_record = async {
+            sleep(seconds(1)).await;
+            assert!(system.worker(B).unwrap().status().missed_change_bytes > 0);
+        };
+        futures::join!(assert_all_slices_work(&system), keeps_a_record);
         system.boot(A);
         system.until_serving().await;
         let stall = system.longest_stall();
@@ -259,7 +274,7 @@ fn an_old_disk_and_an_empty_one_serve_nothing() {
 
 #[test]
 fn a_last_copy_needs_no_other_disk_to_confirm_its_own() {
-    run_with(1, Layout::even(3, 3).unwrap(), no_third_copy(), async |system| {
+    run_with_no_third_copy(1, (3, 3), async |system| {
         system.world.kill(B);
         sleep(seconds(1)).await;
         [A, C].into_iter().for_each(|worker| system.world.cut_power(worker));

@@ -68,6 +68,8 @@ pub struct System {
     pub hosts: Arc<Mutex<BTreeMap<WorkerId, Host>>>,
     committed: Arc<Mutex<BTreeMap<SliceId, Committed>>>,
     writing: Arc<AtomicBool>,
+    /// Slices that are not written.
+    pub quiet: Arc<Mutex<BTreeSet<SliceId>>>,
     council: Arc<OnceLock<Client>>,
 }
 
@@ -96,6 +98,7 @@ impl System {
             committed,
             council,
             writing: Arc::new(true.into()),
+            quiet: Arc::default(),
         }
     }
 
@@ -156,7 +159,7 @@ impl System {
     async fn write(self, host: Host, copy: Arc<SliceCopy<Ledger>>) {
         while copy.role().wait_for(|role| *role == Role::Acting).await.is_ok() {
             sleep(milliseconds(1 + host.random() % 150)).await;
-            if self.writing.load(Relaxed) {
+            if self.writing.load(Relaxed) && !self.quiet.lock().contains(&copy.slice()) {
                 self.write_once(&host, &copy).await;
             }
         }

@@ -6,18 +6,21 @@
 use std::collections::BTreeSet;
 
 use tokio::time::{Instant, sleep};
-use understudy_fallback::{Assessment, Role, SalvageError, Settings};
+use understudy_fallback::{Assessment, DiskFull, Role, SalvageError, Settings};
 use understudy_host::simulated::{DiskFaults, DiskImage};
-use understudy_placement::{Layout, NodeId, Roles, SliceId, WorkerId};
+use understudy_placement::{Epoch, Layout, NodeId, Roles, SliceId, WorkerId};
 
-use crate::system::{System, milliseconds, run_with, seconds, small_settings};
+use crate::ledger::Line;
+use crate::scenarios::run_with_no_third_copy;
+use crate::system::{System, milliseconds, run, run_with, seconds, small_settings};
 
 /// The copy that is wrongly evicted, and the survivor. Each is the home primary of one of their two
 /// slices.
 const EVICTED: WorkerId = WorkerId(0);
 const SURVIVOR: WorkerId = WorkerId(1);
 
-/// Logs are still checkpointed and trimmed every few seconds, but no record is abandoned.
+/// Logs are still checkpointed and trimmed every few seconds, but no record outgrows the
+/// budget.
 fn ample_budget() -> Settings {
     Settings { missed_change_budget: 16 << 20, ..small_settings() }
 }
@@ -78,6 +81,19 @@ impl System {
         }
         sleep(milliseconds(500)).await;
         assert!(self.stopped_slices().await.is_disjoint(&self.shared()));
+    }
+
+    async fn rely_on_the_third_worker(&self) {
+        self.destroy(SURVIVOR);
+        self.boot(EVICTED);
+        self.assert_takes_over(EVICTED).await;
+    }
+
+    /// For [`small_settings`].
+    fn assert_logs_are_bounded(&self) {
+        for worker in self.layout.workers().filter_map(|worker| self.worker(worker)) {
+            assert!(worker.status().log_bytes < 256 << 10, "{:?}", worker.status());
+        }
     }
 
     fn slices_on_one_disk(&self) -> BTreeSet<SliceId> {
@@ -283,7 +299,7 @@ fn a_survivor_that_was_only_cut_off_acknowledges_nothing_and_serves_no_newer_rea
 fn a_survivor_that_hears_no_worker_does_not_go_on_alone() {
     with_a_third_worker(async |system| {
         system.evict_wrongly().await;
-        // It still reaches the council, which could let it write to one disk.
+        // It still reaches the council, which knows that the others are up.
         system.layout.workers().for_each(|other| system.world.cut(SURVIVOR, other));
         for _ in 0..100 {
             assert!(system.slices_on_one_disk().is_disjoint(&system.shared()));
@@ -376,14 +392,14 @@ fn a_lock_that_was_waiting_for_the_evicted_copy_goes_on_to_wait_for_the_third_wo
 }
 
 #[test]
-fn with_no_third_worker_left_writes_go_on_and_are_shown_to_be_on_one_disk() {
+fn with_no_third_worker_left_nothing_is_committed_until_one_returns() {
     run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
         let third = WorkerId(2);
         system.evict_wrongly().await;
         assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
         system.world.pause(third);
         sleep(seconds(3)).await;
-        assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
+        assert!(system.stopped_slices().await.is_superset(&system.shared()));
         assert!(system.slices_on_one_disk().is_superset(&system.shared()));
         system.world.resume(third);
         sleep(seconds(5)).await;
@@ -394,10 +410,31 @@ fn with_no_third_worker_left_writes_go_on_and_are_shown_to_be_on_one_disk() {
     });
 }
 
+#[test]
+fn a_peer_in_quarantine_is_taken_back_when_no_third_worker_is_left() {
+    run(1, (3, 3), async |system| {
+        let copies = || system.worker(EVICTED).unwrap().status().current_copies;
+        // The third outage in a minute puts it in quarantine, for 5 s at least.
+        for is_last in [false, false, true] {
+            system.world.pause(EVICTED);
+            sleep(seconds(3)).await;
+            system.world.resume(EVICTED);
+            sleep(milliseconds(if is_last { 1_000 } else { 3_000 })).await;
+        }
+        assert_eq!(copies(), 0);
+        system.world.kill(WorkerId(2));
+        sleep(seconds(2)).await;
+        let shared = system.shared();
+        let worker = system.worker(EVICTED).unwrap();
+        assert!(shared.iter().all(|it| *worker.copy(*it).unwrap().role().borrow() != Role::Stale));
+        assert!(system.stopped_slices().await.is_disjoint(&shared));
+    });
+}
+
 /// No position is recorded meanwhile, so the council would grant the claim, and the survivor's open
 /// transactions would lose their writes.
 #[test]
-fn a_survivor_that_writes_to_one_disk_is_left_alone_for_as_long_as_it_lives() {
+fn a_survivor_with_no_third_worker_is_left_alone_for_as_long_as_it_lives() {
     run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
         system.evict_wrongly().await;
         system.stop_writing();
@@ -415,21 +452,168 @@ fn a_survivor_that_writes_to_one_disk_is_left_alone_for_as_long_as_it_lives() {
 }
 
 #[test]
-fn past_the_budget_and_in_a_cluster_of_two_commits_are_shown_to_be_on_one_disk() {
-    for (workers, cluster_size) in [(4, 4), (4, 2), (2, 2)] {
-        run_with(
-            1,
-            Layout::even(workers, cluster_size).unwrap(),
-            small_settings(),
-            async |system| {
-                system.world.kill(EVICTED);
-                sleep(seconds(30)).await;
+fn only_a_system_of_two_workers_commits_to_one_disk() {
+    run(1, (2, 2), async |system| {
+        system.world.kill(EVICTED);
+        sleep(seconds(30)).await;
+        assert_eq!(system.stopped_slices().await, BTreeSet::new());
+        assert!(system.slices_on_one_disk().is_superset(&system.shared()));
+        system.recover().await;
+        assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
+    });
+}
+
+#[test]
+fn past_the_budget_and_in_a_cluster_of_two_commits_outlive_the_survivor() {
+    for shape in [(3, 3), (4, 4), (4, 2)] {
+        run(1, shape, async |system| {
+            system.world.kill(EVICTED);
+            for _ in 0..30 {
                 assert_eq!(system.stopped_slices().await, BTreeSet::new());
-                assert!(system.slices_on_one_disk().is_superset(&system.shared()));
-                system.recover().await;
                 assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
-            },
-        );
+                system.assert_logs_are_bounded();
+            }
+            system.rely_on_the_third_worker().await;
+            system.recover().await;
+        });
+    }
+}
+
+/// The survivor is cut off, so that no snapshot can take the place of the record's entries.
+#[test]
+fn a_quiet_record_outlives_the_trimming_of_the_third_workers_log() {
+    run(1, (4, 4), async |system| {
+        system.world.kill(EVICTED);
+        sleep(milliseconds(500)).await;
+        let third = system.third_worker(*system.shared().first().unwrap()).await;
+        let log_files = || {
+            let paths = system.world.disk(third).image().0.into_keys();
+            paths.filter(|path| path.starts_with("log/")).collect::<BTreeSet<_>>()
+        };
+        system.destroy(SURVIVOR);
+        let holding_the_record = log_files();
+        while !log_files().is_disjoint(&holding_the_record) {
+            sleep(seconds(1)).await;
+            system.assert_logs_are_bounded();
+        }
+        system.world.cut_power(third);
+        [third, EVICTED].into_iter().for_each(|worker| system.boot(worker));
+        system.assert_takes_over(EVICTED).await;
+        system.recover().await;
+    });
+}
+
+/// The survivor's log has none of the slice's entries any more. With a restart, only its checkpoint
+/// says what the evicted copy has.
+#[test]
+fn a_new_third_worker_is_given_a_snapshot_of_what_the_survivor_has_trimmed() {
+    for survivor_restarts in [false, true] {
+        run(1, (4, 4), async |system| {
+            system.world.kill(EVICTED);
+            sleep(seconds(5)).await;
+            system.quiet.lock().extend(system.shared());
+            sleep(seconds(60)).await;
+            if survivor_restarts {
+                system.boot(SURVIVOR);
+                sleep(seconds(5)).await;
+            }
+            let third = system.third_worker(*system.shared().first().unwrap()).await;
+            system.destroy(third);
+            system.boot(third);
+            sleep(seconds(5)).await;
+            system.quiet.lock().clear();
+            system.rely_on_the_third_worker().await;
+        });
+    }
+}
+
+/// The survivor is lost before its record, which stays tiny, has been given a snapshot.
+#[test]
+fn a_diverged_tail_can_be_truncated_after_the_log_that_held_it_has_been_trimmed() {
+    for restarts in [false, true] {
+        run(1, (6, 3), async |system| {
+            // The record goes outside the cluster, and the evicted copy hears only of other slices.
+            system.world.cut(SURVIVOR, WorkerId(2));
+            system.quiet.lock().extend(system.shared());
+            sleep(seconds(4)).await;
+            system.world.isolate(EVICTED);
+            let worker = system.worker(EVICTED).unwrap();
+            for slice in system.shared() {
+                if let Ok(mut primary) = worker.copy(slice).unwrap().primary(Epoch::default()) {
+                    primary.append(Line { number: 1, file: None, padding: Default::default() });
+                }
+            }
+            sleep(seconds(3)).await;
+            system.world.heal();
+            system.world.cut(SURVIVOR, WorkerId(2));
+            [1, 3, 4, 5].into_iter().for_each(|other| system.world.cut(EVICTED, WorkerId(other)));
+            system.quiet.lock().clear();
+            sleep(seconds(1)).await;
+            system.destroy(SURVIVOR);
+            sleep(seconds(40)).await;
+            system.assert_logs_are_bounded();
+            if restarts {
+                system.boot(EVICTED);
+            }
+            system.world.heal();
+            system.assert_takes_over(EVICTED).await;
+        });
+    }
+}
+
+#[test]
+fn pairs_find_a_third_worker_whichever_worker_of_each_cluster_is_down() {
+    for down in 0..16 {
+        run(1, (8, 2), async |system| {
+            for (number, cluster) in system.layout.clusters().iter().enumerate() {
+                system.world.kill(cluster[down >> number & 1]);
+            }
+            assert_eq!(system.stopped_slices().await, BTreeSet::new());
+            assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
+        });
+    }
+}
+
+#[test]
+fn a_third_worker_with_a_full_disk_is_replaced_or_else_writes_are_refused() {
+    for shape in [(4, 4), (3, 3)] {
+        run(1, shape, async |system| {
+            system.world.kill(EVICTED);
+            sleep(seconds(2)).await;
+            let slice = *system.shared().first().unwrap();
+            let third = system.third_worker(slice).await;
+            let disk = system.world.disk(third);
+            disk.set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
+            sleep(seconds(5)).await;
+            if shape == (3, 3) {
+                let copy = system.worker(SURVIVOR).unwrap().copy(slice).unwrap().clone();
+                assert_eq!(copy.wait_for_room().await, Err(DiskFull(third)));
+                assert!(system.stopped_slices().await.is_superset(&system.shared()));
+                disk.set_faults(DiskFaults::default());
+                sleep(seconds(3)).await;
+            }
+            assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
+            system.rely_on_the_third_worker().await;
+        });
+    }
+}
+
+#[test]
+fn a_large_write_moves_the_record_to_a_worker_with_room_for_it_or_else_is_refused() {
+    for shape in [(4, 4), (3, 3)] {
+        run(1, shape, async |system| {
+            system.world.kill(EVICTED);
+            sleep(seconds(2)).await;
+            let slice = *system.shared().first().unwrap();
+            let third = system.third_worker(slice).await;
+            let faults = DiskFaults { capacity_bytes: 4 << 20, ..DiskFaults::default() };
+            system.world.disk(third).set_faults(faults);
+            let copy = system.worker(SURVIVOR).unwrap().copy(slice).unwrap().clone();
+            let full = understudy_fallback::room_for(&copy, 4 << 20).await.unwrap_err();
+            let outcome = understudy_fallback::fail_over_from(&copy, full).await;
+            assert_eq!(outcome, if shape == (3, 3) { Err(DiskFull(third)) } else { Ok(()) });
+            assert_eq!(system.stopped_slices().await, BTreeSet::new(), "small writes go on");
+        });
     }
 }
 
@@ -441,8 +625,10 @@ fn a_third_worker_deletes_the_files_that_were_compacted_away() {
         system.stop_writing();
         sleep(seconds(12)).await;
         let image = system.world.disk(WorkerId(2)).image();
-        let stored = image.0.keys().filter(|path| path.starts_with("third-copies/")).count();
-        assert_eq!(stored, system.shared().len() * crate::ledger::FILES_KEPT);
+        let stored = image.0.keys().filter(|path| path.starts_with("third-copies/"));
+        let (snapshots, files): (Vec<_>, Vec<_>) = stored.partition(|it| it.contains("snapshot"));
+        assert_eq!(files.len(), system.shared().len() * crate::ledger::FILES_KEPT);
+        assert_eq!(snapshots.len(), system.shared().len());
     });
 }
 
@@ -491,9 +677,8 @@ fn a_last_copy_that_returns_on_an_old_disk_is_completed_from_the_record() {
 
 #[test]
 fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns() {
-    for (workers, cluster_size) in [(3, 3), (2, 2)] {
-        let settings = Settings { missed_change_budget: 0, ..small_settings() };
-        run_with(1, Layout::even(workers, cluster_size).unwrap(), settings, async |system| {
+    for shape in [(3, 3), (2, 2)] {
+        run_with_no_third_copy(1, shape, async |system| {
             system.world.kill(EVICTED);
             sleep(seconds(2)).await;
             system.world.kill(SURVIVOR);

@@ -97,6 +97,7 @@ impl Faults {
     }
 
     /// The rows on both are refused in time, with their workers named, and all others are served.
+    /// A system of three has one disk left, and so refuses every write.
     async fn two_down(&self) -> Result<(), Violation> {
         let down = &self.some_cluster()[..2];
         note("two down in a cluster", None);
@@ -110,6 +111,9 @@ impl Faults {
             let on_both = down.contains(&primary.into()) && down.contains(&fallback.into());
             let expected = if on_both {
                 Err(TransactionError::Unavailable { slice: id, primary, fallback })
+            } else if self.system.plan.workers == 3 {
+                let worker = if down.contains(&primary.into()) { fallback } else { primary };
+                Err(TransactionError::NoSecondDisk { slice: id, worker })
             } else {
                 Ok(())
             };

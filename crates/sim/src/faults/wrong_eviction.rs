@@ -29,9 +29,12 @@ impl Faults {
                 self.ambush().await;
             }
             2 => {
-                note("a third worker restarts", Some(cluster[2]));
-                self.crash(cluster[2]);
-                self.revive(cluster[2]);
+                let outside =
+                    self.system.worker_nodes().into_iter().find(|it| !cluster.contains(it));
+                let third = cluster.get(2).copied().or(outside).expect("there are three workers");
+                note("a third worker restarts", Some(third));
+                self.crash(third);
+                self.revive(third);
                 self.wait(3_000..=4_000).await;
             }
             3 | 4 => {

@@ -380,10 +380,27 @@ impl Session {
         let outcome = outcome.await;
         if outcome.as_ref().is_ok_and(Option::is_some) {
             self.registry.waits.commits.record(began.elapsed());
+            self.warn_of_one_disk();
         }
         self.held_cursors.extend(held.into_iter().filter(|_| outcome.is_ok()));
         self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
         outcome.map(drop)
+    }
+
+    /// A system of two workers has no third to store what one of them misses. Any larger one
+    /// refuses a write that it cannot put on two disks.
+    fn warn_of_one_disk(&mut self) {
+        let map = self.services.council().map();
+        if map.layout.worker_count() > 2 {
+            return;
+        }
+        let mut roles = map.layout.slices().iter().map(|slice| map.roles(slice.id));
+        if let Some(alone) = roles.find(|roles| roles.standby.is_none()) {
+            self.client.warn(SqlState::WARNING.error(format!(
+                "this commit may be on one disk only, {}'s, until the other worker has caught up",
+                alone.acting.worker
+            )));
+        }
     }
 
     pub(super) fn discard_at_commit(&mut self) {

@@ -132,8 +132,16 @@ impl<'p> SliceRequest<'p> {
             match timeout(REPLICATION_TIMEOUT, &mut wait).await {
                 Ok(outcome) => return Ok(outcome),
                 Err(_) if self.copy.waits_only_for_disks() && began.elapsed() < HUNG_AFTER => {}
-                Err(_) => return Err(self.try_other_copy()),
+                Err(_) => return self.second_disk().and(Err(self.try_other_copy())),
             }
+        }
+    }
+
+    fn second_disk(&self) -> Result<()> {
+        let (slice, worker) = (self.slice, self.participant.0.member.worker);
+        match self.copy.is_stranded() {
+            true => Err(TransactionError::NoSecondDisk { slice, worker }),
+            false => Ok(()),
         }
     }
 
@@ -151,7 +159,8 @@ impl<'p> SliceRequest<'p> {
     pub async fn room(&self) -> Result<()> {
         self.with_timeout(self.copy.wait_for_room())
             .await?
-            .map_err(|full| TransactionError::DiskFull(full.0))
+            .map_err(|full| TransactionError::DiskFull(full.0))?;
+        self.second_disk()
     }
 
     /// Fails a large write early enough that small ones never find the disk full.

@@ -173,8 +173,8 @@ async fn an_old_disk_is_not_believed_even_if_it_is_the_last() {
 
 #[tokio::test]
 async fn a_worker_that_missed_writes_waits_for_the_peer_that_has_them() {
-    // A cluster of two has no third worker that could supply them.
-    let system = System::start(&["--workers", "4", "--cluster-size", "2"]);
+    // A system of two has no third worker that could supply them.
+    let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
     load(&client).await;
     let read = format!("SELECT v FROM t WHERE k = {}", key_on(&client, "worker-0 worker-1").await);

@@ -1,6 +1,8 @@
 //! The loss of a slice's only current copy, on real processes.
 
+use futures::StreamExt;
 use nix::sys::signal::Signal;
+use tokio_postgres::{AsyncMessage, NoTls};
 
 use crate::faults::{SUMMARY, all, key_on, load};
 use crate::support::{System, eventually, fail, refusal, rows, succeed};
@@ -42,8 +44,47 @@ async fn an_evicted_worker_and_a_third_bring_back_what_a_destroyed_survivor_comm
 }
 
 #[tokio::test]
-async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged() {
+async fn a_batch_past_the_budget_outlives_the_survivor() {
     let system = System::start(&["--workers", "3", "--set", "missed_change_budget=1MiB"]);
+    let client = system.connect().await;
+    load(&client).await;
+    system.kill("worker-0");
+    rows(&client, "UPDATE t SET v = 1, note = md5(note) || md5(note || 'a') || md5(note || 'b')")
+        .await;
+    assert_eq!(system.node("worker-1")["slices_on_one_disk"], serde_json::json!([]));
+    system.destroy("worker-1");
+    system.launch("worker-0");
+    eventually("it has taken over", || system.node("worker-0")["state"] == "serving");
+    assert_eq!(rows(&client, SUMMARY).await, all(1));
+}
+
+#[tokio::test]
+async fn a_write_that_can_have_no_second_disk_is_refused() {
+    let system = System::start(&["--workers", "3"]);
+    let client = system.connect().await;
+    load(&client).await;
+    let key = key_on(&client, "worker-1 worker-0").await;
+    let (read, write) = (
+        format!("SELECT v FROM t WHERE k = {key}"),
+        format!("UPDATE t SET v = v + 1 WHERE k = {key}"),
+    );
+    system.kill("worker-0");
+    rows(&client, &write).await;
+    system.kill("worker-2");
+    let (code, message) = refusal(&client, &write).await;
+    assert!(code == "58000" && message.contains("worker-1 alone"), "{code}: {message}");
+    assert_eq!(rows(&client, &read).await, ["1"]);
+    system.launch("worker-2");
+    eventually("it has a third worker", || {
+        system.node("worker-1")["slices_on_one_disk"] == serde_json::json!([])
+    });
+    rows(&client, &write).await;
+    assert_eq!(rows(&client, &read).await, ["2"]);
+}
+
+#[tokio::test]
+async fn in_a_system_of_two_one_disk_is_shown_and_the_newest_copy_can_be_salvaged() {
+    let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
     load(&client).await;
     let read = format!("SELECT v FROM t WHERE k = {}", key_on(&client, "worker-0 worker-1").await);
@@ -54,11 +95,11 @@ async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged()
         .await;
     assert_eq!(
         system.node("worker-1")["slices_on_one_disk"],
-        serde_json::json!(["slice-0", "slice-2"])
+        serde_json::json!(["slice-0", "slice-1"])
     );
     assert!(
         succeed(&mut system.command("status"))
-            .contains("slice-0, slice-2 are on one disk only, worker-1's")
+            .contains("slice-0, slice-1 are on one disk only, worker-1's")
     );
 
     system.launch("worker-0");
@@ -69,7 +110,7 @@ async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged()
     rows(&client, "UPDATE t SET v = 2").await;
     system.destroy("worker-1");
     system.launch("worker-0");
-    eventually("it has started", || system.node("worker-0")["current_copies"] == 2);
+    eventually("it has started", || system.node("worker-0")["current_copies"] == 0);
     assert_eq!(refusal(&client, &read).await.0, "58000");
 
     let plan = fail(&mut system.command("salvage"));
@@ -86,4 +127,27 @@ async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged()
     rows(&client, "UPDATE t SET v = 3").await;
     assert_eq!(rows(&client, SUMMARY).await, all(3));
     system.check();
+}
+
+#[tokio::test]
+async fn in_a_system_of_two_a_commit_to_one_disk_comes_with_a_warning() {
+    let system = System::start(&["--workers", "2"]);
+    let (client, mut connection) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
+    let (sender, notices) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        let mut messages = futures::stream::poll_fn(|context| connection.poll_message(context));
+        while let Some(Ok(AsyncMessage::Notice(notice))) = messages.next().await {
+            _ = sender.send(format!("{}: {}", notice.severity(), notice.message()));
+        }
+    });
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    assert_eq!(notices.try_iter().count(), 0);
+
+    system.kill("worker-0");
+    // It needs both slices, so the gateway has heard of the failover by its end.
+    rows(&client, "INSERT INTO t SELECT generate_series(2, 100)").await;
+    let warning = notices.try_recv().unwrap();
+    assert!(warning.starts_with("WARNING: this commit may be on one disk only, worker-1's"));
+    rows(&client, "SELECT count(*) FROM t").await;
+    assert_eq!(notices.try_iter().count(), 0);
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use understudy_host::TAKEOVER_TIMEOUT;
 use understudy_host::simulated::DiskFaults;
+use understudy_host::{Bug, TAKEOVER_TIMEOUT};
 use understudy_placement::{Slice, WorkerId};
 use understudy_transaction::BulkAction;
 
@@ -54,8 +54,9 @@ fn requests_outwait_a_slow_takeover() {
 }
 
 #[test]
-fn requests_do_not_wait_for_the_replay_of_an_abandoned_record() {
+fn requests_do_not_wait_for_the_replay_of_a_record_that_lacks_commits() {
     transcript(async |system| {
+        system.world.plant(Bug::CommitAlonePastBudget);
         system.restart_with_budget(system.slice_of(0).primary, 16 << 10).await;
         let (slice, _) = begin_slow_takeover(&system).await;
         let survivor = system.workers().remove(slice.primary.0 as usize).status().fallback;

@@ -1,5 +1,6 @@
 //! Which errors the faults excuse, and which refusals they demand.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Breaches, Promise};
@@ -47,9 +48,18 @@ fn is_excused(history: &History, faults: &[&Fault], transaction: &Transaction, c
     faults.iter().any(|fault| match fault.severity {
         _ if fault.struck_gateway_of(transaction) => is_refusal || is_cut_off,
         Severity::Tolerated => false,
+        // The last worker of three has no second disk for a write.
+        Severity::TwoDown if code == "58000" && is_write_to_last_of_three(history, transaction) => {
+            true
+        }
         Severity::TwoDown => is_refusal && strands(history, fault, transaction) != Some(false),
         Severity::Outage => is_refusal,
     })
+}
+
+fn is_write_to_last_of_three(history: &History, transaction: &Transaction) -> bool {
+    let workers: BTreeSet<_> = history.setup.counter_workers.iter().flatten().collect();
+    workers.len() == 3 && transaction.facts().any(|fact| matches!(fact, Fact::Increment(_)))
 }
 
 /// Readers never conflict, the batch always wins, and the rest write only rows of their own.

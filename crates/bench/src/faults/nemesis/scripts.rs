@@ -152,10 +152,9 @@ impl Nemesis<'_> {
         self.begin(name, TwoDown, pair);
         if kind == Kind::StaleReturn {
             self.start(returning).await?;
-            // In a pair the rows must stay refused. Otherwise a third worker has what the returning
-            // one missed, so it must take over, and from then on only one worker is down.
-            let cluster = self.among(pair).next().and_then(|node| node.cluster);
-            if self.nodes.iter().filter(|node| node.cluster == cluster).count() > 2 {
+            // In a system of two the rows must stay refused. Otherwise a third worker has what the
+            // returning one missed, so it must take over, and from then on only one worker is down.
+            if self.nodes.iter().filter(|node| node.cluster.is_some()).count() > 2 {
                 // The bench's data is small, so a takeover gets no longer than a refusal would.
                 let limit = std::time::Duration::from_secs(10);
                 let late = |_| BenchError::Fault(format!("{returning:?} did not take over"));
