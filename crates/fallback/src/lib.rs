@@ -73,7 +73,7 @@ pub use copy::file_set::Pinned;
 pub use error::{
     CompareError, DiskFull, DrainError, FileError, NotCurrent, NotPrimary, SalvageError, StartError,
 };
-pub use failover::full_disk::{fail_over_from, note_full_disk, room_on_other_copy};
+pub use failover::full_disk::{fail_over_from, note_failed_write, room_on_other_copy};
 pub use files::compare::{Comparison, compare};
 pub use files::repair::repair;
 pub use files::sweep::unswept_files;

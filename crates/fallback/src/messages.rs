@@ -21,8 +21,10 @@ pub struct Heartbeat {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub incarnation: Incarnation,
-    /// The longest that a sync of the log has lately taken.
+    /// The longest that the disk has lately held up a sync of the log, or the thread for commits.
     pub sync_latency: Duration,
+    /// For how long the disk has left its oldest call of any kind unanswered.
+    pub disk_wait: Duration,
     /// For how long its other tasks have done nothing.
     pub stuck_for: Duration,
     /// Its tasks have lately had to wait a long time for the processor.
@@ -240,6 +242,9 @@ pub enum PullFailure {
 pub enum DiskSpace {
     /// Less than the reserve.
     Full,
+    /// More, but it has refused a large write or a new file. A peer with `needed` free bytes would
+    /// take that, and have a reserve to spare.
+    Short { needed: u64 },
     /// Less than twice the reserve.
     Low,
     #[default]

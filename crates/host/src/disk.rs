@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,6 +30,15 @@ pub trait Disk: Send + Sync {
     async fn sync_directory(&self, directory: &str) -> io::Result<()>;
 
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// For how long the oldest call that is still under way, of any kind, has waited for the
+    /// device. This itself never waits.
+    fn longest_wait(&self) -> Duration;
+
+    /// Counts among those calls one that reaches the same device by another way.
+    fn timed(&self, call: &mut dyn FnMut() -> io::Result<()>) -> io::Result<()> {
+        call()
+    }
 
     /// A whole file, or `None` if there is none.
     fn read(&self, path: &str) -> io::Result<Option<Bytes>> {

@@ -27,6 +27,10 @@ pub const DOWN_AFTER: Duration = Duration::from_secs(4);
 /// same machine. Requests wait longer only while the copy has made progress within this time.
 pub const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
 
+/// A worker whose disk has left a call unanswered for this long may never finish a request, though
+/// it answers pings. Whoever waits for it should find out whether it has been evicted.
+pub const DISK_STALL: Duration = Duration::from_secs(2);
+
 /// A node that answers pings and yet does nothing for this long is taken to hang.
 pub const HUNG_AFTER: Duration = Duration::from_secs(120);
 
@@ -55,6 +59,8 @@ pub struct PingReply {
     pub taking_over: Vec<SliceId>,
     /// The slices of which it has the only current copy, and for which no third worker is up.
     pub stranded: Vec<SliceId>,
+    /// See [`DISK_STALL`].
+    pub has_stalled_disk: bool,
 }
 
 #[derive(Clone)]
@@ -68,6 +74,7 @@ struct Watch {
     predecessor_alive_until: Duration,
     /// As of the latest answer.
     taking_over: Vec<SliceId>,
+    has_stalled_disk: bool,
     asked: Instant,
 }
 
@@ -79,7 +86,13 @@ impl Host {
         watch.clock - watch.alive_until
     }
 
-    /// The same for one run of a worker. An answer from a later run is no sign of it.
+    /// Whether `node` said in its latest answer that its [disk has stalled](DISK_STALL).
+    pub fn has_stalled_disk(&self, node: NodeId) -> bool {
+        self.watch(node).has_stalled_disk
+    }
+
+    /// Like [`silence_of`](Self::silence_of), for one run of a worker. An answer from a later
+    /// run is no sign of it.
     pub fn absence_of(&self, member: Member) -> Duration {
         let watch = self.watch(member.worker.into());
         let is_succeeded = watch.incarnation > member.incarnation;
@@ -146,6 +159,7 @@ impl Host {
                 alive_until: zero,
                 predecessor_alive_until: zero,
                 taking_over: Vec::new(),
+                has_stalled_disk: false,
                 asked,
             }
         });
@@ -164,8 +178,10 @@ impl Host {
         loop {
             let answer = self.ping(node).await;
             let rest = least_rest.max(REST_PER_WATCH * self.watches.0.lock().len() as u32);
-            // News of a takeover must not be lost between one asking and the next.
-            let is_well = answer.as_ref().is_some_and(|reply| reply.taking_over.is_empty());
+            // News must not be lost between one asking and the next.
+            let is_well = answer
+                .as_ref()
+                .is_some_and(|reply| reply.taking_over.is_empty() && !reply.has_stalled_disk);
             if let Some(reply) = answer {
                 self.revise(node, |watch| watch.note_answer(reply, rest));
                 sleep(rest).await;
@@ -217,8 +233,8 @@ impl Host {
 impl Watch {
     /// An answer vouches for the rest that follows it.
     fn note_answer(&mut self, reply: PingReply, rest: Duration) {
-        let PingReply { incarnation, taking_over, .. } = reply;
-        self.taking_over = taking_over;
+        let PingReply { incarnation, taking_over, has_stalled_disk, .. } = reply;
+        (self.taking_over, self.has_stalled_disk) = (taking_over, has_stalled_disk);
         if incarnation > self.incarnation {
             (self.incarnation, self.predecessor_alive_until) = (incarnation, self.alive_until);
         }

@@ -37,7 +37,8 @@ pub enum Bug {
     /// A last copy does not wait for the third worker, so an evicted copy may take over without its
     /// commits.
     AcknowledgeBeforeThirdCopy,
-    /// A last copy whose missed-change record has outgrown its budget commits to its own disk alone.
+    /// A last copy whose missed-change record has outgrown its budget commits to its own disk
+    /// alone.
     CommitAlonePastBudget,
     /// A commit leaves the council's list before its slices have logged it.
     UnlistBeforeSettling,

@@ -89,14 +89,14 @@ impl Write for Spill {
         if directory.host.disk.free_bytes().is_ok_and(|free| free < directory.min_free_bytes) {
             return Err(directory.full());
         }
-        let append = || {
+        let mut append = || {
             if written.load(Relaxed) == 0 {
                 std::fs::create_dir_all(&directory.path)?;
             }
             OpenOptions::new().create(true).append(true).open(path)?.write_all(bytes)
         };
-        append().map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull => directory.full(),
+        directory.host.disk.timed(&mut append).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => directory.full(),
             _ => error,
         })?;
         written.fetch_add(bytes.len() as u64, Relaxed);
@@ -123,7 +123,8 @@ impl SpillFile for Spill {
             checkpoint()?;
             let mut bytes = vec![0; (file.bytes.load(Relaxed) - offset).min(READ_BYTES) as usize];
             if !bytes.is_empty() {
-                File::open(&file.path)?.read_exact_at(&mut bytes, offset)?;
+                let mut read = || File::open(&file.path)?.read_exact_at(&mut bytes, offset);
+                file.directory.host.disk.timed(&mut read)?;
             }
             offset += bytes.len() as u64;
             Ok(Some(Bytes::from(bytes)).filter(|bytes| !bytes.is_empty()))

@@ -317,7 +317,9 @@ impl Router {
             return retry_state.no_second_disk.clone();
         }
         // Only a slice whose roles must change needs the council.
-        let needs_council = retry_state.was_refused || self.is_silent(map.roles(slice).acting);
+        let needs_council = retry_state.was_refused
+            || self.is_silent(roles.acting)
+            || self.host.has_stalled_disk(roles.acting.worker.into());
         if !needs_council || waited < MIN_OUTAGE_WAIT {
             return None;
         }
@@ -341,6 +343,9 @@ impl Router {
         let roles = map.roles(slice);
         let mut routes = vec![Route::direct(roles.acting)];
         routes.extend(roles.standby.filter(|_| hedges).map(Route::direct));
+        if self.host.has_stalled_disk(roles.acting.worker.into()) {
+            self.refresh(slice);
+        }
         if self.is_silent(roles.acting) {
             self.refresh(slice);
             // An evicted peer may be the very worker that cannot reach it, and the third worker

@@ -107,11 +107,16 @@ pub async fn ask_while_alive(host: &Host, node: NodeId, request: Request) -> Opt
 }
 
 async fn work_on_file(
-    host: &Host,
+    database: &Database,
     worker: WorkerId,
     task: FileTask,
 ) -> Result<Option<Summary>, BackupError> {
-    match ask_while_alive(host, worker.into(), Request::File(Box::new(task))).await {
+    let asked = ask_while_alive(database.host(), worker.into(), Request::File(Box::new(task)));
+    let reply = tokio::select! {
+        reply = asked => reply,
+        () = database.council().until_evicted(worker) => None,
+    };
+    match reply {
         Some(Reply::File(outcome)) => outcome,
         _ => Err(BackupError::Unavailable(format!("{worker} does not answer"))),
     }
@@ -180,7 +185,9 @@ pub fn serve_starting(host: &Host, lifecycle: Arc<Lifecycle>) {
 }
 
 pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database) {
-    let jobs = Arc::new(Jobs::new(|host, worker, task| Box::pin(work_on_file(host, worker, task))));
+    let jobs = Arc::new(Jobs::new(|database, worker, task| {
+        Box::pin(work_on_file(database, worker, task))
+    }));
     serve(host, lifecycle, move |request| {
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {

@@ -208,6 +208,22 @@ impl Client {
         self.cache.map.subscribe()
     }
 
+    /// Resolves once the map has taken from `worker` a copy that it has now, or gives it none. Such
+    /// a worker may answer pings and yet never finish a task, as when its disk hangs. Only a
+    /// gateway hears of every such change.
+    pub async fn until_evicted(&self, worker: WorkerId) {
+        let held = |map: &Map| -> Vec<SliceId> {
+            let slices = map.layout.slices_on(worker).map(|slice| slice.id);
+            slices.filter(|id| map.roles(*id).copies().any(|copy| copy.worker == worker)).collect()
+        };
+        let (mut maps, before) = (self.watch_map(), held(&self.map()));
+        let is_evicted = |map: &Arc<Map>| {
+            let now = held(map);
+            now.is_empty() || before.iter().any(|slice| !now.contains(slice))
+        };
+        _ = maps.wait_for(is_evicted).await;
+    }
+
     /// The whole map, with every change made before this call began.
     pub async fn refresh_map(&self) -> Result<Arc<Map>, CouncilError> {
         self.refresh(Subscription::Map).await

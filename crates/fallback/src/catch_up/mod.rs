@@ -112,7 +112,8 @@ async fn catch_up<M: Machine>(
     if node.is_leaving() {
         return Err(CatchUpError::Leaving);
     }
-    if node.is_disk_full() || node.log.sync_latency() > node.settings.stall_timeout() {
+    let disk_delay = node.log.sync_latency().max(node.host.disk.longest_wait());
+    if node.is_disk_full() || node.is_disk_short() || disk_delay > node.settings.stall_timeout() {
         return Err(CatchUpError::Unfit);
     }
     let (last, claimed_in) = {

@@ -106,6 +106,12 @@ impl Candidates {
         health.fault(peer).filter(|_| health.fit(peer.worker) != Some(peer) || !is_needed())
     }
 
+    /// There are candidates, and each is known to be of no use.
+    pub fn are_all_unfit(&self, health: &Health) -> bool {
+        !self.is_empty()
+            && self.all().all(|it| health.fit(it).is_none() && !health.is_promising(it))
+    }
+
     /// For a copy that is about to serve alone: the present third worker, which has the record
     /// already, unless another is better.
     pub fn keep_or_replace(&self, present: Option<Member>, health: &Health) -> Option<Member> {

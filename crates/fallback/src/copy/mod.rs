@@ -351,7 +351,8 @@ impl<M: Machine> SliceCopy<M> {
         }
         if published.is_stranded && !state.last_published.is_stranded {
             probe!("a survivor finds no third worker");
-            tracing::warn!(slice = %self.slice.id, "no third worker is up, so nothing is committed");
+            let slice = self.slice.id;
+            tracing::warn!(%slice, "no third worker is up, so nothing is committed");
         }
         if std::mem::replace(&mut state.last_published, published) != published {
             self.published.send_replace(published);

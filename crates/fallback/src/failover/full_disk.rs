@@ -1,6 +1,7 @@
 //! Holds a write that a full disk has refused until the slice has failed over from that disk.
 //! `node::disk_space` says when it will.
 
+use std::io;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -8,16 +9,17 @@ use understudy_host::probe;
 
 use crate::copy::SliceCopy;
 use crate::error::DiskFull;
+use crate::files::transfer;
 use crate::machine::Machine;
 use crate::messages::{DiskReport, DiskSpace, Request};
 
 const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// For a write of the machine's own that this worker's disk has just refused. The disk may have
-/// room again by the time of [`fail_over_from`], which must know that it was full.
-pub fn note_full_disk<M: Machine>(copy: &SliceCopy<M>) {
-    copy.node.measure_disk();
+/// For a file of the machine's own that this worker's disk has just failed to create or write.
+/// Returns true if that was for lack of room. If the disk itself is at fault, the worker halts.
+pub fn note_failed_write<M: Machine>(copy: &SliceCopy<M>, error: &io::Error) -> bool {
+    copy.node.note_failed_write(error)
 }
 
 /// For a write that a disk has refused. If the slice is failing over from that disk, this waits
@@ -44,16 +46,22 @@ pub async fn fail_over_from<M: Machine>(
             return Ok(());
         }
         if roles.standby.is_none() {
-            return Err(DiskFull(full));
+            let has_room = has_been_given_room(copy.node.measure_disk());
+            return if has_room { Ok(()) } else { Err(DiskFull(full)) };
         }
         // A peer that does not answer is about to lose its copy, or to take this one's.
-        if let Ok(peer) = copy.node.ask(copy.peer, copy.slice.id, Request::DiskSpace).await {
-            let own = copy.node.report_disk();
+        let asked = transfer::ask_during(copy, roles.epoch, copy.peer, Request::DiskSpace).await;
+        if let Some(Ok(peer)) = asked {
+            let own = copy.node.measure_disk();
             let (refusing, other) = if full == copy.peer { (peer, own) } else { (own, peer) };
-            match (refusing.space, other.space) {
-                (DiskSpace::Full, DiskSpace::Ample) => {}
-                (DiskSpace::Low | DiskSpace::Ample, _) if refusing.was_lately_full => return Ok(()),
-                _ => return Err(DiskFull(full)),
+            if has_been_given_room(refusing) {
+                return Ok(());
+            }
+            // A disk that is only short is kept while no third worker could take its place.
+            let is_needed = refusing.space != DiskSpace::Full
+                && copy.candidates.are_all_unfit(&copy.node.health.borrow());
+            if is_needed || !other.can_relieve(refusing.space) {
+                return Err(DiskFull(full));
             }
         }
         sleep(FAILOVER_POLL_PERIOD).await;
@@ -68,4 +76,8 @@ pub async fn room_on_other_copy<M: Machine>(copy: &SliceCopy<M>) -> Option<u64> 
     }
     let report = copy.node.ask::<DiskReport>(copy.peer, copy.slice.id, Request::DiskSpace);
     Some(timeout(REPORT_TIMEOUT, report).await.ok()?.ok()?.free_bytes)
+}
+
+fn has_been_given_room(disk: DiskReport) -> bool {
+    disk.was_lately_full && !disk.space.refuses_writes()
 }

@@ -119,9 +119,10 @@ impl LocalView<'_> {
     }
 
     fn new_third_worker(&self, primary: &PrimaryState) -> Option<(Option<Member>, Reason)> {
-        // One in quarantine is replaced only by a better one.
-        let fault_of = |member| {
-            let known = self.health.fault(member).filter(|fault| *fault != Fault::Quarantined);
+        // One that is still fit in spite of its fault is replaced only by a better one.
+        let fault_of = |member: Member| {
+            let is_fit = self.health.fit(member.worker) == Some(member);
+            let known = self.health.fault(member).filter(|_| !is_fit);
             known.or(self.fault_of_stream(member, &primary.third_worker))
         };
         if let Some(member) = self.roles.third_worker

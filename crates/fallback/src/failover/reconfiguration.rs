@@ -49,7 +49,7 @@ pub(crate) async fn review_roles<M: Machine>(local: LocalCopies<M>) {
             () = &mut tick => {
                 tick.set(local.node.sleep_aligned(local.node.settings.tick()));
                 local.node.stall_detector.tick();
-                local.node.measure_disk();
+                local.node.review_disk();
                 local.copies().for_each(|copy| count_tick(copy));
             }
             () = local.node.review_roles.notified() => {}

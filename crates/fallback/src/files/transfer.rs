@@ -15,14 +15,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::time::sleep;
-use understudy_host::{Disk, probe};
-use understudy_placement::{Member, Roles, SliceId, WorkerId};
+use understudy_host::{Disk, NetworkError, probe};
+use understudy_placement::{Epoch, Member, Roles, SliceId, WorkerId};
 
 use crate::copy::SliceCopy;
 use crate::copy::file_set::FileSet;
 use crate::copy::primary_state::{Redundancy, Stage};
-use crate::durable::{Durably, is_full};
+use crate::durable::Durably;
 use crate::error::{DiskFull, FileError};
 use crate::machine::{FilePath, Machine, directory_of};
 use crate::messages::{Chunk, PullFailure, Request};
@@ -49,26 +50,41 @@ impl Drop for FileLock<'_> {
 /// be awaited before writing one. Both disks are measured now, since a bulk write can fill one
 /// between two heartbeats.
 pub async fn room_for<M: Machine>(copy: &SliceCopy<M>, bytes: u64) -> Result<(), DiskFull> {
-    if !copy.node.has_room_for(bytes) {
+    if !copy.node.admits_large_write(bytes) {
         return Err(DiskFull(copy.node.me.worker));
     }
-    let has_standby = follower_of(copy).is_some_and(|(_, is_standby)| is_standby);
-    if has_standby
-        && matches!(
-            copy.node.ask(copy.peer, copy.slice.id, Request::HasRoom(bytes)).await,
-            Ok(false)
-        )
-    {
-        return Err(DiskFull(copy.peer));
+    loop {
+        let roles = copy.state.lock().roles;
+        let Some(Member { worker, .. }) = roles.standby.or(roles.third_worker) else {
+            return Ok(());
+        };
+        match ask_during(copy, roles.epoch, worker, Request::HasRoom(bytes)).await {
+            Some(Ok(false)) => {
+                if roles.standby.is_none() {
+                    copy.node.note_short_of_room(worker);
+                }
+                return Err(DiskFull(worker));
+            }
+            Some(_) => return Ok(()),
+            None => {}
+        }
     }
-    let third = copy.state.lock().roles.third_worker;
-    if let Some(Member { worker, .. }) = third
-        && let Ok(false) = copy.node.ask(worker, copy.slice.id, Request::HasRoom(bytes)).await
-    {
-        copy.node.note_short_of_room(worker);
-        return Err(DiskFull(worker));
+}
+
+/// Asks a worker that has a role in `epoch`. Returns `None` if the epoch ends first, since it may
+/// have ended because that worker's disk holds up its answers.
+pub(crate) async fn ask_during<M: Machine, Reply: DeserializeOwned>(
+    copy: &SliceCopy<M>,
+    epoch: Epoch,
+    worker: WorkerId,
+    request: Request,
+) -> Option<Result<Reply, NetworkError>> {
+    let mut published = copy.published.subscribe();
+    tokio::select! {
+        biased;
+        reply = copy.node.ask(worker, copy.slice.id, request) => Some(reply),
+        () = async { _ = published.wait_for(|published| published.epoch > epoch).await } => None,
     }
-    Ok(())
 }
 
 /// Makes pinned, fully written files durable here and on the standby or the third worker, so
@@ -168,12 +184,7 @@ async fn offer_to_third_worker<M: Machine>(copy: &SliceCopy<M>, files: &[FilePat
     let Some(roles @ Roles { third_worker: Some(third), .. }) = roles else { return };
     let request =
         Request::Store { survivor: copy.node.me, epoch: roles.epoch, files: files.to_vec() };
-    let mut published = copy.published.subscribe();
-    tokio::select! {
-        biased;
-        _ = copy.node.ask::<()>(third.worker, copy.slice.id, request) => {}
-        () = async { _ = published.wait_for(|published| published.epoch > roles.epoch).await } => {}
-    }
+    ask_during::<M, ()>(copy, roles.epoch, third.worker, request).await;
 }
 
 /// Fetches files that an entry is about to name.
@@ -254,7 +265,8 @@ async fn adopt<M: Machine>(
     file: &str,
     catching_up: bool,
 ) -> Result<bool, FileError> {
-    let Ok(Ok(bytes)) = copy.node.host.disk.open(file).map(|found| found.size()) else {
+    let (disk, path) = (copy.node.host.disk.clone(), file.to_owned());
+    let Ok(bytes) = copy.node.host.compute(move || disk.open(&path)?.size()).await else {
         return Ok(false);
     };
     let theirs =
@@ -376,7 +388,9 @@ pub(crate) async fn download(
     let mut chunks = stream::iter([Ok(first)])
         .chain(stream::iter(offsets).map(read).buffered(MAX_CONCURRENT_CHUNKS));
 
-    let target = host.disk.create(target).map_err(failed)?;
+    // The connection's thread has other requests to answer while the disk is slow.
+    let (disk, target) = (host.disk.clone(), target.to_owned());
+    let target = host.compute(move || disk.create(&target)).await.map_err(failed)?;
     while let Some(chunk) = chunks.next().await {
         let (offset, Chunk { file_bytes, bytes }) = chunk?;
         let (length, end) = (bytes.len() as u64, offset + bytes.len() as u64);
@@ -423,12 +437,8 @@ pub(crate) async fn read_chunk(
 }
 
 pub(crate) fn disk_error(node: &Node, path: &str, source: io::Error) -> FileError {
-    match is_full(&source) {
-        true => {
-            // Noted now, because the disk may have room again by the time that the error is judged.
-            node.measure_disk();
-            DiskFull(node.me.worker).into()
-        }
+    match node.note_failed_write(&source) {
+        true => DiskFull(node.me.worker).into(),
         false => FileError::Disk { path: path.to_owned(), source },
     }
 }

@@ -1,76 +1,195 @@
-//! What happens as a disk fills.
+//! What happens as a disk fills, or refuses a file.
 //!
 //! `disk_reserve` marks two levels. Below twice the reserve, large writes are refused, so that a
 //! statement which is filling the disk fails before anybody else does. Below the reserve itself the
-//! disk is full, and takes no new writes at all.
+//! disk is full, and takes no new writes at all. A disk is *short* if it has just refused a large
+//! write, or takes no new file although it has free bytes, as when it is out of inodes or quota.
 //!
-//! A full disk is one worker's failure. So a peer that has ample space leaves the worker behind, as
-//! it would a dead one, and the writes that the full disk refused are sent again. If the peer has
-//! no space either, a failover would gain nothing and cost a copy. Then both stay current, reads go
-//! on, and writes fail.
+//! A disk that is full or short is one worker's failure. So a peer that has ample space leaves the
+//! worker behind, as it would a dead one, and the writes that the disk refused are sent again. If
+//! the peer has no space either, a failover would gain nothing and cost a copy. Then both stay
+//! current, reads go on, and writes fail.
 
+use std::io;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
+use understudy_host::probe;
 
+use crate::durable::is_full;
 use crate::messages::{DiskReport, DiskSpace};
 use crate::node::Node;
 
 /// For how long news of a full disk may still refuse writes, after the disk has been given room.
 const FULL_DISK_MEMORY: Duration = Duration::from_secs(2);
+/// For how long a refused write keeps the disk short, if it gets no more room.
+/// A failover takes less.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
+/// Other slices' writes are under way too, and other workers may share the disk.
+const WRITES_AT_ONCE: u64 = 8;
+const TRIAL_FILE: &str = "trial";
+const MAX_TRIAL_BYTES: u64 = 4 << 20;
 
 /// What a worker has found by measuring its own disk.
 #[derive(Default)]
 pub struct DiskMeasurements {
+    found: Mutex<Found>,
+    /// Held while the trial file exists.
+    trial: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Found {
     space: DiskSpace,
     full_at: Option<Instant>,
+    /// The free bytes that the last large write to be refused would have needed, and when that was.
+    refused: Option<(u64, Instant)>,
+    /// The last trial file could not be written.
+    refuses_files: bool,
+}
+
+impl DiskSpace {
+    pub fn refuses_writes(self) -> bool {
+        matches!(self, DiskSpace::Full | DiskSpace::Short { .. })
+    }
+}
+
+impl DiskReport {
+    /// Whether this disk would take what the other refuses. It must have a reserve to spare, so
+    /// that workers whose disks fill together do not take turns at leaving each other behind.
+    pub fn can_relieve(&self, other: DiskSpace) -> bool {
+        self.space == DiskSpace::Ample
+            && match other {
+                DiskSpace::Full => true,
+                DiskSpace::Short { needed } => self.free_bytes >= needed,
+                DiskSpace::Low | DiskSpace::Ample => false,
+            }
+    }
 }
 
 impl Node {
     /// Measures the disk now. Workers may share one, and would take a peer's for the fuller if they
     /// compared it with an earlier measurement of their own.
-    pub fn measure_disk(&self) -> DiskSpace {
-        let reserve = self.settings.disk_reserve;
-        let space = match self.host.disk.free_bytes() {
-            Ok(free) if free < reserve => DiskSpace::Full,
-            Ok(free) if free < reserve.saturating_mul(2) => DiskSpace::Low,
+    pub fn measure_disk(&self) -> DiskReport {
+        let (reserve, free) = (self.settings.disk_reserve, self.free_bytes());
+        let found = &mut *self.disk_space.found.lock();
+        let space = match found.refused {
+            _ if free < reserve => DiskSpace::Full,
+            _ if found.refuses_files => DiskSpace::Short { needed: reserve.saturating_mul(2) },
+            Some((needed, at)) if free < needed && at.elapsed() < REFUSAL_MEMORY => {
+                DiskSpace::Short { needed: needed.saturating_add(reserve) }
+            }
+            _ if free < reserve.saturating_mul(2) => DiskSpace::Low,
             _ => DiskSpace::Ample,
         };
-        let is_full = space == DiskSpace::Full;
-        let mut last = self.disk_space.lock();
-        last.full_at = is_full.then(Instant::now).or(last.full_at);
-        if std::mem::replace(&mut last.space, space) != space && is_full {
+        found.full_at = space.refuses_writes().then(Instant::now).or(found.full_at);
+        if std::mem::replace(&mut found.space, space) != space && space == DiskSpace::Full {
             let worker = self.me.worker;
             tracing::warn!(%worker, "the disk is nearly full: it takes no new writes");
         }
-        space
+        let was_lately_full = found.full_at.is_some_and(|at| at.elapsed() < FULL_DISK_MEMORY);
+        DiskReport { space, was_lately_full, free_bytes: free }
     }
 
-    /// Measures the disk, for a primary that must decide whether to send a refused write again.
-    pub fn report_disk(&self) -> DiskReport {
-        let space = self.measure_disk();
-        let was_lately_full =
-            self.disk_space.lock().full_at.is_some_and(|at| at.elapsed() < FULL_DISK_MEMORY);
-        let free_bytes = self.host.disk.free_bytes().unwrap_or(u64::MAX);
-        DiskReport { space, was_lately_full, free_bytes }
+    /// Called at every tick.
+    pub fn review_disk(&self) {
+        if self.disk_space.found.lock().refuses_files {
+            self.try_a_file();
+        }
+        self.measure_disk();
     }
 
     /// As of the last measurement, which is at most a tick old.
     pub fn is_disk_full(&self) -> bool {
-        self.disk_space.lock().space == DiskSpace::Full
+        self.disk_space.found.lock().space == DiskSpace::Full
     }
 
-    /// What to tell peers in a heartbeat reply. The disk is measured again only if it was full,
-    /// since that is the news that has consequences.
+    /// Likewise.
+    pub fn is_disk_short(&self) -> bool {
+        matches!(self.disk_space.found.lock().space, DiskSpace::Short { .. })
+    }
+
+    /// What to tell peers in a heartbeat reply. The disk is measured again only if it refused
+    /// writes, since that is the news that has consequences.
     pub fn disk_space_to_report(&self) -> DiskSpace {
-        let last = self.disk_space.lock().space;
-        if last == DiskSpace::Full { self.measure_disk() } else { last }
+        let last = self.disk_space.found.lock().space;
+        if last.refuses_writes() { self.measure_disk().space } else { last }
     }
 
     /// Whether to leave a peer behind for its lack of space. One that `was_left_behind` stays so
     /// until it has ample space again, or else catching up would fill its disk at once.
     pub fn should_leave_behind(&self, peer: DiskSpace, was_left_behind: bool) -> bool {
-        (peer == DiskSpace::Full || (peer == DiskSpace::Low && was_left_behind))
-            && self.measure_disk() == DiskSpace::Ample
+        match peer {
+            DiskSpace::Ample => false,
+            _ if was_left_behind => self.measure_disk().space == DiskSpace::Ample,
+            _ => peer.refuses_writes() && self.measure_disk().can_relieve(peer),
+        }
     }
+
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.free_bytes() >= self.needed_for(bytes)
+    }
+
+    /// Like [`has_room_for`](Self::has_room_for), for a write that a client is waiting for. If it
+    /// is refused, the disk is short.
+    pub fn admits_large_write(&self, bytes: u64) -> bool {
+        let has_room = self.has_room_for(bytes);
+        if !has_room {
+            self.disk_space.found.lock().refused = Some((self.needed_for(bytes), Instant::now()));
+            self.measure_disk();
+        }
+        has_room
+    }
+
+    /// For a file that could not be created or written. Returns true if that was for lack of room.
+    /// A disk that fails otherwise would fail every write that needs a file for as long as the
+    /// worker kept its copies, so the worker halts, as after a failed sync.
+    pub fn note_failed_write(&self, error: &io::Error) -> bool {
+        if is_full(error) {
+            // Measured now, because the disk may have room again by the time that the error is
+            // judged.
+            if !self.measure_disk().space.refuses_writes() {
+                self.try_a_file();
+                self.measure_disk();
+            }
+        } else if is_fault_of_the_disk(error) {
+            probe!("a worker halts because it cannot write a file");
+            let (host, reason) = (self.host.clone(), format!("cannot write a file: {error}"));
+            self.host.spawn(async move { host.halt(reason).await });
+        }
+        is_full(error)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.host.disk.free_bytes().unwrap_or(u64::MAX)
+    }
+
+    /// A large write must leave a second reserve, so that it is refused while small ones still have
+    /// room.
+    fn needed_for(&self, bytes: u64) -> u64 {
+        self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes)
+    }
+
+    /// The count of free bytes shows neither a lack of inodes nor a quota.
+    fn try_a_file(&self) {
+        let (disk, _turn) = (&self.host.disk, self.disk_space.trial.lock());
+        let zeros = vec![0; (self.settings.disk_reserve / 4).min(MAX_TRIAL_BYTES) as usize];
+        let written = disk.create(TRIAL_FILE).and_then(|file| file.write_at(0, &zeros));
+        _ = disk.remove(TRIAL_FILE);
+        let found = &mut *self.disk_space.found.lock();
+        if !std::mem::replace(&mut found.refuses_files, written.is_err())
+            && let Err(error) = written
+        {
+            tracing::warn!(worker = %self.me.worker, %error, "the disk takes no new files");
+        }
+    }
+}
+
+/// A process that is out of descriptors or memory is overloaded, and its peer would be next.
+fn is_fault_of_the_disk(error: &io::Error) -> bool {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::OutOfMemory)
+        && !matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }

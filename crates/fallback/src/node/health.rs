@@ -28,6 +28,8 @@ pub enum Fault {
     Restarted,
     /// It reports that its own disk is slow.
     SlowDisk,
+    /// It reports that its disk has left a call unanswered for seconds.
+    HungDisk,
     /// It answers heartbeats, but acknowledges no syncs.
     Stalled,
     /// It has refused log entries.
@@ -36,7 +38,7 @@ pub enum Fault {
     Leaving,
     /// The council has found that its machine loses packets, or that it keeps falling silent.
     Quarantined,
-    /// Its disk is full, and the observer's is not.
+    /// Its disk is full or has refused a large write, and the observer's has room.
     DiskFull,
 }
 
@@ -54,7 +56,8 @@ impl Fault {
     /// Whether a slice whose only current copy has this fault stands still, so that the evicted
     /// copy should take over.
     pub fn stops_commits(self) -> bool {
-        self.needs_corroboration() || matches!(self, Fault::Restarted | Fault::SlowDisk)
+        self.needs_corroboration()
+            || matches!(self, Fault::Restarted | Fault::SlowDisk | Fault::HungDisk)
     }
 }
 
@@ -67,6 +70,7 @@ impl fmt::Display for Fault {
             Fault::Stuck => "answers heartbeats but does nothing else",
             Fault::Restarted => "has restarted",
             Fault::SlowDisk => "reports that its disk has stalled",
+            Fault::HungDisk => "reports that its disk has hung",
             Fault::Stalled => "answers heartbeats but makes nothing durable",
             Fault::Refusing => "refuses the log",
             Fault::Leaving => "is being drained",
@@ -106,20 +110,21 @@ impl Health {
         }
     }
 
-    /// The worker's running incarnation, if it is known to be fit to be a third worker. One in
-    /// quarantine is, since the slice can commit nothing without.
+    /// The worker's running incarnation, if it is known to be fit to be a third worker. One that is
+    /// in quarantine or short of room is, since the slice can commit nothing without.
     pub fn fit(&self, worker: WorkerId) -> Option<Member> {
         let WorkerHealth { incarnation, fault, disk_full, .. } = *self.0.get(&worker)?;
-        let is_up = matches!(fault, None | Some(Fault::Quarantined));
+        let is_up = matches!(fault, None | Some(Fault::Quarantined | Fault::DiskFull));
         (incarnation != Incarnation::default() && is_up && !disk_full)
             .then_some(Member { worker, incarnation })
     }
 
+    /// Whether an answer from the worker may never come.
     pub fn is_unreachable(&self, worker: WorkerId) -> bool {
         self.0
             .get(&worker)
             .and_then(|condition| condition.fault)
-            .is_some_and(Fault::needs_corroboration)
+            .is_some_and(|fault| fault.needs_corroboration() || fault == Fault::HungDisk)
     }
 
     pub fn suspicion(&self, suspect: WorkerId) -> Suspicion {
@@ -156,7 +161,7 @@ impl Health {
     }
 }
 
-/// Resolves once `worker` seems dead or silent.
+/// Resolves once `worker` seems dead, silent or hung.
 pub async fn unreachable(health: &watch::Sender<Health>, worker: WorkerId) {
     _ = health.subscribe().wait_for(|health| health.is_unreachable(worker)).await;
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout};
-use understudy_host::{NetworkError, PingReply, Service, codec};
+use understudy_host::{DISK_STALL, NetworkError, PingReply, Service, codec};
 use understudy_placement::{Member, WorkerId};
 
 use crate::messages::{DiskSpace, Heartbeat, HeartbeatReply};
@@ -135,24 +135,19 @@ impl Node {
     }
 
     fn take_heartbeat_reply(&self, worker: WorkerId, reply: HeartbeatReply) {
-        let HeartbeatReply {
-            incarnation,
-            sync_latency,
-            stuck_for,
-            busy,
-            disk_space,
-            leaving,
-            cannot_call,
-        } = reply;
+        let HeartbeatReply { incarnation, sync_latency, disk_wait, stuck_for, .. } = reply;
+        let HeartbeatReply { busy, disk_space, leaving, cannot_call, .. } = reply;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up
         // sooner.
-        let own = self.log.sync_latency().max(self.stall_detector.max_recent_delay());
         let is_outpaced = sync_latency > self.settings.stall_timeout() / 2
-            && own < sync_latency / 8
+            && self.own_delay() < sync_latency / 8
             && !self.is_disk_full();
         let is_slow =
             is_outpaced || (sync_latency > self.settings.stall_timeout() && self.is_responsive());
-        let is_stuck = stuck_for > self.settings.stall_timeout() && self.is_responsive();
+        let has_hung = disk_wait > self.settings.stall_timeout() && self.is_responsive();
+        let is_stuck = stuck_for > self.settings.stall_timeout()
+            && disk_wait < DISK_STALL
+            && self.is_responsive();
         // Two workers in quarantine are no better than each other, and two copies are better than
         // one.
         let is_quarantined =
@@ -161,11 +156,12 @@ impl Node {
         let is_full = self.should_leave_behind(disk_space, known_fault == Some(Fault::DiskFull));
         let disk_full = disk_space == DiskSpace::Full;
         let faults = [
-            (is_full, Fault::DiskFull),
+            (has_hung, Fault::HungDisk),
             (leaving, Fault::Leaving),
             (cannot_call, Fault::CannotCall),
             (is_stuck, Fault::Stuck),
             (is_slow, Fault::SlowDisk),
+            (is_full, Fault::DiskFull),
             (is_quarantined, Fault::Quarantined),
         ];
         let fault = faults.into_iter().find_map(|(holds, fault)| holds.then_some(fault));
@@ -180,9 +176,12 @@ impl Node {
     /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When
     /// all are saturated or full, evicting a copy helps nobody.
     pub fn is_responsive(&self) -> bool {
-        self.log.sync_latency().max(self.stall_detector.max_recent_delay())
-            < self.settings.stall_timeout() / 4
-            && !self.is_disk_full()
+        self.own_delay() < self.settings.stall_timeout() / 4 && !self.is_disk_full()
+    }
+
+    fn own_delay(&self) -> Duration {
+        let disk = self.log.sync_latency().max(self.host.disk.longest_wait());
+        disk.max(self.stall_detector.max_recent_delay())
     }
 
     /// A primary that can call nobody can neither send its log nor tell the council so, and only
@@ -200,11 +199,12 @@ impl Node {
 
     fn ping_reply(&self) -> PingReply {
         // A worker whose disk or tasks have stalled should be taken over from in any case.
-        let delay = self.log.sync_latency().max(self.stall_detector.stuck_for());
+        let disk_wait = self.host.disk.longest_wait();
+        let delay = self.log.sync_latency().max(disk_wait).max(self.stall_detector.stuck_for());
         let is_working = delay < self.settings.stall_timeout();
         let stranded = self.stranded.lock().iter().copied().filter(|_| is_working).collect();
         let (incarnation, taking_over) = (self.me.incarnation, self.takeovers.progressing());
-        PingReply { incarnation, taking_over, stranded }
+        PingReply { incarnation, taking_over, stranded, has_stalled_disk: disk_wait >= DISK_STALL }
     }
 
     pub fn serve_heartbeats(self: &Arc<Node>) {
@@ -227,14 +227,18 @@ impl Node {
                         .sleep_aligned(linger.min(node.settings.heartbeat_timeout), Duration::ZERO)
                         .await;
                 }
-                let (sync_latency, disk_space) =
-                    (node.log.sync_latency_to_report(), node.disk_space_to_report());
+                let (disk_wait, disk_space) =
+                    (node.host.disk.longest_wait(), node.disk_space_to_report());
+                // The log cannot time a call that blocks the very thread on which it runs.
+                let blocked_for = disk_wait.min(node.stall_detector.since_last_tick());
+                let sync_latency = node.log.sync_latency_to_report().max(blocked_for);
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
                 let stuck_for = node.stall_detector.stuck_for();
                 let busy = node.stall_detector.max_recent_delay() > node.settings.tick();
                 Some(codec::encode(&HeartbeatReply {
                     incarnation,
                     sync_latency,
+                    disk_wait,
                     stuck_for,
                     busy,
                     disk_space,

@@ -59,15 +59,15 @@ pub struct Node {
     pub appended_lazily: Notify,
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
-    pub disk_space: Mutex<DiskMeasurements>,
+    pub disk_space: DiskMeasurements,
     /// An operator is draining this worker.
     pub leaving: AtomicBool,
     pub failovers: AtomicU64,
 }
 
 impl Node {
-    /// Asks another worker about a slice. Fails rather than waits if that worker seems dead or
-    /// silent.
+    /// Asks another worker about a slice. Fails rather than waits if that worker seems dead,
+    /// silent or hung.
     pub async fn ask<Reply: DeserializeOwned>(
         &self,
         worker: WorkerId,
@@ -95,16 +95,6 @@ impl Node {
 
     pub fn is_leaving(&self) -> bool {
         self.leaving.load(Relaxed)
-    }
-
-    /// A large write must leave a second reserve, so that it is refused while small ones still have
-    /// room.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        /// Other slices' writes are under way too, and other workers may share the disk.
-        const WRITES_AT_ONCE: u64 = 8;
-        let needed =
-            self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes);
-        !self.host.disk.free_bytes().is_ok_and(|free| free < needed)
     }
 
     /// Logs a summary of all that the log files below `first_file` hold besides entries, so that

@@ -56,6 +56,10 @@ impl StallDetector {
         ticks.seen_working.elapsed()
     }
 
+    pub fn since_last_tick(&self) -> Duration {
+        self.ticks.lock().last.elapsed()
+    }
+
     /// The longest that a tick has recently been late, including one that is overdue now.
     pub fn max_recent_delay(&self) -> Duration {
         let ticks = self.ticks.lock();

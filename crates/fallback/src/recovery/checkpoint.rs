@@ -66,8 +66,8 @@ impl Checkpoint {
         self.tail.last().map_or(self.position, |entry| entry.position)
     }
 
-    /// The slice's checkpoint, with the entries of the log `files` added to its tail, as far as they
-    /// are `wanted`. Returns `None` if something cannot be read.
+    /// The slice's checkpoint, with the entries of the log `files` added to its tail, as far as
+    /// they are `wanted`. Returns `None` if something cannot be read.
     pub fn read_with_log<M: Machine>(
         disk: &dyn Disk,
         context: &M::Context,

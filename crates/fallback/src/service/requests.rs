@@ -87,8 +87,8 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
         }
         Request::Pull(files) => encode(&transfer::pull(copy?, files).await),
         Request::Remainder(name) => local.node.remainders.lock().remove(&name)?,
-        Request::HasRoom(bytes) => encode(&local.node.has_room_for(bytes)),
-        Request::DiskSpace => encode(&local.node.report_disk()),
+        Request::HasRoom(bytes) => encode(&local.node.admits_large_write(bytes)),
+        Request::DiskSpace => encode(&local.node.measure_disk()),
         Request::NamedFiles if *copy?.role.borrow() == Role::Acting => {
             encode(&transfer::sizes_by_name(copy?, transfer::named_files(copy?)).await)
         }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::OpenError;
+use super::disk_calls::DiskCalls;
 use crate::codec::{DecodeError, FORMAT_VERSION};
 use crate::{Disk, File};
 
@@ -33,6 +34,7 @@ pub struct Directory {
     pub may_sync_in_place: bool,
     /// The average time of the log's recent syncs.
     sync_time: Arc<Mutex<Duration>>,
+    calls: Arc<DiskCalls>,
     /// The operating system releases this lock when the process dies, however it dies.
     _lock: Option<fs::File>,
 }
@@ -66,12 +68,13 @@ impl Directory {
     pub fn unclaimed(root: &Path) -> Directory {
         // The device has to prove that it is fast.
         let sync_time = Arc::new(Mutex::new(2 * MAX_SYNC_IN_PLACE));
-        Directory { root: root.to_owned(), may_sync_in_place: false, sync_time, _lock: None }
+        let (root, calls) = (root.to_owned(), Arc::new(DiskCalls::new()));
+        Directory { root, may_sync_in_place: false, sync_time, calls, _lock: None }
     }
 
     fn opened(&self, file: fs::File) -> Arc<dyn File> {
         let sync_time = self.may_sync_in_place.then(|| self.sync_time.clone());
-        Arc::new(OpenFile { file: Arc::new(file), sync_time })
+        Arc::new(OpenFile { file: Arc::new(file), sync_time, calls: self.calls.clone() })
     }
 }
 
@@ -88,34 +91,42 @@ fn create_durably(directory: &Path) -> io::Result<()> {
     }
 }
 
-async fn waiting(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
-    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
+async fn waiting(
+    calls: &Arc<DiskCalls>,
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let calls = calls.clone();
+    tokio::task::spawn_blocking(move || calls.timed(work)).await.map_err(io::Error::other)?
 }
 
 #[async_trait]
 impl Disk for Directory {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let path = self.root.join(path);
-        create_durably(path.parent().unwrap_or(&self.root))?;
-        // Unlinked, not truncated, so that whoever has the old file open can still read it.
-        if let Err(error) = fs::remove_file(&path)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            return Err(error);
-        }
-        let file = OpenOptions::new().read(true).write(true).create_new(true).open(path)?;
-        Ok(self.opened(file))
+        let file = self.calls.timed(|| {
+            create_durably(path.parent().unwrap_or(&self.root))?;
+            // Unlinked, not truncated, so that whoever has the old file open can still read it.
+            if let Err(error) = fs::remove_file(&path)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                return Err(error);
+            }
+            OpenOptions::new().read(true).write(true).create_new(true).open(&path)
+        });
+        Ok(self.opened(file?))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        let file = OpenOptions::new().read(true).write(true).open(self.root.join(path))?;
+        let path = self.root.join(path);
+        let file = self.calls.timed(|| OpenOptions::new().read(true).write(true).open(path))?;
         Ok(self.opened(file))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
-        let entries = match fs::read_dir(self.root.join(directory)) {
+        let read = || fs::read_dir(self.root.join(directory)).map(Vec::from_iter);
+        let entries = match self.calls.timed(read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
+            entries => entries?.into_iter(),
         };
         let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
@@ -124,18 +135,20 @@ impl Disk for Directory {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        self.calls.timed(|| fs::remove_file(self.root.join(path)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let to = self.root.join(to);
-        create_durably(to.parent().unwrap_or(&self.root))?;
-        fs::rename(self.root.join(from), to)
+        self.calls.timed(|| {
+            create_durably(to.parent().unwrap_or(&self.root))?;
+            fs::rename(self.root.join(from), &to)
+        })
     }
 
     async fn sync_directory(&self, directory: &str) -> io::Result<()> {
         let path = self.root.join(directory);
-        waiting(move || match fs::File::open(path) {
+        waiting(&self.calls, move || match fs::File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             opened => opened?.sync_all(),
         })
@@ -143,8 +156,16 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let usage = nix::sys::statvfs::statvfs(&self.root)?;
+        let usage = self.calls.timed(|| nix::sys::statvfs::statvfs(&self.root))?;
         Ok(usage.blocks_available() * usage.fragment_size())
+    }
+
+    fn longest_wait(&self) -> Duration {
+        self.calls.longest_wait()
+    }
+
+    fn timed(&self, call: &mut dyn FnMut() -> io::Result<()>) -> io::Result<()> {
+        self.calls.timed(call)
     }
 }
 
@@ -152,36 +173,38 @@ struct OpenFile {
     file: Arc<fs::File>,
     /// `None` unless the log may be synced in place.
     sync_time: Option<Arc<Mutex<Duration>>>,
+    calls: Arc<DiskCalls>,
 }
 
 #[async_trait]
 impl File for OpenFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.calls.timed(|| self.file.metadata())?.len())
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        self.calls.timed(|| self.file.read_exact_at(&mut bytes, offset))?;
         Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.calls.timed(|| self.file.write_all_at(bytes, offset))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.calls.timed(|| self.file.set_len(size))
     }
 
     async fn sync(&self) -> io::Result<()> {
         let file = self.file.clone();
-        waiting(move || file.sync_data()).await
+        waiting(&self.calls, move || file.sync_data()).await
     }
 
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
         let file = self.file.clone();
-        waiting(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data())).await
+        let sync = move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data());
+        waiting(&self.calls, sync).await
     }
 
     async fn write_and_sync_log(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
@@ -198,10 +221,10 @@ impl File for OpenFile {
             Ok(())
         };
         if !is_fast {
-            return waiting(sync).await;
+            return waiting(&self.calls, sync).await;
         }
         // The other tasks first send these entries on, so that both copies sync at the same time.
         tokio::task::yield_now().await;
-        sync()
+        self.calls.timed(sync)
     }
 }

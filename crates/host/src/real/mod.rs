@@ -3,6 +3,7 @@
 mod bulk_cpus;
 mod connection;
 mod directory;
+mod disk_calls;
 mod frame;
 mod listener;
 mod movable;

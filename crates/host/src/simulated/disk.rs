@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Dice;
 use super::process::Process;
@@ -22,11 +24,18 @@ pub struct DiskFaults {
     /// A failed sync, as on Linux, leaves its writes readable but never makes them durable.
     pub syncs_fail: bool,
     pub capacity_bytes: u64,
+    /// No file can be created, and this is the error. The files that exist still work.
+    pub creating_fails: Option<io::ErrorKind>,
 }
 
 impl Default for DiskFaults {
     fn default() -> Self {
-        DiskFaults { sync_ms: 0..=2, syncs_fail: false, capacity_bytes: 1 << 40 }
+        DiskFaults {
+            sync_ms: 0..=2,
+            syncs_fail: false,
+            capacity_bytes: 1 << 40,
+            creating_fails: None,
+        }
     }
 }
 
@@ -112,7 +121,7 @@ impl SimulatedDisk {
     }
 
     pub(super) fn mount(&self, process: Arc<Process>) -> Arc<dyn Disk> {
-        Arc::new(Mount { disk: self.clone(), process })
+        Arc::new(Mount { disk: self.clone(), process, syncs: Arc::default() })
     }
 
     pub(super) fn lose_unsynced(&self) {
@@ -182,6 +191,8 @@ impl SimulatedDisk {
 struct Mount {
     disk: SimulatedDisk,
     process: Arc<Process>,
+    /// When each of the recent syncs began, and when it ends.
+    syncs: Arc<Mutex<Vec<Range<Instant>>>>,
 }
 
 impl Mount {
@@ -196,7 +207,10 @@ impl Mount {
     async fn wait_for_device(&self) -> io::Result<()> {
         self.device()?.syncs += 1;
         let sync_ms = self.disk.device.lock().faults.sync_ms.clone();
-        tokio::time::sleep(self.disk.dice.delay(sync_ms)).await;
+        let (now, delay) = (Instant::now(), self.disk.dice.delay(sync_ms));
+        self.syncs.lock().retain(|sync| sync.end > now);
+        self.syncs.lock().push(now..now + delay);
+        tokio::time::sleep(delay).await;
         if !self.process.is_alive() {
             std::future::pending::<()>().await;
         }
@@ -215,6 +229,9 @@ fn split(path: &str) -> (&str, &str) {
 #[async_trait]
 impl Disk for Mount {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        if let Some(kind) = self.device()?.faults.creating_fails {
+            return Err(kind.into());
+        }
         self.device()?.names.insert(path.to_owned(), Inode::default());
         self.open(path)
     }
@@ -253,6 +270,11 @@ impl Disk for Mount {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.device()?.free_bytes())
+    }
+
+    fn longest_wait(&self) -> Duration {
+        let (now, syncs) = (Instant::now(), self.syncs.lock());
+        syncs.iter().find(|sync| sync.end > now).map_or(Duration::ZERO, |sync| now - sync.start)
     }
 }
 

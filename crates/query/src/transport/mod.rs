@@ -14,6 +14,6 @@ mod scanned;
 pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
 pub(crate) use hedge_budget::HedgeBudget;
 pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, paginate};
-pub(crate) use peers::Peers;
+pub(crate) use peers::{Peers, answer_probe};
 pub(crate) use protocol::*;
 pub(crate) use scanned::ScannedRows;

@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
-use understudy_host::{Host, Service};
+use understudy_host::{DISK_STALL, Host, Service};
 use understudy_placement::{NodeId, WorkerId};
 
-use super::{Answer, Request};
+use super::{Answer, Reply, Request};
 use crate::failure::Failure;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -159,4 +159,13 @@ impl Peers {
         });
         is_lost
     }
+}
+
+/// A worker whose disk has stalled may never finish a task, and so leaves probes unanswered. That
+/// makes it suspect, and lost once it is evicted.
+pub(crate) async fn answer_probe(host: Host) -> Answer {
+    while host.disk.longest_wait() >= DISK_STALL {
+        sleep(PROBE_INTERVAL).await;
+    }
+    Ok(Reply::Done)
 }

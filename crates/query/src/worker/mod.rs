@@ -32,7 +32,8 @@ use crate::operators::{
 use crate::pools::PriorityPool;
 use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
-    Answer, CachedBroadcast, FragmentId, PAGE_BYTES, Reply, Request, Task, TaskHandle, paginate,
+    Answer, CachedBroadcast, FragmentId, PAGE_BYTES, Reply, Request, Task, TaskHandle,
+    answer_probe, paginate,
 };
 use stages::Stages;
 
@@ -152,7 +153,7 @@ impl Server {
                 async move { pools.run(PriorityPool::Quick, sampling).await.map(Reply::Sample) }
                     .boxed()
             }
-            Request::Ping => futures::future::ok(Reply::Done).boxed(),
+            Request::Ping => answer_probe(self.node.host.clone()).boxed(),
         }
     }
 

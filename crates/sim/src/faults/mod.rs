@@ -228,10 +228,18 @@ impl Faults {
         });
     }
 
-    /// As if another program took every byte, including any that the node frees.
+    /// As if another program took every byte or every inode, including any that the node frees.
     fn fill_disk_completely(&self, node: NodeId) {
-        note("completely full disk", Some(node));
         observer::excuse(node);
+        if matches!(node, NodeId::Worker(_)) && self.dice.percent(30) {
+            note("disk without inodes", Some(node));
+            let creating_fails = Some(std::io::ErrorKind::StorageFull);
+            return self
+                .world
+                .disk(node)
+                .set_faults(DiskFaults { creating_fails, ..DiskFaults::default() });
+        }
+        note("completely full disk", Some(node));
         self.world.disk(node).set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
     }
 

@@ -135,12 +135,10 @@ impl Participant {
             StorageError::SnapshotTooOld { snapshot, .. } => {
                 TransactionError::SnapshotTooOld { snapshot, worker }
             }
-            StorageError::Unwritable { source, .. }
-                if source.kind() == std::io::ErrorKind::StorageFull =>
+            StorageError::Unwritable { ref source, .. }
+                if (self.0.fallback.copy(slice))
+                    .is_some_and(|copy| understudy_fallback::note_failed_write(copy, source)) =>
             {
-                if let Some(copy) = self.0.fallback.copy(slice) {
-                    understudy_fallback::note_full_disk(copy);
-                }
                 TransactionError::DiskFull(worker)
             }
             StorageError::Damaged { ref path, .. } => {

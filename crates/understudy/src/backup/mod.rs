@@ -23,7 +23,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_dialect::SqlError;
 use understudy_files::{Location, aside};
-use understudy_host::Host;
 use understudy_placement::WorkerId;
 use understudy_sql::{Database, TableChoice};
 
@@ -93,7 +92,7 @@ pub struct Progress {
 }
 
 /// Has a worker read or write one file.
-pub type SendFileTask = fn(&Host, WorkerId, FileTask) -> BoxFuture<'_, Result<Option<Summary>>>;
+pub type SendFileTask = fn(&Database, WorkerId, FileTask) -> BoxFuture<'_, Result<Option<Summary>>>;
 
 /// Runs one job at a time on a gateway.
 pub struct Jobs {

@@ -50,7 +50,7 @@ pub async fn run(
                 let task =
                     FileTask { path: within(from, file), columns: Columns::of(table), direction };
                 async move {
-                    match send_task(host, worker, task).await {
+                    match send_task(database, worker, task).await {
                         Ok(file) => progress.lock().count(file.as_ref()),
                         Err(BackupError::Unavailable(_)) => return Err(TaskFailure::Lost),
                         Err(error) => return Err(TaskFailure::Final(error)),

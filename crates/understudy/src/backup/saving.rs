@@ -113,7 +113,7 @@ async fn save_slice(
         };
         let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
         attempt += 1;
-        let error = match send_task(host, worker, task).await {
+        let error = match send_task(database, worker, task).await {
             Err(error @ BackupError::Unavailable(_)) => error,
             saved => return Ok(saved?.map(|summary| (path, summary))),
         };

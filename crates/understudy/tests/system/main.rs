@@ -17,6 +17,7 @@ mod files;
 mod fills;
 mod guide;
 mod history;
+mod hung_disks;
 mod identity;
 mod isolation;
 mod layouts;

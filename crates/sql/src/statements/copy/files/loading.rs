@@ -151,6 +151,7 @@ impl Round<'_> {
     }
 
     async fn run_on(&self, number: usize, worker: WorkerId) -> Result<(), TaskFailure<SqlError>> {
+        let is_evicted = self.services.council().until_evicted(worker);
         let (host, task, worker) = (self.services.host(), self.task(number), worker.into());
         let fell_silent = async {
             tokio::time::sleep(DOWN_AFTER / 4).await;
@@ -159,6 +160,7 @@ impl Round<'_> {
         let reply = tokio::select! {
             reply = host.call::<_, Result<Option<Loaded>>>(worker, Service::Files, &task) => reply,
             () = fell_silent => return Err(TaskFailure::Lost),
+            () = is_evicted => return Err(TaskFailure::Lost),
         };
         let loaded = reply.map_err(|_| TaskFailure::Lost)?.map_err(TaskFailure::Final)?;
         self.add(loaded.ok_or(TaskFailure::Lost)?).map_err(TaskFailure::Final)

@@ -1,0 +1,132 @@
+//! A worker whose calls to its disk block, while it goes on answering pings. The simulator cannot
+//! block a thread.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::time::timeout;
+use tokio_postgres::Client;
+
+use crate::faults::{SUMMARY, all, load};
+use crate::support::{System, eventually, rows, succeed};
+
+/// Blocks a kind of call to worker 0's files for as long as a file of that name is in `SWITCHES`.
+const LIBRARY: &str = r#"
+    #define _GNU_SOURCE
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    static void hang(int file, const char *kind) {
+        char link[64], path[4096] = {0}, flag[4096];
+        snprintf(flag, sizeof flag, "%s/%s", getenv("SWITCHES"), kind);
+        if (access(flag, F_OK) != 0) return;
+        snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+        if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/worker-0/")) return;
+        while (access(flag, F_OK) == 0) usleep(20000);
+    }
+    ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+        hang(file, "reads");
+        return syscall(SYS_pread64, file, bytes, length, offset);
+    }
+    ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
+        hang(file, "writes");
+        return syscall(SYS_pwrite64, file, bytes, length, offset);
+    }"#;
+
+/// Far longer than any of these statements takes, so that one which hangs fails its test.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// The folder comes first, so that the calls are released before the system is stopped.
+struct Setup {
+    folder: TempDir,
+    system: System,
+    client: Client,
+    _library: TempDir,
+}
+
+impl Setup {
+    async fn start() -> Setup {
+        let (folder, built) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let (source, library) = (built.path().join("hang.c"), built.path().join("hang.so"));
+        fs::write(&source, LIBRARY).unwrap();
+        succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(&source));
+        let path = folder.path().display().to_string();
+        let locations = format!("file_locations={path}");
+        let environment = [("LD_PRELOAD", library.display().to_string()), ("SWITCHES", path)];
+        let system = System::start_in(&environment, &["--workers", "3", "--set", &locations]);
+        let client = system.connect().await;
+        load(&client).await;
+        Setup { folder, system, client, _library: built }
+    }
+
+    /// A restart empties the worker's cache, so that it must read its disk.
+    fn hang_reads(&self) {
+        let pid = self.system.node("worker-0")["pid"].clone();
+        self.system.signal("worker-0", nix::sys::signal::Signal::SIGKILL);
+        eventually("it has restarted", || {
+            let now = &self.system.node("worker-0")["pid"];
+            !now.is_null() && *now != pid
+        });
+        self.system.wait_until_serving();
+        self.hang("reads");
+    }
+
+    fn hang(&self, calls: &str) {
+        fs::write(self.folder.path().join(calls), "").unwrap();
+    }
+
+    async fn rows(&self, sql: &str) -> Vec<String> {
+        timeout(PATIENCE, rows(&self.client, sql)).await.expect("the statement hangs")
+    }
+}
+
+#[tokio::test]
+async fn a_query_outlives_a_disk_whose_reads_hang() {
+    let setup = Setup::start().await;
+    setup.hang_reads();
+    assert_eq!(setup.rows("SELECT count(*) FROM t a JOIN t b USING (note)").await, ["200000"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_outlives_a_disk_whose_reads_hang() {
+    let setup = Setup::start().await;
+    setup.hang_reads();
+    let mut backup = setup.system.command("backup");
+    backup.arg("--to").arg(setup.folder.path().join("backup"));
+    let saved = tokio::task::spawn_blocking(move || succeed(&mut backup));
+    timeout(PATIENCE, saved).await.expect("the backup hangs").unwrap();
+}
+
+#[tokio::test]
+async fn a_load_outlives_a_disk_whose_writes_hang() {
+    let setup = Setup::start().await;
+    let files = format!("'{}/rows/' (FORMAT parquet)", setup.folder.path().display());
+    setup.rows(&format!("COPY t TO {files}")).await;
+    setup.rows("TRUNCATE t").await;
+    setup.hang("writes");
+    setup.rows(&format!("COPY t FROM {files}")).await;
+    assert_eq!(setup.rows(SUMMARY).await, all(0));
+}
+
+/// The log of a fast disk is synced by the thread for commits itself. A worker that was only found
+/// to be stuck would hold up writes for twice as long.
+#[tokio::test]
+async fn a_disk_that_blocks_the_thread_for_commits_is_known_for_what_it_is() {
+    let setup = Setup::start().await;
+    let update = async |key| setup.rows(&format!("UPDATE t SET v = 1 WHERE k = {key}")).await;
+    for key in 0..300 {
+        update(key).await;
+    }
+    setup.hang("writes");
+    for key in 0..30 {
+        update(key).await;
+    }
+    let log = setup.system.directory.path().join("logs/worker-1.log");
+    eventually("the disk is blamed", || {
+        fs::read_to_string(&log).unwrap().contains("worker-0, which reports that its disk has")
+    });
+}

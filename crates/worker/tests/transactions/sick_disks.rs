@@ -1,0 +1,92 @@
+//! One disk that stalls, fails or has too little room fails no bulk write, though no sync of the
+//! log shows the fault.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use understudy_host::simulated::DiskFaults;
+use understudy_placement::WorkerId;
+use understudy_rows::batch_of;
+use understudy_transaction::{BulkAction, TransactionError};
+
+use crate::bulk::many;
+use crate::system::*;
+
+const ROWS: i64 = 20_000;
+/// Worker 0 sends the rows.
+const SICK: WorkerId = WorkerId(1);
+
+/// Every slice gets one batch, which is large enough to need a file and a second reserve.
+async fn load_in_large_batches(system: &System) -> Result<(), TransactionError> {
+    let mut loader = system.begin(0).await;
+    let grant = loader.bulk_grant(&accounts()).await?;
+    let worker = system.workers().remove(0);
+    let mut writer = worker.bulk_writer(grant, 64 << 20);
+    let writing = async move {
+        writer.write(BulkAction::Insert, batch_of(&accounts(), &many(0..ROWS, 1)).unwrap()).await?;
+        writer.finish().await
+    };
+    let written = timeout(Duration::from_secs(20), on(worker.host(), writing).join()).await;
+    written.expect("the load hangs")?;
+    loader.commit().await.map(drop)
+}
+
+fn loads_in_spite_of(faults: DiskFaults) {
+    transcript(async |system| {
+        system.world.disk(SICK).set_faults(faults.clone());
+        load_in_large_batches(&system).await.unwrap();
+        assert_eq!(system.total().await, ROWS);
+        system.world.disk(SICK).set_faults(DiskFaults::default());
+    });
+}
+
+#[test]
+fn a_disk_that_hangs_under_a_segment_is_left_behind() {
+    loads_in_spite_of(DiskFaults { sync_ms: 25_000..=25_000, ..DiskFaults::default() });
+}
+
+#[test]
+fn a_disk_that_cannot_create_a_segment_is_left_behind() {
+    for error in [ErrorKind::Other, ErrorKind::StorageFull, ErrorKind::QuotaExceeded] {
+        loads_in_spite_of(DiskFaults { creating_fails: Some(error), ..DiskFaults::default() });
+    }
+}
+
+/// With between one and two reserves free.
+fn nearly_full() -> DiskFaults {
+    DiskFaults { capacity_bytes: 112 << 20, ..DiskFaults::default() }
+}
+
+#[test]
+fn a_disk_with_no_room_for_a_large_write_is_left_behind() {
+    loads_in_spite_of(nearly_full());
+}
+
+#[test]
+fn disks_that_fill_together_fail_the_large_write_and_keep_their_copies() {
+    transcript(async |system| {
+        // These have room for the write, but not a reserve more.
+        let roomier = DiskFaults { capacity_bytes: 170 << 20, ..DiskFaults::default() };
+        (0..WORKERS).for_each(|it| system.world.disk(WorkerId(it)).set_faults(roomier.clone()));
+        system.world.disk(SICK).set_faults(nearly_full());
+        assert_eq!(load_in_large_batches(&system).await, Err(TransactionError::DiskFull(SICK)));
+        sleep(Duration::from_secs(10)).await;
+        assert!(system.workers().iter().all(|worker| worker.status().fallback.failovers == 0));
+    });
+}
+
+#[test]
+fn a_last_copy_that_has_just_been_given_room_takes_writes() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let slice = system.slice_of(1);
+        let disk = system.world.disk(slice.primary);
+        system.world.kill(slice.fallback);
+        sleep(Duration::from_secs(3)).await;
+        disk.set_faults(DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() });
+        sleep(Duration::from_secs(3)).await;
+        disk.set_faults(DiskFaults::default());
+        add_and_commit(system.begin(0).await, vec![(1, 1)]).await.unwrap();
+    });
+}
