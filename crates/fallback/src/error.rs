@@ -90,6 +90,9 @@ pub enum DrainError {
 /// Why a copy was not assessed or salvaged. Nothing has been lost.
 #[derive(Debug, thiserror::Error)]
 pub enum SalvageError {
+    /// The files that may hold lost rows cannot be set aside.
+    #[error("{0}")]
+    Disk(String),
     /// The layout puts neither copy of the slice on this worker.
     #[error("the worker holds no copy of the slice")]
     NoCopy,

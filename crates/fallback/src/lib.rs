@@ -62,6 +62,7 @@ mod missed_changes;
 mod node;
 mod recovery;
 mod replication;
+mod scrub;
 mod service;
 mod settings;
 mod third_copy;

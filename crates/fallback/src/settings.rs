@@ -18,7 +18,7 @@ pub struct Settings {
     pub is_crowded: bool,
     /// How fast files are read in the background to look for damage.
     pub scrub_bytes_per_second: u64,
-    /// The pause before each pass of the scrub over all the files.
+    /// The pause before each pass of the scrub over all the files, or over the log.
     pub scrub_rest: Duration,
     /// The machine of each worker, by any numbering. A third worker from outside the cluster is
     /// sought on a third machine. Empty if all share one.

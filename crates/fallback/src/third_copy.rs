@@ -42,6 +42,10 @@ pub fn snapshot_file(slice: SliceId, position: Position) -> FilePath {
     format!("{}/snapshot-{}-{}", directory_of(slice), position.epoch.0, position.index)
 }
 
+pub fn is_snapshot_file(file: &str) -> bool {
+    file.contains("/snapshot-")
+}
+
 /// The positions of an unbroken run of entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {

@@ -31,7 +31,9 @@ use crate::log::Record;
 use crate::machine::{FilePath, Machine, directory_of};
 use crate::messages::{Missed, RecordSnapshot, Refusal, Request, Retained};
 use crate::node::Node;
-use crate::third_copy::{Span, StoredRecord, ThirdCopies, snapshot_file, stored_path};
+use crate::third_copy::{
+    Span, StoredRecord, ThirdCopies, is_snapshot_file, snapshot_file, stored_path,
+};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
 /// A record that has lasted for this many reviews is given a snapshot, however small it is. That
@@ -162,6 +164,62 @@ pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
+/// Checks a stored file, and replaces a damaged one from the survivor. Returns the bytes read.
+pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FilePath) -> u64 {
+    let node = &local.node;
+    let (slice, is_snapshot, bytes) = {
+        let copies = node.third_copies.lock();
+        let slice = copies.records.keys().copied().find(|slice| is_of(*slice, &file));
+        let Some((slice, &bytes)) = slice.zip(copies.files.get(&file)) else { return 0 };
+        (slice, is_snapshot_file(&file), bytes)
+    };
+    let Some(copy) = local.copies().next() else { return 0 };
+    let is_intact = async |path: &str| {
+        if !is_snapshot {
+            return transfer::is_intact_at(copy, &file, path).await;
+        }
+        let (disk, path) = (node.host.disk.clone(), path.to_owned());
+        let unseal = move || codec::unseal::<(Position, Bytes)>(&disk.read(&path).ok()??).ok();
+        node.host.compute(unseal).await.is_some()
+    };
+    if is_intact(&stored_path(&file)).await || !node.third_copies.lock().files.contains_key(&file) {
+        return bytes;
+    }
+    probe!("a scrub finds a damaged third copy");
+    let is_repaired = if is_snapshot {
+        renew_record(node, slice).await
+    } else {
+        let survivor = node.council.map().roles(slice).acting.worker;
+        let download = async |partial: &str| {
+            transfer::download(node, survivor, slice, &file, partial, |_| ()).await?;
+            let damaged = || transfer::source_error(survivor, &file, "its copy is damaged");
+            is_intact(partial).await.then_some(()).ok_or_else(damaged)
+        };
+        store(node, &file, bytes, Existing::Replace, download).await.is_ok()
+    };
+    tracing::warn!(is_repaired, "the third copy of {file} is damaged");
+    bytes
+}
+
+/// Replaces the record's snapshot and entries, some of which are damaged, by a new snapshot.
+/// Returns false if the survivor cannot give one now.
+pub(crate) async fn renew_record(node: &Node, slice: SliceId) -> bool {
+    let roles = *node.council.map().roles(slice);
+    let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
+    let entry_bytes = {
+        let copies = &mut *node.third_copies.lock();
+        match copies.records.get(&slice) {
+            Some(record) if record.epoch == roles.epoch && copies.folding.insert(slice) => {
+                record.entry_bytes
+            }
+            _ => return false,
+        }
+    };
+    let outcome = fold(node, source, entry_bytes).await;
+    node.third_copies.lock().folding.remove(&slice);
+    outcome.is_ok()
+}
+
 /// True if the record holds the entry at `upto`. Comparing positions is enough, because only the
 /// sender wrote entries in that epoch.
 fn reaches(copies: &ThirdCopies, slice: SliceId, upto: Position) -> bool {
@@ -249,7 +307,11 @@ async fn fold(node: &Node, source: Source, entry_bytes: u64) -> Result<(), Failu
         }
     };
     timeout(node.settings.stall_timeout(), arrived).await.map_err(|_| Failure::Transient)?;
-    let folded = |record: &StoredRecord| record.folded(position, entry_bytes);
+    let folded = |record: &StoredRecord| match record.span.after == position {
+        // The slice has stood still, so only the snapshot's file is written again.
+        true => Some(record.clone()),
+        false => record.folded(position, entry_bytes),
+    };
     store_snapshot(node, source, position, encoded, folded).await?;
     probe!("a third worker folds a record into a snapshot");
     Ok(())
@@ -287,7 +349,7 @@ async fn store_snapshot(
     let sealed = node.host.compute(move || codec::seal(&(position, encoded))).await;
     let bytes = sealed.len() as u64;
     let write = async |partial: &str| transfer::write_whole(node, partial, sealed).await;
-    store(node, &file, bytes, write).await?;
+    store(node, &file, bytes, Existing::Replace, write).await?;
     let replaced = {
         let copies = &mut *node.third_copies.lock();
         // After a fence the evicted copy is reading the record, and must find it unchanged.
@@ -338,20 +400,28 @@ async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Resu
         transfer::download(node, source.survivor.worker, source.slice, file, partial, progress)
             .await
     };
-    store(node, file, bytes, download).await
+    store(node, file, bytes, Existing::Keep, download).await
 }
 
-/// Unless the file is stored already, has `write` make it under another name, and publishes it.
+/// What becomes of a file that is stored already.
+#[derive(PartialEq)]
+enum Existing {
+    Keep,
+    Replace,
+}
+
+/// Has `write` make the file under another name, and publishes it.
 async fn store(
     node: &Node,
     file: &str,
     bytes: u64,
+    existing: Existing,
     write: impl AsyncFnOnce(&str) -> Result<(), FileError>,
 ) -> Result<(), Failure> {
     let _reserved = loop {
         {
             let copies = &mut *node.third_copies.lock();
-            if copies.files.contains_key(file) {
+            if existing == Existing::Keep && copies.files.contains_key(file) {
                 return Ok(());
             }
             if !copies.busy_files.contains_key(file) {
@@ -446,7 +516,7 @@ async fn delete_stored_files(
 ) {
     {
         let copies = &mut *node.third_copies.lock();
-        files.retain(|file| unneeded(copies, file));
+        files.retain(|file| unneeded(copies, file) && !copies.busy_files.contains_key(file));
         files.retain(|file| copies.files.remove(file).is_some());
         copies.busy_files.extend(files.iter().map(|file| (file.clone(), 0)));
     }

@@ -23,6 +23,8 @@ pub enum Regime {
     LossyMachine,
     /// A healthy worker is evicted, and the survivor is destroyed. Again, nothing may be refused.
     WrongEviction,
+    /// One disk is damaged while a peer is away or catching up. No row may be lost.
+    UntimelyDamage,
 }
 
 /// A family of transactions that is good at exposing one kind of anomaly.
@@ -77,6 +79,8 @@ pub const FIRST_WRONG_EVICTION_SEED: u64 = 20_000_000_000;
 /// From this one up, the missed-change record outgrows its budget before the survivor is destroyed,
 /// and a cluster may be a pair, whose third worker is outside it.
 pub const FIRST_SMALL_BUDGET_SEED: u64 = 25_000_000_000;
+/// From this one up, a disk is damaged while its slices have no second current copy.
+pub const FIRST_DAMAGE_SEED: u64 = 40_000_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -108,6 +112,11 @@ impl Plan {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
             return Plan { machines, ..plan };
+        }
+        if seed >= FIRST_DAMAGE_SEED {
+            let (workers, cluster_size) = dice.pick(&[(3, 3), (4, 4), (6, 3)]);
+            let (regime, undo_budget) = (Regime::UntimelyDamage, Plan::AMPLE_BYTES);
+            return Plan { regime, workers, cluster_size, undo_budget, ..plan };
         }
         if seed >= FIRST_SMALL_BUDGET_SEED {
             let (workers, cluster_size) = dice.pick(&[(3, 3), (4, 4), (4, 4), (6, 3), (4, 2)]);

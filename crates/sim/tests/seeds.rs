@@ -1,8 +1,8 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
 use understudy_sim::{
-    Bug, FIRST_LOSSY_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate,
-    specimens, sweep,
+    Bug, FIRST_DAMAGE_SEED, FIRST_LOSSY_SEED, FIRST_SMALL_BUDGET_SEED, FIRST_WRONG_EVICTION_SEED,
+    Violation, simulate, specimens, sweep,
 };
 
 const SEEDS: u64 = 400;
@@ -242,4 +242,32 @@ fn a_small_budget_and_then_a_destroyed_survivor_cost_no_row_and_no_request() {
 fn catches_committing_to_one_disk_past_the_budget() {
     let is_lost = |violation: &Violation| matches!(violation, Violation::NoConvergence(_));
     catches_as(FIRST_SMALL_BUDGET_SEED, Bug::CommitAlonePastBudget, is_lost);
+}
+
+#[test]
+fn damage_while_a_peer_is_away_or_catching_up_costs_no_row() {
+    let totals = sweep(FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + 32, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "faults: damage during catch-up",
+        "probes: a file is found on another holder",
+        "probes: a restarted copy lacks files",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+/// Rows whose file is intact nowhere can never be read or compared again.
+fn is_unreadable(violation: &Violation) -> bool {
+    matches!(violation, Violation::NoConvergence(why) if why.contains("damaged"))
+}
+
+#[test]
+fn catches_claiming_a_slice_without_its_files() {
+    catches_as(FIRST_DAMAGE_SEED, Bug::ClaimWithoutFiles, is_unreadable);
+}
+
+#[test]
+fn catches_asking_no_third_worker_for_a_damaged_file() {
+    catches_as(FIRST_DAMAGE_SEED, Bug::RepairFromPeerOnly, is_unreadable);
 }

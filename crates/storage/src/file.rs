@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Names a file by its slice and by the process that wrote it, so that two processes never choose
 /// the same name. It displays as its path.
@@ -48,10 +48,12 @@ pub(crate) const MAGIC: &[u8] = b"PAR1";
 /// The header holds Parquet's magic number, and then a checksum of all that follows the header.
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>();
 
-pub(crate) fn header_for(body: &[u8]) -> Vec<u8> {
-    [MAGIC, &xxh3_64(body).to_le_bytes()].concat()
+/// The checksum covers the name too, or one file's contents would pass under another's name.
+pub(crate) fn header_for(name: &str, body: &[u8]) -> Vec<u8> {
+    [MAGIC, &xxh3_64_with_seed(body, xxh3_64(name.as_bytes())).to_le_bytes()].concat()
 }
 
-pub(crate) fn is_intact(file: &[u8]) -> bool {
-    file.split_at_checked(HEADER_BYTES).is_some_and(|(header, body)| header == header_for(body))
+pub(crate) fn is_intact(name: &str, file: &[u8]) -> bool {
+    file.split_at_checked(HEADER_BYTES)
+        .is_some_and(|(header, body)| header == header_for(name, body))
 }

@@ -22,7 +22,7 @@ use understudy_host::Disk;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::file::{FileId, Piece, is_intact};
+use crate::file::{FileId, HEADER_BYTES, Piece, header_for, is_intact};
 use crate::{Result, Settings, StorageError};
 
 /// What a read does when a piece is not in the cache. It is a type parameter so that code under the
@@ -149,10 +149,11 @@ impl Store {
         files.iter().map(FileId::to_string).collect()
     }
 
-    /// Reads a whole file from disk and checks it. Fails with [`StorageError::Damaged`].
-    pub fn verify(&self, path: &str) -> Result<()> {
+    /// Reads all that lies at `path`, and checks that it is the file `name`. Fails with
+    /// [`StorageError::Damaged`].
+    pub fn verify(&self, name: &str, path: &str) -> Result<()> {
         match self.disk.read(path).map_err(|error| damaged(path, error))? {
-            Some(bytes) if is_intact(&bytes) => Ok(()),
+            Some(bytes) if is_intact(name, &bytes) => Ok(()),
             Some(_) => Err(damaged(path, "its checksum does not match")),
             None => Err(damaged(path, "it is missing")),
         }
@@ -191,11 +192,14 @@ impl Store {
         }
     }
 
-    /// Writes, without syncing it, the file that `user` names.
-    pub(crate) fn write<U: FileUser>(&self, user: U, bytes: &[u8]) -> Result<Arc<U>> {
+    /// Writes, without syncing it, the file that `user` names. `bytes` begin with room for the
+    /// header.
+    pub(crate) fn write<U: FileUser>(&self, user: U, mut bytes: Vec<u8>) -> Result<Arc<U>> {
         let (path, user) = (user.file().to_string(), Arc::new(user));
+        let (header, body) = bytes.split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&header_for(&path, body));
         self.note_user(&user);
-        match self.disk.create(&path).and_then(|created| created.write_at(0, bytes)) {
+        match self.disk.create(&path).and_then(|created| created.write_at(0, &bytes)) {
             Ok(()) => Ok(user),
             Err(source) => {
                 // The usual cause is a full disk, which half a file would keep full.

@@ -30,7 +30,7 @@ use understudy_placement::SliceId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
-use crate::file::{FileId, HEADER_BYTES, Piece, header_for};
+use crate::file::{FileId, HEADER_BYTES, Piece};
 use crate::key::{put_number, take_number};
 use crate::part_id::PartId;
 use crate::store::{DecodeResult, Decoded, FileUser, ReadMode, Store};
@@ -253,11 +253,9 @@ impl IndexFile {
         let table = postcard::to_stdvec(&PageTable(pages)).expect("it has a known length");
         let page_table = Piece::new(bytes.len(), &table);
         bytes.extend(table);
-        let header = header_for(&bytes[HEADER_BYTES..]);
-        bytes[..HEADER_BYTES].copy_from_slice(&header);
         let file = FileId { is_index: true, ..store.new_file(slice) };
         let (file_bytes, entries) = (bytes.len() as u64, entries.len());
-        store.write(IndexFile { file, file_bytes, entries, page_table }, &bytes)
+        store.write(IndexFile { file, file_bytes, entries, page_table }, bytes)
     }
 }
 

@@ -27,8 +27,6 @@ pub struct FileSet {
     pub leases: BTreeMap<FilePath, Instant>,
     /// The files that nothing named when the last sweep looked.
     pub marked: BTreeSet<FilePath>,
-    /// Unnamed files that are to be set aside and not deleted. They may hold a lost file's rows.
-    pub spared: BTreeSet<FilePath>,
     /// The end of the log at the last sweep, and the time of that sweep.
     pub swept: Option<(Position, Instant)>,
     /// The files that some task is deleting or fetching without holding the lock.

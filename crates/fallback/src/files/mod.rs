@@ -14,6 +14,5 @@
 
 pub mod compare;
 pub mod repair;
-pub mod scrub;
 pub mod sweep;
 pub mod transfer;

@@ -81,26 +81,33 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
     if copy.is_complete(file) || transfer::is_intact(copy, file).await {
         return transfer::keep(copy, file).await;
     }
-    match (search(copy, third_workers(copy), file).await?, defect) {
-        (Search::Found(_), _) => return Ok(()),
-        // An error in reading may pass, and says nothing of the contents.
-        (Search::Undecided, _) | (_, Defect::Unreadable) => return Err(error),
-        (Search::Nowhere, Defect::Damaged) => {
+    match search(copy, third_workers(copy), file).await? {
+        Search::Found(_) => return Ok(()),
+        Search::Undecided => return Err(error),
+        Search::Nowhere => {}
+    }
+    // An error in reading may pass, and says nothing of the contents.
+    if matches!(defect, Defect::Unreadable) {
+        return Err(error);
+    }
+    sweep::spare_unnamed_files(copy).await?;
+    match defect {
+        // What this copy has of it may be intact where the primary's is not.
+        _ if node.host.disk.open(file).and_then(|own| own.size()).is_ok_and(|size| size > 0) => {}
+        Defect::Damaged => {
             // Its undamaged pieces can still be read.
             let partial = transfer::partial_path(file);
             let _pinned = copy.pin(vec![partial.clone()]);
             transfer::download(node, copy.peer, slice, file, &partial, |_| ()).await?;
             transfer::publish(node, &partial, file).await?;
         }
-        (Search::Nowhere, Defect::Missing) if node.host.disk.open(file).is_ok() => {}
-        (Search::Nowhere, Defect::Missing) => {
+        Defect::Missing | Defect::Unreadable => {
             // An empty file is a damaged one: reads of it fail, and repair goes on trying.
             node.host.disk.create(file).map_err(|error| transfer::disk_error(node, file, error))?;
         }
     }
     probe!("a copy catches up without a file that is intact nowhere");
     tracing::warn!("{file} is intact on no worker, so its table cannot be read");
-    sweep::spare_unnamed_files(copy);
     transfer::keep(copy, file).await
 }
 

@@ -15,6 +15,8 @@ use understudy_host::{Disk, probe};
 use understudy_placement::Position;
 
 use crate::copy::SliceCopy;
+use crate::durable::Durably;
+use crate::error::FileError;
 use crate::files::transfer;
 use crate::machine::{FilePath, Machine, Role, directory_of};
 
@@ -28,19 +30,39 @@ const SET_ASIDE: &str = "set-aside";
 
 /// Called when a copy goes on without a file that its state names. The files that it does not name
 /// may be the lost file's inputs or its successor, and so the only place where those rows are left.
-pub(crate) fn spare_unnamed_files<M: Machine>(copy: &SliceCopy<M>) {
-    let directory = directory_of(copy.slice.id);
-    let names = copy.node.host.disk.list(&directory).unwrap_or_default();
-    let listed = names.iter().map(|name| format!("{directory}/{name}")).collect();
-    let unnamed = without(listed, || transfer::named_files(copy));
-    let whole = unnamed.into_iter().filter(|file| !file.ends_with(".partial"));
-    copy.files.lock().spared.extend(whole);
+///
+/// An empty file is made in the place to which each will be moved, so that a restart spares it too.
+pub(crate) async fn spare_unnamed_files<M: Machine>(copy: &SliceCopy<M>) -> Result<(), FileError> {
+    let (host, directory) = (&copy.node.host, directory_of(copy.slice.id));
+    let (disk, named) = (host.disk.clone(), transfer::named_files(copy));
+    let reserve = move || {
+        let listed = disk.list(&directory)?.iter().map(|it| format!("{directory}/{it}")).collect();
+        let mut unnamed = without(listed, || named);
+        unnamed.retain(|file| !file.ends_with(".partial") && is_unspared(&*disk, file));
+        unnamed.iter().try_for_each(|file| disk.create(&set_aside_path(file)).map(drop))?;
+        Ok(!unnamed.is_empty())
+    };
+    let failed = |error| transfer::disk_error(&copy.node, SET_ASIDE, error);
+    if host.compute(reserve).await.map_err(failed)? {
+        host.durably(host.disk.sync_directory(SET_ASIDE)).await.map_err(failed)?;
+    }
+    Ok(())
 }
 
-fn set_aside(disk: &dyn Disk, file: &str) -> io::Result<()> {
-    let path = format!("{SET_ASIDE}/{}", file.replacen('/', ".", 1));
-    // This creates the directory too.
-    disk.create(&path)?;
+fn set_aside_path(file: &str) -> String {
+    format!("{SET_ASIDE}/{}", file.replacen('/', ".", 1))
+}
+
+fn is_unspared(disk: &dyn Disk, file: &str) -> bool {
+    disk.open(&set_aside_path(file)).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+fn delete_or_set_aside(disk: &dyn Disk, file: &str) -> io::Result<()> {
+    let path = set_aside_path(file);
+    // One that has been set aside before is not overwritten.
+    if is_unspared(disk, file) || disk.open(&path)?.size()? > 0 {
+        return disk.remove(file);
+    }
     disk.rename(file, &path)?;
     tracing::warn!("{file} may hold rows of a file that was lost, and is kept as {path}");
     Ok(())
@@ -82,9 +104,7 @@ pub(crate) async fn sweep<M: Machine>(copy: &SliceCopy<M>) {
     let (disk, files) = (copy.node.host.disk.clone(), copy.files.clone());
     let delete = move || {
         for file in deletable {
-            let is_spared = files.lock().spared.contains(&file);
-            let gone = if is_spared { set_aside(&*disk, &file) } else { disk.remove(&file) };
-            if let Err(error) = gone {
+            if let Err(error) = delete_or_set_aside(&*disk, &file) {
                 tracing::warn!(%error, "cannot delete {file}");
             }
             files.lock().busy.remove(&file);

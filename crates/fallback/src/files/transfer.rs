@@ -103,7 +103,18 @@ pub async fn ship<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result
         offer(copy, files),
         offer_to_third_worker(copy, files)
     );
-    here.and(there)
+    if here.and(there)? {
+        return Ok(());
+    }
+    // A third worker stores what it is given, and the entry may drop the files that these replace.
+    for file in files {
+        if !is_intact(copy, file).await {
+            probe!("a new file is found damaged");
+            let source = io::Error::new(io::ErrorKind::InvalidData, "it is damaged");
+            return Err(FileError::Disk { path: file.clone(), source });
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn owns<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
@@ -143,8 +154,8 @@ fn follower_of<M: Machine>(copy: &SliceCopy<M>) -> Option<(Member, bool)> {
 }
 
 /// Has the follower fetch the files. A copy that is catching up is waited for too, which keeps its
-/// backlog from growing.
-async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<(), FileError> {
+/// backlog from growing. Returns true if a follower has them, and so has checked them.
+async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<bool, FileError> {
     let mut failures = 0;
     while let Some((follower, is_standby)) = follower_of(copy) {
         let gone = async {
@@ -159,7 +170,7 @@ async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<()
             () = gone => continue,
         };
         match pulled {
-            Ok(Ok(())) => break,
+            Ok(Ok(())) => return Ok(true),
             _ if !is_standby => break,
             Ok(Err(PullFailure::DiskFull)) => return Err(DiskFull(copy.peer).into()),
             Ok(Err(PullFailure::Other(reason))) if failures == SHIPPING_ATTEMPTS => {
@@ -170,7 +181,7 @@ async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<()
         }
         sleep(RETRY_DELAY).await;
     }
-    Ok(())
+    Ok(false)
 }
 
 /// A failure needs no handling: the third worker takes no entry before it has fetched the
@@ -327,7 +338,7 @@ pub(crate) async fn is_intact<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bo
     is_intact_at(copy, file, file).await
 }
 
-async fn is_intact_at<M: Machine>(copy: &SliceCopy<M>, file: &str, path: &str) -> bool {
+pub(crate) async fn is_intact_at<M: Machine>(copy: &SliceCopy<M>, file: &str, path: &str) -> bool {
     let (context, file, path) = (copy.context.clone(), file.to_owned(), path.to_owned());
     copy.node.host.compute(move || M::is_intact(&context, &file, &path)).await
 }
@@ -448,7 +459,7 @@ pub(crate) fn partial_path(path: &str) -> String {
     format!("{path}.partial")
 }
 
-fn source_error(source: WorkerId, path: &str, reason: impl ToString) -> FileError {
+pub(crate) fn source_error(source: WorkerId, path: &str, reason: impl ToString) -> FileError {
     FileError::Peer { path: path.to_owned(), peer: source, reason: reason.to_string() }
 }
 

@@ -100,7 +100,7 @@ pub(crate) async fn recover_last_copy<M: Machine>(
     let proposed = Roles { acting, standby, third_worker, ..roles };
     let suspect = (peer_is_named && peer.is_none()).then_some(copy.peer);
     if !own.has_all_files {
-        sweep::spare_unnamed_files(copy);
+        sweep::spare_unnamed_files(copy).await.map_err(|_| "it cannot set files aside")?;
     }
     claim::submit(copy, proposed, Claim { last: own.last, is_salvage: false }, suspect).await
 }

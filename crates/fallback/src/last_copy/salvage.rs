@@ -61,7 +61,8 @@ pub async fn salvage<M: Machine>(
         return Err(SalvageError::Changed);
     }
     if found.missing_files > 0 {
-        sweep::spare_unnamed_files(copy);
+        let spared = sweep::spare_unnamed_files(copy).await;
+        spared.map_err(|error| SalvageError::Disk(error.to_string()))?;
     }
     let claim = Claim { last: found.last, is_salvage: true };
     claim::serve_alone(copy, roles, claim, found.last, None).await;

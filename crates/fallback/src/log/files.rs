@@ -71,6 +71,14 @@ pub struct LogFile {
     pub name: FileName,
     pub bytes: u64,
     pub contents: Contents,
+    /// How many intact batches it should have.
+    pub batches: usize,
+}
+
+impl LogFile {
+    fn empty(name: FileName, bytes: u64) -> LogFile {
+        LogFile { name, bytes, contents: Contents::default(), batches: 0 }
+    }
 }
 
 struct Writable {
@@ -142,6 +150,7 @@ impl LogFiles {
         let (offset, active) = (state.written, &mut state.active.described);
         state.written += bytes;
         active.bytes = active.bytes.max(state.written);
+        active.batches += 1;
         contents.0.iter().for_each(|(slice, held)| active.contents.extend_to(*slice, *held));
         if state.written > active.bytes / 2 && state.spares.is_empty() {
             self.spare_wanted.notify_one();
@@ -178,6 +187,19 @@ impl LogFiles {
     /// The files that are no longer written, oldest first.
     pub fn sealed(&self) -> Vec<LogFile> {
         self.state.lock().sealed.iter().cloned().collect()
+    }
+
+    /// The sealed files, and then the one that is being written.
+    pub fn all(&self) -> Vec<LogFile> {
+        let state = self.state.lock();
+        state.sealed.iter().chain([&state.active.described]).cloned().collect()
+    }
+
+    /// Notes that so many of the file's batches are damaged, and no longer needed.
+    pub fn forget_batches(&self, name: FileName, count: usize) {
+        let state = &mut *self.state.lock();
+        let files = state.sealed.iter_mut().chain([&mut state.active.described]);
+        files.filter(|file| file.name == name).for_each(|file| file.batches -= count);
     }
 
     pub fn with_entries_after(&self, slice: SliceId, index: u64) -> Vec<FileName> {
@@ -221,7 +243,7 @@ impl LogFiles {
                 let name = new_name(&self.host, *number);
                 *number += 1;
                 self.host.disk.rename(&old.name.path(), &name.path())?;
-                let described = LogFile { name, bytes: old.bytes, contents: Contents::default() };
+                let described = LogFile::empty(name, old.bytes);
                 reused.push(Writable { described, file: self.host.disk.open(&name.path())? });
             } else {
                 let disk = self.host.disk.clone();
@@ -255,5 +277,5 @@ async fn prewrite(host: &Host, number: u64, bytes: u64) -> io::Result<Writable> 
         }
     }
     host.durably(host.disk.sync_directory(DIRECTORY)).await?;
-    Ok(Writable { described: LogFile { name, bytes, contents: Contents::default() }, file })
+    Ok(Writable { described: LogFile::empty(name, bytes), file })
 }

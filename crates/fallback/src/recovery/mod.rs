@@ -79,6 +79,27 @@ pub async fn recover<M: Machine>(
     Ok(recovered)
 }
 
+/// Reads a whole file, with zeros for the blocks that the device cannot read, so that they show as
+/// damage. Any other error says nothing of the contents, and fails.
+fn read_around_bad_sectors(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
+    const EIO: Option<i32> = Some(5);
+    const BLOCK_BYTES: usize = 4 << 10;
+    match disk.read(path) {
+        Err(error) if error.raw_os_error() == EIO => tracing::warn!(%error, "cannot read {path}"),
+        outcome => return outcome,
+    }
+    let file = disk.open(path)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    for (number, block) in bytes.chunks_mut(BLOCK_BYTES).enumerate() {
+        match file.read_at((number * BLOCK_BYTES) as u64, block.len()) {
+            Ok(read) => block.copy_from_slice(&read),
+            Err(error) if error.raw_os_error() == EIO => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Some(bytes.into()))
+}
+
 impl<M: Machine> Recovered<M> {
     fn read(
         disk: &dyn Disk,
@@ -126,16 +147,17 @@ impl<M: Machine> Recovered<M> {
             let (machine, last) = found.restore(context).filter(|_| found.slice == slice.id)?;
             Some((machine, last, found.replay_from, found.missed))
         };
-        let restored = match disk.read(&path)?.map(|sealed| codec::unseal(&sealed)) {
-            None => None,
-            Some(Err(error @ DecodeError::Version(_))) => {
-                return Err(StartError::Foreign(format!("{path} was {error}")));
-            }
-            Some(found) => found.ok().and_then(restore).or_else(|| {
-                self.report_damage(format_args!("{path} is damaged"));
-                None
-            }),
-        };
+        let restored =
+            match read_around_bad_sectors(disk, &path)?.map(|sealed| codec::unseal(&sealed)) {
+                None => None,
+                Some(Err(error @ DecodeError::Version(_))) => {
+                    return Err(StartError::Foreign(format!("{path} was {error}")));
+                }
+                Some(found) => found.ok().and_then(restore).or_else(|| {
+                    self.report_damage(format_args!("{path} is damaged"));
+                    None
+                }),
+            };
         let (machine, last, checkpointed, missed) = restored.unwrap_or_else(|| {
             let start = Position::default();
             (M::new(context, slice.id), start, Lsn::default(), MissedChanges::nothing_after(start))
@@ -148,18 +170,18 @@ impl<M: Machine> Recovered<M> {
 
     fn read_log_file(&mut self, disk: &dyn Disk, name: FileName) -> Result<(), StartError> {
         self.next_file = name.number + 1;
-        let bytes = disk.read(&name.path())?.unwrap_or_default();
+        let bytes = read_around_bad_sectors(disk, &name.path())?.unwrap_or_default();
         let mut contents = Contents::default();
-        let mut last = None;
+        let (mut last, mut batches) = (None, 0);
         for batch in log::batches(&bytes, name) {
             self.read_batch(name, &batch, &mut contents)?;
-            last = Some(batch);
+            (last, batches) = (Some(batch), batches + 1);
         }
         match last {
             Some(batch) => {
                 self.last_batch =
                     Some((name, batch.offset as u64, Bytes::copy_from_slice(batch.framed)));
-                self.log_files.push(LogFile { name, bytes: bytes.len() as u64, contents });
+                self.log_files.push(LogFile { name, bytes: bytes.len() as u64, contents, batches });
             }
             None => disk.remove(&name.path())?,
         }

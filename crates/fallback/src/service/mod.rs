@@ -19,7 +19,6 @@ use crate::copy::local::LocalCopies;
 use crate::error::{DrainError, StartError};
 use crate::failover::drain;
 use crate::failover::reconfiguration;
-use crate::files::scrub;
 use crate::log::{Log, LogFiles};
 use crate::machine::Machine;
 use crate::missed_changes::Budget;
@@ -28,6 +27,7 @@ use crate::node::stall_detector::StallDetector;
 use crate::node::timers::AlignedTimers;
 use crate::recovery::{Recovered, recover};
 use crate::replication::{receiving, sending};
+use crate::scrub;
 use crate::settings::Settings;
 use crate::{catch_up, housekeeping, third_worker};
 
@@ -176,5 +176,6 @@ fn start_replication<M: Machine>(local: &LocalCopies<M>, damaged: bool) {
     host.spawn(housekeeping::trim_log(local.clone(), damaged));
     host.spawn(housekeeping::sweep_files(local.clone()));
     host.spawn(scrub::scrub_files(local.clone()));
+    host.spawn(scrub::scrub_log(local.clone()));
     host.spawn(third_worker::clean_third_copies(local.clone()));
 }

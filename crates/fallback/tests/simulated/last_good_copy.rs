@@ -251,3 +251,123 @@ fn an_evicted_worker_whose_survivor_is_lost_is_not_drained() {
         assert!(system.worker(B).unwrap().drain().await.is_err());
     });
 }
+
+#[test]
+fn files_are_set_aside_even_if_their_worker_restarts_first() {
+    idle(2, async |system| {
+        let replaced = system.files(B);
+        system.world.kill(B);
+        system.compact(A).await;
+        system.delete(A, &system.files(A)[0]);
+        system.boot(B);
+        while system.worker(B).is_none() || system.role_of(B) == Role::Stale {
+            sleep(milliseconds(1)).await;
+        }
+        system.world.cut_power(B);
+        system.boot(B);
+        sleep(seconds(30)).await;
+        let image = system.world.disk(B).image().0;
+        for file in replaced {
+            let kept = image.get(&format!("set-aside/{}", file.replace('/', ".")));
+            assert_eq!(kept, Some(&contents_of(&file)));
+        }
+    });
+}
+
+#[test]
+fn a_survivor_ships_no_file_that_was_damaged_as_it_was_written() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        sleep(seconds(2)).await;
+        let (copy, file) = (system.copy_on(A), format!("{}/1", directory_of(SLICE)));
+        let _pinned = copy.pin(vec![file.clone()]);
+        let disk = system.hosts.lock()[&A].disk.clone();
+        disk.create(&file).unwrap().write_at(0, &contents_of(&file)).unwrap();
+        system.world.disk(A).flip_bit(&file, 100);
+        assert!(understudy_fallback::ship(&copy, &[file]).await.is_err());
+    });
+}
+
+fn scrubbing() -> Settings {
+    Settings { scrub_rest: seconds(10), ..Settings::default() }
+}
+
+impl System {
+    /// Flips bits all through the worker's files in `directory`.
+    fn damage_all(&self, worker: WorkerId, directory: &str) {
+        let disk = self.world.disk(worker);
+        let mut files = disk.image().0;
+        files.retain(|path, _| path.starts_with(directory));
+        assert!(!files.is_empty());
+        for (path, bytes) in files {
+            (0..bytes.len()).step_by(20).for_each(|offset| disk.flip_bit(&path, offset));
+        }
+    }
+
+    /// Destroys `lost`, and has `heir` bring the slice back whole from what is on the other disks.
+    async fn assert_survives_loss_of(&self, lost: WorkerId, heir: WorkerId) {
+        let (files, numbers) = (self.files(A), self.copy_on(A).inspect().numbers.clone());
+        self.layout.workers().for_each(|worker| self.world.kill(worker));
+        self.world.disk(lost).restore(DiskImage::default());
+        self.layout.workers().for_each(|worker| self.boot(worker));
+        self.assert_both_have(&files).await;
+        assert_eq!(self.copy_on(heir).inspect().numbers, numbers);
+    }
+}
+
+#[test]
+fn the_scrub_makes_up_for_a_damaged_log_and_then_for_a_damaged_checkpoint() {
+    idle_with(2, scrubbing(), async |system| {
+        for directory in ["log/", "checkpoints/"] {
+            system.damage_all(A, directory);
+            sleep(seconds(30)).await;
+        }
+        system.assert_survives_loss_of(B, A).await;
+    });
+}
+
+#[test]
+fn the_scrub_repairs_what_a_third_worker_stores() {
+    idle_with(3, scrubbing(), async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        sleep(seconds(20)).await;
+        system.compact(A).await;
+        for directory in ["log/", "third-copies/"] {
+            system.damage_all(C, directory);
+            sleep(seconds(30)).await;
+        }
+        system.assert_survives_loss_of(A, B).await;
+    });
+}
+
+#[test]
+fn the_scrub_reaches_the_last_file_of_a_worker_that_restarts_too_often_for_a_pass() {
+    let bytes = contents_of("slice-0/0123456789abcde").len() as u64;
+    let settings = Settings { scrub_bytes_per_second: bytes / 10, ..scrubbing() };
+    idle_with(2, settings, async |system| {
+        let files = system.files(A);
+        system.world.kill(A);
+        system.world.disk(A).lose_file("scrub");
+        files.iter().for_each(|file| system.world.disk(A).flip_bit(file, 100));
+        for _ in 0..3 * FILES_KEPT {
+            system.boot(A);
+            sleep(seconds(25)).await;
+            system.world.kill(A);
+        }
+        assert!(system.has_intact(A, &files));
+    });
+}
+
+#[test]
+fn a_bad_sector_in_the_log_does_not_keep_a_worker_from_starting() {
+    idle(2, async |system| {
+        let files = system.files(A);
+        system.world.kill(A);
+        let disk = system.world.disk(A);
+        let logs = disk.image().0.into_keys().filter(|path| path.starts_with("log/"));
+        logs.for_each(|path| disk.make_unreadable(&path, 100));
+        system.boot(A);
+        system.assert_both_have(&files).await;
+    });
+}

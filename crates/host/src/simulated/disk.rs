@@ -17,6 +17,7 @@ use crate::{Disk, File};
 
 /// A power cut keeps or loses each sector of an unsynced write separately.
 const SECTOR_BYTES: usize = 512;
+const EIO: i32 = 5;
 
 #[derive(Clone, Debug)]
 pub struct DiskFaults {
@@ -67,6 +68,8 @@ struct Contents {
     /// Numbered, so that a sync covers exactly the edits made before it began.
     unsynced: BTreeMap<u64, Edit>,
     edits: u64,
+    /// A byte that the device cannot read until it is written again.
+    unreadable: Option<usize>,
 }
 
 enum Edit {
@@ -171,6 +174,18 @@ impl SimulatedDisk {
         let mut device = self.device.lock();
         device.names = names.collect();
         device.durable_names = device.names.clone();
+    }
+
+    /// Removes the file, as a careless operator might.
+    pub fn lose_file(&self, path: &str) {
+        let mut device = self.device.lock();
+        device.names.remove(path);
+        device.durable_names.remove(path);
+    }
+
+    /// Makes every read of one byte of the file fail, as a bad sector does.
+    pub fn make_unreadable(&self, path: &str, offset: usize) {
+        self.device.lock().names[path].lock().unreadable = Some(offset);
     }
 
     /// Flips one bit, if the file has it.
@@ -291,6 +306,9 @@ impl OpenFile {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let contents = &mut *self.inode.lock();
+        if let Edit::Write(offset, _) = edit {
+            contents.unreadable.take_if(|byte| (offset..end as usize).contains(byte));
+        }
         edit.apply(&mut contents.cached);
         contents.unsynced.insert(contents.edits, edit);
         contents.edits += 1;
@@ -306,6 +324,10 @@ impl File for OpenFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let contents = self.inode.lock();
+        let wanted = offset as usize..(offset as usize).saturating_add(length);
+        if contents.unreadable.is_some_and(|byte| wanted.contains(&byte)) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let bytes = contents.cached.get(offset as usize..).and_then(|rest| rest.get(..length));
         bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
     }

@@ -79,6 +79,6 @@ fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {
         DuplicateKey { .. } => kind == Kind::Contended,
         Misuse(_) | ChangedTwice { .. } | TryOtherCopy { .. } | Cancelled => false,
         UndoBudget(_) => plan.undo_budget < Plan::AMPLE_BYTES,
-        _ => plan.regime == Regime::Wild,
+        _ => matches!(plan.regime, Regime::Wild | Regime::UntimelyDamage),
     }
 }

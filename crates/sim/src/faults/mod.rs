@@ -6,6 +6,7 @@
 //! council's in each round. The exception is `wrong_eviction`, which destroys a last copy and
 //! relies on the third worker.
 
+mod damage;
 mod lossy;
 mod races;
 mod storm;
@@ -52,6 +53,7 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::Wild => faults.race().await?,
             Regime::LossyMachine => faults.lossy_machine().await,
             Regime::WrongEviction => faults.wrong_eviction().await,
+            Regime::UntimelyDamage => faults.untimely_damage().await?,
         }
         faults.mend().await?;
     }

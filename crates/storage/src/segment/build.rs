@@ -155,7 +155,7 @@ impl SegmentBuilder<'_> {
             before_images: stamps().filter(|stamps| stamps.is_replaced()).count() as u32,
             directory,
         };
-        self.store.write(segment, &bytes)
+        self.store.write(segment, bytes)
     }
 
     fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, ZoneMap)> {

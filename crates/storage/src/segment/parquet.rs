@@ -27,7 +27,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use understudy_rows::{Column, ColumnType};
 
-use crate::file::{HEADER_BYTES, MAGIC, Piece, header_for};
+use crate::file::{HEADER_BYTES, MAGIC, Piece};
 use crate::store::DecodeResult;
 
 const COMPRESSION: Compression = Compression::LZ4_RAW;
@@ -98,10 +98,7 @@ impl FileWriter {
     }
 
     pub fn finish(self) -> Result<Vec<u8>> {
-        let mut file = self.writer.into_inner()?;
-        let (header, body) = file.split_at_mut(HEADER_BYTES);
-        header.copy_from_slice(&header_for(body));
-        Ok(file)
+        self.writer.into_inner()
     }
 }
 

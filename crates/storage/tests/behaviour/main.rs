@@ -332,7 +332,7 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
         let mut damaged = intact.clone();
         damaged[offset] ^= 0x10;
         fs::write(&on_disk, damaged).unwrap();
-        assert!(matches!(sales.store.verify(&file), Err(StorageError::Damaged { .. })));
+        assert!(matches!(sales.store.verify(&file, &file), Err(StorageError::Damaged { .. })));
         match read() {
             Ok(rows) => assert_eq!(rows, expected),
             Err(StorageError::Damaged { path, .. }) => assert_eq!(path, file),
@@ -340,7 +340,8 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
         }
     }
     fs::write(&on_disk, intact).unwrap();
-    sales.store.verify(&file).unwrap();
+    sales.store.verify(&file, &file).unwrap();
+    assert!(sales.store.verify("slice-0/another.parquet", &file).is_err());
     assert_eq!(read().unwrap(), expected);
 }
 

@@ -1,0 +1,180 @@
+//! Scrubbing: reads everything on the disk now and then, so that damage is found while there is
+//! still a good copy to repair it from.
+//!
+//! - The slices' files, and those stored as a third worker, are read in the order of their paths.
+//!   A pass may take days, so its place is kept on the disk, and a restart goes on from there.
+//! - The log and the checkpoints are small, and are read in passes of their own. What they hold is
+//!   also in memory, so new checkpoints repair them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_host::{codec, probe};
+
+use crate::copy::SliceCopy;
+use crate::copy::local::LocalCopies;
+use crate::files::{repair, transfer};
+use crate::log::{self, LogFile, Lsn};
+use crate::machine::{FilePath, Machine, Role};
+use crate::node::Node;
+use crate::recovery::checkpoint::{self, Checkpoint};
+use crate::third_copy::stored_path;
+use crate::third_worker;
+
+/// Holds the path of the last file that was read, during a pass.
+const PLACE: &str = "scrub";
+/// The place is saved this many times in the length of a rest.
+const SAVES_PER_REST: u32 = 10;
+
+enum Scrubbed<'l, M: Machine> {
+    Own(&'l SliceCopy<M>),
+    /// A file of a third copy, by the name that entries give it.
+    Stored(FilePath),
+}
+
+pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
+    let (node, rest) = (&local.node, local.node.settings.scrub_rest);
+    let disk = node.host.disk.clone();
+    let saved = node.host.compute(move || disk.read(PLACE)).await.ok().flatten();
+    let mut place = saved.map(|path| String::from_utf8_lossy(&path).into_owned());
+    loop {
+        if place.is_none() {
+            sleep(rest).await;
+        }
+        let mut saved_at = Instant::now();
+        let after = place.take();
+        for (path, file) in files_by_path(&local) {
+            if Some(&path) <= after.as_ref() {
+                continue;
+            }
+            let bytes = match file {
+                Scrubbed::Own(copy) => scrub_own(copy, path.clone()).await,
+                Scrubbed::Stored(file) => third_worker::scrub_stored(&local, file).await,
+            };
+            pace(node, bytes).await;
+            if saved_at.elapsed() > rest / SAVES_PER_REST {
+                // A failure costs only some reading.
+                _ = node.host.disk.replace(PLACE, path.into()).await;
+                saved_at = Instant::now();
+            }
+        }
+        let disk = node.host.disk.clone();
+        _ = node.host.compute(move || disk.remove(PLACE)).await;
+    }
+}
+
+fn files_by_path<M: Machine>(local: &LocalCopies<M>) -> BTreeMap<String, Scrubbed<'_, M>> {
+    let mut files = BTreeMap::new();
+    for copy in local.copies() {
+        let named = transfer::named_files(copy);
+        files.extend(named.into_iter().map(|file| (file, Scrubbed::Own(&**copy))));
+    }
+    let copies = local.node.third_copies.lock();
+    let stored = copies.files.keys();
+    files.extend(stored.map(|file| (stored_path(file), Scrubbed::Stored(file.clone()))));
+    files
+}
+
+async fn pace(node: &Node, bytes: u64) {
+    let seconds = bytes as f64 / node.settings.scrub_bytes_per_second as f64;
+    sleep(Duration::from_secs_f64(seconds)).await;
+}
+
+/// Returns the bytes read. A file that cannot be repaired now is met again in the next pass.
+///
+/// A stale copy is read too, since it is half of its slice's second copy. The files that it lacks
+/// are left to catch-up.
+async fn scrub_own<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> u64 {
+    let _pinned = copy.pin(vec![file.clone()]);
+    let is_lost = || *copy.role.borrow() != Role::Stale && transfer::is_named(copy, &file);
+    if !copy.is_complete(&file) && !is_lost() {
+        return 0;
+    }
+    if !transfer::is_intact(copy, &file).await {
+        probe!("a scrub finds a damaged file");
+        if let Err(error) = repair::repair(copy, &file).await {
+            tracing::warn!(%error, "{file} is damaged, and cannot yet be replaced");
+        }
+    }
+    transfer::file_sizes(copy, vec![file]).await.iter().sum()
+}
+
+/// Whatever cannot be repaired now is met again in the next pass.
+pub(crate) async fn scrub_log<M: Machine>(local: LocalCopies<M>) {
+    let node = &local.node;
+    loop {
+        sleep(node.settings.scrub_rest).await;
+        for copy in local.copies() {
+            if !is_checkpoint_intact(copy).await {
+                probe!("a scrub finds a damaged checkpoint");
+                tracing::warn!("{} is damaged", checkpoint::path_of(copy.slice()));
+                rewrite_checkpoint(copy).await;
+            }
+        }
+        let files = node.log.files.all();
+        // Some of their batches may still be on their way to the disk.
+        node.log.sync_all().await;
+        for file in files {
+            let lost = lost_batches(node, &file).await;
+            // A file that was trimmed meanwhile has lost nothing.
+            if lost > 0 && node.log.files.all().iter().any(|kept| kept.name == file.name) {
+                probe!("a scrub finds a damaged log");
+                tracing::warn!("{} is damaged", file.name.path());
+                if supersede(&local, &file).await {
+                    node.log.files.forget_batches(file.name, lost);
+                }
+            }
+            pace(node, file.bytes).await;
+        }
+    }
+}
+
+async fn is_checkpoint_intact<M: Machine>(copy: &SliceCopy<M>) -> bool {
+    let checkpointed = copy.checkpointed.lock().await;
+    if *checkpointed == Lsn::default() {
+        return true;
+    }
+    let (disk, path) = (copy.node.host.disk.clone(), checkpoint::path_of(copy.slice()));
+    let read = move || {
+        let sealed = disk.read(&path).ok()??;
+        let found: Checkpoint = codec::unseal(&sealed).ok()?;
+        Some((found.slice, found.replay_from))
+    };
+    copy.node.host.compute(read).await == Some((copy.slice(), *checkpointed))
+}
+
+async fn rewrite_checkpoint<M: Machine>(copy: &SliceCopy<M>) -> bool {
+    checkpoint::checkpoint(copy, false).await.unwrap_or_else(|error| {
+        tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
+        false
+    })
+}
+
+async fn lost_batches(node: &Node, file: &LogFile) -> usize {
+    let (disk, name) = (node.host.disk.clone(), file.name);
+    let count = move || Some(log::batches(&disk.read(&name.path()).ok()??, name).count());
+    file.batches.saturating_sub(node.host.compute(count).await.unwrap_or(0))
+}
+
+/// Writes afresh all that recovery or a takeover would need from the file. Returns false if some of
+/// it must wait.
+async fn supersede<M: Machine>(local: &LocalCopies<M>, file: &LogFile) -> bool {
+    let (node, mut is_complete) = (&local.node, true);
+    for slice in file.contents.slices() {
+        is_complete &= match local.copy(slice) {
+            Some(copy) => {
+                let from = *copy.checkpointed.lock().await;
+                !file.contents.has_record_from(slice, from) || rewrite_checkpoint(copy).await
+            }
+            None => {
+                let after = node.third_copies.lock().span(slice).map(|span| span.after);
+                !after.is_some_and(|after| file.contents.has_entry_after(slice, after.index))
+                    || third_worker::renew_record(node, slice).await
+            }
+        };
+    }
+    // After a gap, recovery believes in no stored record until it meets a summary.
+    node.log_summary(node.log.files.all()[0].name.number).await;
+    is_complete
+}
