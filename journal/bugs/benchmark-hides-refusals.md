@@ -7,7 +7,8 @@ requests had got `58000` with no worker down.
 last attempt failed. So they could not fail on the third promise.
 
 **Fix.** A refusal fails the run, unless the run's fault cuts the network, which may cut off the
-gateway itself.
+gateway itself. Nor does it once the night has crashed every node, since the gateway may be back
+first.
 
 **Test.** `a_day_in_which_requests_are_refused_fails_although_their_retries_succeed`.
 

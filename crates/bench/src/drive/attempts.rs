@@ -13,6 +13,7 @@ use super::run::Run;
 use crate::connection::Connection;
 use crate::error::Failure;
 use crate::plan::FaultKind;
+use crate::record::{Phase, Record};
 
 const PAUSE_AFTER_OUTAGE: Duration = Duration::from_millis(50);
 
@@ -47,9 +48,11 @@ impl<'a> Attempts<'a> {
         }
     }
 
-    /// A gateway that is itself cut off has a right to refuse.
-    fn may_be_cut_off(&self) -> bool {
+    /// A gateway has a right to refuse if it is itself cut off, or is back before the other nodes
+    /// after a crash of them all.
+    fn may_be_refused(&self, record: &Record) -> bool {
         self.run.plan.fault.as_ref().is_some_and(|fault| fault.kind == FaultKind::CutOff)
+            || matches!(record.phases.last(), Some((_, Phase::Crashes)))
     }
 
     /// Records a failure, leaves the connection outside any transaction, and says whether to try
@@ -63,7 +66,7 @@ impl<'a> Attempts<'a> {
                 record.wrong.add(example);
             } else {
                 record.errors.entry(failure.code().into()).or_default().add(example);
-                if !again || failure.is_refusal() && !self.may_be_cut_off() {
+                if !again || failure.is_refusal() && !self.may_be_refused(&record) {
                     record.failed.add(example);
                 }
             }
