@@ -8,9 +8,10 @@ whenever the table has been copied.
 
 **Fix.** The table's definition keeps the value and its first type apart, and `AS OF` casts it. A
 volatile default has no such value, so reading that column before it existed gets `0A000`. So does a
-default past 256 KiB for the table. The other columns can still be read.
+default past 256 KiB for the table. The other columns can still be read. A time is also rounded to
+the precision that its column has today, which had been forgotten for all columns.
 
-**Test.** `a_later_column_has_the_default_that_it_was_added_with`. The earlier test added only
-columns that need no copy.
+**Test.** `a_later_column_has_the_default_that_it_was_added_with` and
+`old_times_are_rounded_to_todays_precision`. The earlier test added only columns that need no copy.
 
 **Cost.** A table's entry in the catalog has a new last field, which older backups may lack.

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 use understudy_council::Unreadable;
 use understudy_dialect::{
     self as dialect, RelationColumn, Result, SqlError, SqlState, SqlType, display_value,
-    explicit_cast, unknown_value, unpacked,
+    explicit_cast, rounded, unknown_value, unpacked,
 };
 use understudy_placement::Timestamp;
 use understudy_rows::{Value, array_of};
@@ -114,7 +114,7 @@ impl Scope {
                     })
                 }
             };
-            Ok(value.alias(&column.name))
+            Ok(column.precision.into_iter().fold(value, rounded).alias(&column.name))
         };
         let values = table.definition.columns.iter().map(value).collect::<Result<Vec<_>>>()?;
         Ok(computed(LogicalPlanBuilder::new(rows).project(values)?.build()?, columns))

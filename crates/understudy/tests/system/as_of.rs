@@ -136,6 +136,18 @@ async fn a_later_column_has_the_default_that_it_was_added_with() {
 }
 
 #[tokio::test]
+async fn old_times_are_rounded_to_todays_precision() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (a timestamp); INSERT INTO t VALUES ('2020-1-1 0:0:0.6')").await;
+    let then = as_of_now(&client).await;
+    rows(&client, "ALTER TABLE t ADD b time DEFAULT '1:1:1.6'").await;
+    rows(&client, "ALTER TABLE t ALTER a TYPE timestamp(0), ALTER b TYPE time(0)").await;
+    let query = format!("SELECT a, b FROM t {then}");
+    assert_eq!(rows(&client, &query).await, ["2020-01-01 00:00:01 01:01:02"]);
+}
+
+#[tokio::test]
 async fn a_backdated_fill_is_not_seen_before_it_committed() {
     let system = System::start(&["--workers", "2"]);
     let (client, batch) = (system.connect().await, system.connect().await);
