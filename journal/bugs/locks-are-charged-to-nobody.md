@@ -6,12 +6,20 @@ their memory, while the gateway stayed small.
 **Cause.** Each copy keeps a locked key twice, and no budget counted that.
 
 **Fix.** The lock table counts the bytes of each transaction's keys and range filters. A worker has
-a third of its memory for them, and refuses a call with `53200` if the transaction would then hold
-more than is left. The first 16 KiB in a slice are never refused.
+a third of its memory for them, in equal shares for its copies of slices. A slice refuses a call if
+the transaction would then hold more of its share than is left, though never for the first 16 KiB.
+The transaction then locks the whole table, and needs no more locks on it. A user who has no right
+to write the table gets `53200` instead.
 
-**Test.** `one_transactions_locks_are_limited_and_leave_room_for_others`. The tests of memory had
-looked only at what gateways keep for a session.
+**What failed.** At first every refusal was `53200`. That failed an ordinary transaction after
+173,000 inserted rows on workers of 256 MiB, where 400,000 had worked. And the budget was one for
+the worker, which only acting primaries applied, so several could fill their common standby.
 
-**Cost.** With 1 GiB, one transaction can lock about half a million short keys on a worker. A
-statement that names no keys takes one range lock, and is not affected. Only acting primaries
-refuse, so keys that are chosen to share one standby can put more than its budget there.
+**Test.** `one_transactions_locks_are_limited_and_leave_room_for_others`,
+`a_transaction_may_write_more_keys_than_it_can_lock` and
+`too_many_locks_on_one_slice_become_a_lock_on_the_table`. The tests of memory had looked only at
+what gateways keep for a session.
+
+**Cost.** With 1 GiB, one transaction can lock about half a million short keys on a worker, if they
+are spread evenly over its slices. After that, the other writers of each table that it goes on to
+lock wait until it ends.

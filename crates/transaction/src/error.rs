@@ -85,7 +85,8 @@ pub enum TransactionError {
         "the undo journal of {0} is full, and this transaction uses most of it: raise undo_budget"
     )]
     UndoBudget(WorkerId),
-    /// The call has taken no lock on this worker.
+    /// The call has taken no lock on this slice. A client sees this only if its user may not lock
+    /// the whole table instead.
     #[error("the transaction's locks take too much of the memory of {0}: raise worker_memory")]
     LockBudget(WorkerId),
     /// The versions that a read needs have been discarded.

@@ -7,7 +7,7 @@ pub struct Settings {
     pub undo_budget: u64,
     /// The bytes that one user's temporary tables may take on one worker.
     pub temporary_quota: u64,
-    /// The memory that the locks on one worker may take. No one transaction gets more than half.
+    /// The memory that the locks on one worker may take, in equal shares for its copies of slices.
     pub lock_budget: u64,
     pub fallback: understudy_fallback::Settings,
     pub storage: understudy_storage::Settings,

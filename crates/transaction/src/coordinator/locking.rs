@@ -21,8 +21,11 @@
 //! 3. A transaction that has lost a lock, for example with both copies of a slice, cannot prepare.
 //!
 //! This prevents deadlock only between single calls. Transactions that make several calls can still
-//! deadlock, which `deadlock` detects. There is no lock escalation, and the only shared key locks
-//! are those with which `operations` wait for their turn.
+//! deadlock, which `deadlock` detects. The only shared key locks are those with which `operations`
+//! wait for their turn.
+//!
+//! A slice has only so much memory for locks. A call that it refuses is *escalated*: the whole
+//! table is locked instead, after which the transaction needs no other lock on it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,11 +38,11 @@ use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
 use super::reading::KeysBySlice;
-use crate::Result;
 use crate::protocol::{
     Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow,
 };
 use crate::router::unexpected;
+use crate::{Result, TransactionError};
 
 /// Calls are numbered from 1, so releasing this one gives nothing back.
 const NO_CALL: RequestNumber = RequestNumber(0);
@@ -76,13 +79,22 @@ impl Transaction {
         table: &Arc<TableShape>,
         keys: &[Key],
     ) -> Result<Vec<Option<Row>>> {
+        if self.escalated.contains(&table.id) {
+            return Box::pin(self.read_keys(table, keys)).await;
+        }
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let mut locked = vec![None; keys.len()];
         let mut newest = None;
         let answers = self.queue_for(table, &keys_by_slice, false).await;
-        if let Err(crate::TransactionError::FetchTooLarge) = answers {
+        match answers {
             // The statement goes on, so it must not keep its place in the queues of these keys.
-            self.release_open_call().await?;
+            Err(TransactionError::FetchTooLarge) => self.release_open_call().await?,
+            Err(TransactionError::LockBudget(_)) if self.may_lock(table.id) => {
+                Box::pin(self.escalate(table, LockMode::Exclusive)).await?;
+                self.escalated.insert(table.id);
+                return Box::pin(self.read_keys(table, keys)).await;
+            }
+            _ => {}
         }
         for (slice, answer) in answers? {
             let Answer::Locked { rows, changed_by } = answer else {
@@ -210,6 +222,26 @@ impl Transaction {
     /// they change. A shared lock that the [policy](Self::restrict_locks) forbids is not taken:
     /// reads of those rows are then validated like any that no lock covers.
     pub async fn lock_where(
+        &mut self,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+        mode: LockMode,
+    ) -> Result<()> {
+        match self.lock_range(table, filter, mode).await {
+            Err(TransactionError::LockBudget(_)) if self.may_lock(table.id) => {
+                Box::pin(self.escalate(table, mode)).await
+            }
+            locked => locked,
+        }
+    }
+
+    /// Gives up a call that a slice has no memory for, and locks the whole table.
+    async fn escalate(&mut self, table: &Arc<TableShape>, mode: LockMode) -> Result<()> {
+        self.release_open_call().await?;
+        self.lock_range(table, &Filter::default(), mode).await
+    }
+
+    async fn lock_range(
         &mut self,
         table: &Arc<TableShape>,
         filter: &Filter,

@@ -199,6 +199,7 @@ impl Transaction {
             && (1..=MAX_ROWS - self.sent.rows).contains(&rows.len())
             && self.catalog.own.is_empty()
             && !self.private.contains(&table.id)
+            && !self.escalated.contains(&table.id)
             && !self.backdating.wrote_in_bulk
             && self.doubtful_from.is_none()
     }
@@ -269,7 +270,12 @@ impl Transaction {
         probe!("transaction: additions wait for their turn");
         let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
         let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));
-        self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true).await?;
-        self.send_operations(operations).await
+        match self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true).await {
+            Ok(_) => self.send_operations(operations).await,
+            Err(TransactionError::LockBudget(_)) => {
+                self.release_open_call().await.map(|()| Err(Answer::Refused))
+            }
+            Err(error) => Err(error),
+        }
     }
 }

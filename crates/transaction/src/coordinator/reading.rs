@@ -167,6 +167,17 @@ impl Transaction {
                 return Ok(rows);
             }
         }
+        let mut rows = self.read_keys(table, keys).await?;
+        self.buffer.overlay(table.id, keys, &mut rows)?;
+        Ok(rows)
+    }
+
+    /// The rows with these keys at the snapshot, under the changes that the slices have been sent.
+    pub(super) async fn read_keys(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Row>>> {
         self.ready_snapshot_for(&[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
@@ -180,7 +191,6 @@ impl Transaction {
             let Answer::Found(found) = answer else { return Err(unexpected(answer)) };
             keys_by_slice.copy_rows(slice, found, &mut rows);
         }
-        self.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
 

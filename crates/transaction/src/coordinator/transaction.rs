@@ -53,6 +53,8 @@ pub struct Transaction {
     /// What it read without a lock.
     pub(super) reads: Reads,
     pub(super) ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
+    /// The tables that it has locked whole, for want of memory for the locks of their keys.
+    pub(super) escalated: BTreeSet<TableId>,
     /// Its reads take shared locks where they may, because it has written in bulk and would be
     /// costly to abort.
     pub(super) reads_lock: bool,
@@ -131,6 +133,7 @@ impl Transaction {
             has_unrecorded_batches: false,
             reads: Reads::default(),
             ranges: Vec::new(),
+            escalated: BTreeSet::new(),
             reads_lock: false,
             backdating: Backdating::default(),
             lock_timeout: None,

@@ -80,25 +80,23 @@ impl Participant {
         Some(victim)
     }
 
-    /// Refuses locks after which their transaction would hold more of the budget than is left. So
-    /// the largest holder is refused first, and there is always room for a smaller one.
+    /// Refuses locks after which their transaction would hold more of the slice's share than is
+    /// left. So the largest holder is refused first, and there is always room for a smaller one.
+    /// The shares are equal, since a standby has to keep whatever each of its primaries admits.
     pub(super) fn admit_locks(
         &self,
         slice_request: &SliceRequest<'_>,
         caller: &Caller,
         bytes: u64,
     ) -> Result<()> {
-        {
-            let state = slice_request.primary()?;
+        let state = slice_request.primary()?;
+        let (own, all) = state.locks.bytes(caller.transaction);
+        let share = || self.0.budgets.lock_bytes / self.0.fallback.copies().count() as u64;
+        if own + bytes > FREE_LOCK_BYTES
+            && own + all + 2 * bytes > share()
             // A request that was logged must be answered as it was before.
-            if state.locks.bytes(caller.transaction).0 + bytes <= FREE_LOCK_BYTES
-                || !state.transactions.is_new(slice_request.slice, caller)?
-            {
-                return Ok(());
-            }
-        }
-        let held = self.0.fallback.copies().map(|it| it.inspect().locks.bytes(caller.transaction));
-        if held.map(|(own, all)| own + all).sum::<u64>() + 2 * bytes > self.0.budgets.lock_bytes {
+            && state.transactions.is_new(slice_request.slice, caller)?
+        {
             return Err(TransactionError::LockBudget(self.0.member.worker));
         }
         Ok(())

@@ -209,7 +209,10 @@ impl SliceRequest<'_> {
     pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
         let RangeRequest { caller, table, range } = request;
         let until = Instant::now() + request.caller.max_wait;
-        self.participant.admit_locks(self, caller, bytes_of_range(range))?;
+        // A lock on the whole table is what a transaction takes when others have been refused.
+        if !range.filter.passes_all() {
+            self.participant.admit_locks(self, caller, bytes_of_range(range))?;
+        }
         let (ticket, as_asked) = {
             let mut state = self.primary()?;
             if state.transactions.is_new(self.slice, caller)? {

@@ -1,7 +1,8 @@
 //! What a worker keeps between statements: the summaries of segments, recent rows and locks.
 
 use crate::memory::{list, start};
-use crate::support::{eventually, rows};
+use crate::roles::url_for;
+use crate::support::{connect, eventually, rows};
 
 #[tokio::test]
 async fn long_keys_are_not_kept_in_memory_and_are_still_found() {
@@ -42,26 +43,44 @@ async fn many_small_tables_are_flushed() {
 
 #[tokio::test]
 async fn one_transactions_locks_are_limited_and_leave_room_for_others() {
-    let ((system, client), padding) = (start().await, "x".repeat(2000));
-    rows(&client, "CREATE TABLE names (k text PRIMARY KEY)").await;
-    let delete = |turn: usize| {
-        let keys = list(200, |nth| format!("'{turn}-{nth}-{padding}'"));
-        format!("DELETE FROM names WHERE k IN ({keys})")
-    };
-    let other = system.connect().await;
+    let ((system, other), padding) = (start().await, "x".repeat(2000));
+    let setup = "CREATE TABLE names (k text PRIMARY KEY); CREATE VIEW shown AS SELECT k FROM names;
+        CREATE USER ann; GRANT ALL ON shown TO ann";
+    rows(&other, setup).await;
+    let keys = |turn: usize| list(200, |nth| format!("'{turn}-{nth}-{padding}'"));
+    // She has no right to the table itself, and so may not lock all of it instead.
+    let client = connect(&url_for(&system, "ann")).await;
     // The second round shows that the first gave its memory back.
     for _ in 0..2 {
         rows(&client, "BEGIN").await;
         for turn in 1.. {
-            if let Err(error) = client.simple_query(&delete(turn)).await {
+            let lock = format!("SELECT FROM shown WHERE k IN ({}) FOR UPDATE", keys(turn));
+            if let Err(error) = client.simple_query(&lock).await {
                 assert_eq!(error.code().unwrap().code(), "53200");
                 assert!(turn > 20);
                 break;
             }
-            rows(&other, &delete(0)).await;
+            rows(&other, &format!("DELETE FROM names WHERE k IN ({})", keys(0))).await;
             assert!(turn < 200, "nothing limits the locks");
         }
         rows(&client, "ROLLBACK").await;
     }
     system.assert_within_memory("many locks");
+}
+
+#[tokio::test]
+async fn a_transaction_may_write_more_keys_than_it_can_lock() {
+    let ((system, client), padding) = (start().await, "x".repeat(2000));
+    rows(&client, "CREATE TABLE names (k text PRIMARY KEY, n int)").await;
+    let insert = |turn: usize| {
+        let values = list(200, |nth| format!("('{turn}-{nth}-{padding}', 1)"));
+        format!("INSERT INTO names VALUES {values} ON CONFLICT (k) DO UPDATE SET n = names.n * 2")
+    };
+    rows(&client, "BEGIN").await;
+    for turn in (0..100).chain([0, 99]) {
+        rows(&client, &insert(turn)).await;
+    }
+    rows(&client, "COMMIT").await;
+    assert_eq!(rows(&client, "SELECT count(*), sum(n) FROM names").await, ["20000 20400"]);
+    system.assert_within_memory("many keys");
 }

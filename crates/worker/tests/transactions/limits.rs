@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use understudy_host::simulated::DiskFaults;
 use understudy_placement::WorkerId;
 use understudy_rows::{Filter, TableShape};
-use understudy_transaction::BulkAction;
+use understudy_transaction::{BulkAction, LockMode};
 
 use crate::bulk::{load, lock_all, many};
 use crate::system::*;
@@ -14,6 +14,7 @@ use crate::system::*;
 const SMALL_BUDGET: Options = Options {
     is_spread: false,
     undo_budget: Some(48 << 10),
+    lock_budget: None,
     scrub_rest: None,
     bug: None,
     history_retention: Duration::ZERO,
@@ -41,6 +42,48 @@ fn a_full_undo_budget_fails_the_transaction_that_fills_it() {
         assert_eq!(system.total().await, 30_001);
         sleep(Duration::from_secs(20)).await;
         assert!(system.workers().iter().all(|worker| worker.status().undo_bytes == 0));
+    });
+}
+
+#[test]
+fn too_many_locks_on_one_slice_become_a_lock_on_the_table() {
+    let options = Options { lock_budget: Some(300 << 10), ..Options::default() };
+    transcript_with(options, async |system| {
+        // These would fit their primary's budget. But its peer is the standby of others too.
+        let slice = system.slice_of(1);
+        let ids = Vec::from_iter((1..).filter(|id| system.slice_of(*id) == slice).take(300));
+        let (first, last) = (ids[0], ids[299]);
+        let mut hog = system.begin(0).await;
+        // This is later than its snapshot, and must not be overwritten.
+        add_and_commit(system.begin(1).await, vec![(last, 10)]).await.unwrap();
+        for (nth, some) in ids.chunks(10).enumerate() {
+            if nth == 20 {
+                system.world.kill(slice.primary);
+            }
+            hog.add(&Vec::from_iter(some.iter().map(|id| (*id, 1)))).await.unwrap();
+        }
+        hog.add(&[(first, 1), (last, 1)]).await.unwrap();
+
+        let other = system.spawn(1, |it| add_and_commit(it, vec![(0, 1_000)]));
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(system.total().await, 10);
+        hog.commit().await.unwrap();
+        other.join().await.unwrap();
+        assert_eq!(system.balances(&[first, last]).await, [2, 12]);
+        assert_eq!(system.total().await, 1_312);
+    });
+}
+
+#[test]
+fn too_many_range_locks_become_a_lock_on_the_table() {
+    let options = Options { lock_budget: Some(0), ..Options::default() };
+    transcript_with(options, async |system| {
+        let mut hog = system.begin(0).await;
+        for branch in 100..300 {
+            hog.lock_where(&accounts(), &in_branch(branch), LockMode::Shared).await.unwrap();
+        }
+        assert!(hog.is_guarded(accounts().id, &Filter::default(), LockMode::Shared));
+        hog.commit().await.unwrap();
     });
 }
 

@@ -32,6 +32,7 @@ pub struct System {
 #[derive(Clone, Copy, Default)]
 pub struct Options {
     pub undo_budget: Option<u64>,
+    pub lock_budget: Option<u64>,
     pub scrub_rest: Option<Duration>,
     pub bug: Option<Bug>,
     pub history_retention: Duration,
@@ -97,6 +98,7 @@ impl System {
         }
         let mut settings = Settings::new(council);
         settings.storage = understudy_storage::Settings::tiny();
+        settings.lock_budget = options.lock_budget.unwrap_or(settings.lock_budget);
         settings.fallback.log_bytes = 1 << 20;
         settings.fallback.scrub_rest = options.scrub_rest.unwrap_or(settings.fallback.scrub_rest);
         settings.undo_budget = options.undo_budget.unwrap_or(settings.undo_budget);
