@@ -23,9 +23,10 @@ trusted](bugs/rollup-keeps-its-inputs-order.md).
 | `single_distinct_aggregation_to_group_by` | that a sum of sums has the same type | the type of a decimal sum is pinned |
 | `optimize_unions`, `eliminate_filter`, `propagate_empty_relation` | that a union's branches name their columns alike | nowhere that was found |
 
-**What remains.** A test is still pushed into a subquery that has `OFFSET 0` or is `MATERIALIZED`,
-and beneath a join there. It may then fail for a row that the join would have dropped, where
-PostgreSQL gives an answer.
+**What remains.** A test is pushed beneath a join, where it may fail for a row that the join would
+have dropped. PostgreSQL does that too, and in both [`OFFSET 0` or
+`MATERIALIZED`](bugs/offset-0-is-no-fence.md) prevents it. In PostgreSQL so does naming a `WITH`
+query twice, which here does not.
 
 **The fuzzer** now also writes chains of sorts, groupings, windows, set-returning functions and SQL
 functions, and puts nulls in the columns that place the rows of a table without a primary key. With

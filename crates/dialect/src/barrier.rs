@@ -7,6 +7,8 @@
 //! The one exception is made here. A *leakproof* condition can neither fail nor have an effect, so
 //! it reveals nothing about the rows that it rejects. It may pass, and so scans can still skip
 //! data.
+//!
+//! `OFFSET 0` and `MATERIALIZED` get a barrier too, since that is what they are written for.
 
 use std::sync::Arc;
 

@@ -11,6 +11,7 @@ mod barrier;
 mod bind;
 mod copied_tests;
 mod error;
+mod failing_tests;
 mod functions;
 mod inlined_depth;
 mod lifting;

@@ -26,6 +26,7 @@ use datafusion::logical_expr::{
     TableType, UserDefinedLogicalNodeCore,
 };
 
+use crate::failing_tests::with_tests_in_turn;
 use crate::repeatability::{Positions, requirements, used_columns};
 use crate::{Result, SqlError};
 
@@ -194,9 +195,9 @@ pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan>
     let mut resolver = Resolver::default();
     resolver.count_reads(plan, false);
     if resolver.reads.is_empty() {
-        return Ok(state.optimize(plan)?);
+        return Ok(apply_rules(state, plan)?);
     }
-    let plan = state.optimize(&resolver.resolve(plan.clone())?)?;
+    let plan = apply_rules(state, &resolver.resolve(plan.clone())?)?;
     let mut read_columns = BTreeMap::<u64, BTreeSet<usize>>::new();
     let note_columns = |plan: &LogicalPlan, read_columns: &mut BTreeMap<_, BTreeSet<_>>| {
         for (table, scan) in scans_in(plan) {
@@ -213,7 +214,7 @@ pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan>
         let Some(columns) = read_columns.remove(&table.id) else { continue };
         let column = |&at: &usize| Expr::Column(Column::from(input.schema().qualified_field(at)));
         let pruned = Projection::try_new(columns.iter().map(column).collect(), Arc::new(input))?;
-        let definition = state.optimize(&LogicalPlan::Projection(pruned))?;
+        let definition = apply_rules(state, &LogicalPlan::Projection(pruned))?;
         note_columns(&definition, &mut read_columns);
         table
             .definition
@@ -221,6 +222,10 @@ pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan>
             .expect("each is listed once");
     }
     Ok(plan)
+}
+
+fn apply_rules(state: &SessionState, plan: &LogicalPlan) -> EngineResult<LogicalPlan> {
+    with_tests_in_turn(state.optimize(plan)?)
 }
 
 /// Rids a plan of its [`Shared`] nodes.

@@ -18,8 +18,9 @@ use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::Barrier;
-use crate::bind::{can_fail, guarded};
+use crate::bind::guarded;
 use crate::copied_tests::copying_only_safe_tests;
+use crate::failing_tests::can_fail;
 use crate::functions::{
     EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };

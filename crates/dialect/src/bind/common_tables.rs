@@ -18,7 +18,7 @@ use super::volatility::with_effects_kept;
 use super::{Binder, catch_stop};
 use crate::materialization::{Shared, share};
 use crate::repeatability::has_effect;
-use crate::{Result, SqlError, SqlState, ast, identifier, is_repeatable};
+use crate::{Barrier, Result, SqlError, SqlState, ast, identifier, is_repeatable};
 
 #[derive(Clone)]
 pub struct CommonTable {
@@ -149,6 +149,9 @@ impl Binder<'_> {
                 &name,
                 table.alias.columns.iter().map(|column| identifier(&column.name)),
             )?)?;
+        if table.materialized == Some(ast::CteAsMaterialized::Materialized) {
+            rows.plan = Barrier::over(rows.plan);
+        }
         if is_repeatable(&rows.plan) {
             return Ok(rows);
         }

@@ -33,7 +33,7 @@ use super::{Binder, Coercion, Typed};
 use crate::lists::map_named;
 use crate::materialization::{Shared, reads_last_round};
 use crate::repeatability::is_volatile_call;
-use crate::{Result, SqlError, SqlType};
+use crate::{Barrier, Result, SqlError, SqlType};
 
 pub fn is_reference(part: &Expr, outer: &DFSchema) -> bool {
     matches!(part, Expr::OuterReferenceColumn(_, column) if outer.has_column(column))
@@ -128,6 +128,7 @@ pub fn order_of(plan: &LogicalPlan) -> Vec<SortExpr> {
     match plan {
         LogicalPlan::Sort(sort) => sort.expr.clone(),
         LogicalPlan::Limit(limit) => order_of(&limit.input),
+        _ if Barrier::of(plan).is_some() => order_of(plan.inputs()[0]),
         _ => Vec::new(),
     }
 }

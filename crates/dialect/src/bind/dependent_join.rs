@@ -14,7 +14,7 @@ use super::common_tables::work_table;
 use super::decorrelate::{counts_as_zero, is_correlated, references_in};
 use super::nodes::{self, named, not_distinct};
 use crate::materialization::share;
-use crate::{Result, SqlError};
+use crate::{Barrier, Result, SqlError};
 
 /// A plan, and its columns that hold the domain's values.
 type WithOuterValues = (LogicalPlan, Vec<Expr>);
@@ -146,6 +146,7 @@ impl Binder<'_> {
                 [domain.bind_all(&projection.expr, &columns)?, columns.clone()].concat(),
             )?,
             LogicalPlan::Sort(_) => input,
+            _ if Barrier::of(plan).is_some() => Barrier::over(input),
             LogicalPlan::Limit(limit) => self.limit_each(input, columns.clone(), limit)?,
             LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
             // It only records the order of the rounds, which a sort by the domain would lose.

@@ -14,7 +14,7 @@ use super::volatility::with_effects_kept;
 use super::{Binder, nodes};
 use crate::functions::{call, evaluate};
 use crate::repeatability::has_effect;
-use crate::{Result, SqlError, SqlState, SqlType, ast};
+use crate::{Barrier, Result, SqlError, SqlState, SqlType, ast};
 
 /// More rows than any query has. The optimizer adds limits and offsets up, and would overflow.
 const MAX_ROWS: i64 = 1 << 55;
@@ -65,6 +65,12 @@ impl Binder<'_> {
             return self.limit_by_numbering(input, skip, fetch, with_ties);
         } else if skip.is_none() && fetch.is_none() {
             return Ok(input);
+        }
+        // `OFFSET 0` is written to keep a reader's expressions from the rows that a query drops.
+        // In a correlated query it becomes a numbering of the rows, which does that already.
+        let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+        if fetch.is_none() && !nodes::plan_contains(&input, is_reference) {
+            input = Barrier::over(input);
         }
         let known = |count: &Expr| match count.as_literal()? {
             ScalarValue::Int64(count) => *count,

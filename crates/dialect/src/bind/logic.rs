@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 
 use super::nodes;
 use super::subquery::has_subquery;
+use crate::failing_tests::can_fail;
 
 /// A `CASE` whose branches are computed only for the rows that reach them.
 pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
@@ -56,13 +57,4 @@ pub fn guarded(earlier: &[&Expr], operator: Operator, mut right: Expr) -> Expr {
         }
     }
     right
-}
-
-/// The failures that people write a test against.
-pub fn can_fail(expr: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
-    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
-    let divides =
-        starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
-    divides || starts(&["value_of_text", "to_date_", "ln_", "log_", "sqrt_"])
 }

@@ -67,7 +67,7 @@ pub use comparison::sort_key;
 pub(crate) use constants::looks_constant;
 pub use expression::check_collation;
 pub(crate) use expression::unparenthesized;
-pub(crate) use logic::{can_fail, guarded};
+pub(crate) use logic::guarded;
 pub use scope::without_table;
 pub use select::column_name;
 pub use session_literals::SessionLiteral;

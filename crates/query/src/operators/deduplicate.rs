@@ -13,9 +13,13 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, new_empty_array,
+};
 use datafusion::arrow::compute::filter_record_batch;
-use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{
+    DataType, Field, Float32Type, Float64Type, Schema, SchemaRef, UInt32Type, UInt64Type,
+};
 use datafusion::arrow::row::{OwnedRow, RowConverter, SortField};
 use datafusion::common::{HashMap, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
@@ -136,9 +140,32 @@ impl<'p> SemiJoin<'p> {
     }
 }
 
+/// Whether `0` and `-0` are one key. They are equal, but a join's filter may tell them apart.
+#[derive(Clone, Copy)]
+enum Zeros {
+    AreEqual,
+    Differ,
+}
+
+impl Zeros {
+    /// Where the zeros differ, a float is taken by its bits.
+    fn key_of(self, values: ArrayRef) -> ArrayRef {
+        match (self, values.data_type()) {
+            (Zeros::Differ, DataType::Float32) => {
+                Arc::new(values.as_primitive::<Float32Type>().unary::<_, UInt32Type>(f32::to_bits))
+            }
+            (Zeros::Differ, DataType::Float64) => {
+                Arc::new(values.as_primitive::<Float64Type>().unary::<_, UInt64Type>(f64::to_bits))
+            }
+            _ => values,
+        }
+    }
+}
+
 /// Numbers the distinct keys of a stream from zero.
 struct SeenKeys {
     keys: Vec<Expression>,
+    zeros: Zeros,
     schema: SchemaRef,
     values: Box<dyn GroupValues>,
     /// The number of each row's key, for the latest batch.
@@ -148,15 +175,24 @@ struct SeenKeys {
 }
 
 impl SeenKeys {
-    fn new(keys: &[Expression], input: &Schema, context: &TaskContext) -> Result<SeenKeys> {
+    fn new(
+        keys: &[Expression],
+        input: &Schema,
+        zeros: Zeros,
+        context: &TaskContext,
+    ) -> Result<SeenKeys> {
         let keys = if keys.is_empty() { vec![lit(0)] } else { keys.to_vec() };
-        let field = |key: &Expression| Ok(Field::new("key", key.data_type(input)?, true));
+        let field = |key: &Expression| {
+            let none = zeros.key_of(new_empty_array(&key.data_type(input)?));
+            Ok(Field::new("key", none.data_type().clone(), true))
+        };
         let schema = Schema::new(keys.iter().map(field).collect::<Result<Vec<_>>>()?);
         let schema = Arc::new(schema);
         Ok(SeenKeys {
             values: new_group_values(schema.clone(), &GroupOrdering::None)?,
             schema,
             keys,
+            zeros,
             numbers: Vec::new(),
             reservation: MemoryConsumer::new(Deduplicate::NAME).register(context.memory_pool()),
             max_bytes: provided::<Node>(context)?.settings.memory_bytes / MEMORY_SHARE,
@@ -164,7 +200,8 @@ impl SeenKeys {
     }
 
     fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        let columns = self.keys.iter().map(|key| column(key, batch)).collect::<Result<Vec<_>>>()?;
+        let values = |key| Ok(self.zeros.key_of(column(key, batch)?));
+        let columns = self.keys.iter().map(values).collect::<Result<Vec<_>>>()?;
         self.values.intern(&columns, &mut self.numbers)
     }
 
@@ -189,7 +226,7 @@ impl SeenRows {
     pub fn new(schema: &Schema, context: &TaskContext) -> Result<SeenRows> {
         let columns = schema.fields().iter().enumerate();
         let keys = columns.map(|(position, it)| Arc::new(Column::new(it.name(), position)) as _);
-        SeenKeys::new(&Vec::from_iter(keys), schema, context).map(SeenRows)
+        SeenKeys::new(&Vec::from_iter(keys), schema, Zeros::AreEqual, context).map(SeenRows)
     }
 
     /// Adds the rows, and gives one of each that was not in the set.
@@ -238,7 +275,7 @@ impl Operation for DetectDuplicates {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let (mut seen, mut counts) =
-            (SeenKeys::new(&self.keys, &schema, &context)?, Vec::<u8>::new());
+            (SeenKeys::new(&self.keys, &schema, Zeros::AreEqual, &context)?, Vec::<u8>::new());
         let watch = move |batch: Result<RecordBatch>| {
             let batch = batch?;
             for chunk in chunks(&batch).take_while(|_| !self.found.load(Relaxed)) {
@@ -275,7 +312,8 @@ impl Operation for Deduplicate {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (mut seen, mut extremes) = (SeenKeys::new(&self.keys, &schema, &context)?, Vec::new());
+        let mut seen = SeenKeys::new(&self.keys, &schema, Zeros::Differ, &context)?;
+        let mut extremes = Vec::new();
         let drop_duplicates = move |batch: Result<RecordBatch>| {
             let batch = batch?;
             if !self.is_needed.load(Relaxed) {

@@ -121,6 +121,10 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     let mut keys: Vec<_> =
         join.on().iter().map(|(left, right)| [left, right][side].clone()).collect();
     for (from, column) in groups.iter().flat_map(columns_in).map(source) {
+        // `0` and `-0` would make one early group, and a final key may tell them apart.
+        if from == side && facts.schema().field(column).data_type().is_floating() {
+            return Ok(None);
+        }
         if from == side && !keys.contains(&column_of(facts, column)) {
             keys.push(column_of(facts, column));
         }
