@@ -18,8 +18,10 @@ use crate::{Result, TransactionError};
 /// A write looks at the whole worker's usage only once its transaction has this share of the budget
 /// in one slice.
 const NOTICEABLE_SHARE: u64 = 64;
-/// A transaction may always have this much in locks on a slice, whatever others have taken.
+/// A transaction may have this much in locks on a slice, however little of its share is left.
 const FREE_LOCK_BYTES: u64 = 16 << 10;
+/// It may have this much even when nothing is left, which thousands of sessions may do at once.
+const LEAST_LOCK_BYTES: u64 = 2 << 10;
 
 /// The undo journals of all of a worker's copies.
 #[derive(Clone, Debug, Default)]
@@ -92,7 +94,8 @@ impl Participant {
         let state = slice_request.primary()?;
         let (own, all) = state.locks.bytes(caller.transaction);
         let share = || self.0.budgets.lock_bytes / self.0.fallback.copies().count() as u64;
-        if own + bytes > FREE_LOCK_BYTES
+        if own + bytes > LEAST_LOCK_BYTES
+            && (own + bytes > FREE_LOCK_BYTES || all > share())
             && own + all + 2 * bytes > share()
             // A request that was logged must be answered as it was before.
             && state.transactions.is_new(slice_request.slice, caller)?

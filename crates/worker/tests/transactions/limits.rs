@@ -75,6 +75,28 @@ fn too_many_locks_on_one_slice_become_a_lock_on_the_table() {
 }
 
 #[test]
+fn the_locks_of_many_modest_transactions_are_limited_too() {
+    let options = Options { lock_budget: Some(300 << 10), ..Options::default() };
+    transcript_with(options, async |system| {
+        let slice = system.slice_of(1);
+        let mut ids = (1..).filter(|id| system.slice_of(*id) == slice);
+        let mut holders = Vec::new();
+        loop {
+            let mut holder = system.begin(0).await;
+            holder.set_lock_timeout(Some(Duration::from_millis(100)));
+            let keys = Vec::from_iter(ids.by_ref().take(30).map(key));
+            if let Err(error) = holder.lock(&accounts(), &keys).await {
+                assert_eq!(error.sqlstate(), "55P03", "it waits for the whole table");
+                break;
+            }
+            holders.push(holder);
+            assert!(holders.len() < 10, "nothing limits them");
+        }
+        add_and_commit(system.begin(1).await, vec![(ids.next().unwrap(), 1)]).await.unwrap();
+    });
+}
+
+#[test]
 fn too_many_range_locks_become_a_lock_on_the_table() {
     let options = Options { lock_budget: Some(0), ..Options::default() };
     transcript_with(options, async |system| {
