@@ -11,6 +11,10 @@ theirs (`guards.rs`). `AND`, `OR` and `FILTER` protect likewise. A volatile cond
 window or an outer query, cannot be known beforehand and protects nothing. In a query that groups,
 equal calls are one subquery.
 
+The nulls alone made errors that the real values had not: `concat(y, '-01-01')::date` failed on
+them, and `100 / count(*)` divided by zero since they match nothing. So a condition's values that
+come from outer columns alone are null too, and an aggregate gives no row for such an outer row.
+
 **Test.** `tests/sql/guarded_subqueries.slt`.
 
 **Cost.** A subquery under `CASE` that computes with an outer column is joined on a computed column,

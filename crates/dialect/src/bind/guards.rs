@@ -8,8 +8,8 @@
 
 use std::collections::HashMap;
 
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
 
 use super::decorrelate::{correlated, is_correlated, is_reference, references_in, with_references};
@@ -18,6 +18,7 @@ use super::subquery::{as_marker, has_subquery};
 use super::volatility::once_per_row_value;
 use super::{Binder, nodes};
 use crate::Result;
+use crate::lists::map_named;
 use crate::materialization::Shared;
 use crate::repeatability::is_volatile_call;
 
@@ -163,16 +164,51 @@ impl Binder<'_> {
             pairs.push((column, correlated(masked, outer.schema())?));
         }
         let is_reached = correlated(is_reached, outer.schema())?;
+        let only_reached =
+            |input| Ok(Transformed::yes(nodes::filter(input, vec![is_reached.clone()])?));
         let restrict = |node: LogicalPlan| match node {
             LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)
                 if nodes::node_contains(&node, matters) && is_correlated(&node, &schema) =>
             {
-                node.map_children(|input| {
-                    Ok(Transformed::yes(nodes::filter(input, vec![is_reached.clone()])?))
-                })
+                node.map_children(only_reached)
             }
+            LogicalPlan::Filter(_) | LogicalPlan::Join(_) => map_named(node, refers, |test| {
+                test.transform_down(|part| outer_value_if(&is_reached, part, &schema))
+            }),
             _ => Ok(Transformed::no(node)),
         };
-        with_references(plan.transform_up(restrict)?.data, &pairs)
+        // Nulls match nothing, and the count of zero that they would give might be divided by.
+        let without_empty_totals = |node: LogicalPlan| {
+            node.map_children(|input| match &input {
+                LogicalPlan::Aggregate(total)
+                    if matches!(total.group_expr[..], [] | [Expr::GroupingSet(_)])
+                        && is_correlated(&input, &schema) =>
+                {
+                    only_reached(input)
+                }
+                _ => Ok(Transformed::no(input)),
+            })
+        };
+        let plan = plan.transform_up(restrict)?.data.transform_up(without_empty_totals)?.data;
+        with_references(plan, &pairs)
     }
+}
+
+/// Makes null of a value that is computed from `outer` columns alone, unless their row
+/// `is_reached`. Nulls for those columns are not enough: `concat(y, '-01-01')::date` fails on them.
+fn outer_value_if(
+    is_reached: &Expr,
+    part: Expr,
+    outer: &DFSchema,
+) -> datafusion::common::Result<Transformed<Expr>> {
+    let is_inner = |it: &Expr| matches!(it, Expr::Column(_) | Expr::LambdaVariable(_));
+    if matches!(part, Expr::OuterReferenceColumn(..) | Expr::Lambda(_))
+        || !nodes::contains(&part, |it| is_reference(it, outer))
+        || nodes::contains(&part, is_inner)
+    {
+        return Ok(Transformed::no(part));
+    }
+    let null = lit(ScalarValue::try_from(part.get_type(outer)?)?);
+    let value = lazy_case(vec![(is_reached.clone(), part)], null);
+    Ok(Transformed::new(value, true, TreeNodeRecursion::Jump))
 }
