@@ -10,6 +10,7 @@ them get one row at a time (`row_by_row.rs`). `COPY` computes such defaults row 
 an `INSERT` keep the order of its select list, and those of an `UPDATE` take the table's, as in
 PostgreSQL. `RETURNING` is computed after the write, so there several rows get `0A000`. A join, a
 sort or a `WITH` query that is computed once still ends its own calls before those above it begin.
+A plain `INSERT .. SELECT` is refused only once it is known to have several rows.
 
 **Test.** `tests/sql/sequence_order.slt`.
 

@@ -32,20 +32,21 @@ const ORDINAL: &str = "ordinal";
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     // An upsert is bound in two parts, which must see the same rows in each `WITH` query.
     let outer_tables = compiler.binder.begin_with(change.with.as_ref())?;
-    let lowered = lower_within_with(compiler, change)?;
+    let mut lowered = lower_within_with(compiler, change)?;
     compiler.binder.end_with(outer_tables)?;
     let is_one_row = |source| build::rows_of_values(source).is_some_and(|rows| rows.len() == 1);
     let has_one_row = matches!(&change.action, Action::Insert { source, .. }
         if source.as_deref().is_none_or(is_one_row));
     // It is computed once all the rows have been written, and would give each the last number.
-    if let Some(returning) = lowered.returning.as_ref().filter(|_| !has_one_row)
+    if let Some(returning) = lowered.returning.as_mut().filter(|_| !has_one_row)
         && returning.reads_sequences()
         && draws_numbers(&lowered.plan)?
     {
-        return Err(SqlError::unsupported(
-            "currval or lastval in RETURNING, for several rows that call nextval",
-        )
-        .with_hint("Return the column that takes the number."));
+        returning.is_for_one_row = true;
+        // Only a plain insert writes every row that has drawn a number.
+        if lowered.repeated_key != RepeatedKey::Duplicate {
+            return Err(Returning::refusal_of_several_rows());
+        }
     }
     Ok(lowered)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_dialect::ast::SelectItem;
-use understudy_dialect::{RelationColumn, Result, ResultColumn};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError};
 
 use super::layout::{column_at, project};
 use crate::expression::{Compiler, Tables, locate};
@@ -15,6 +15,8 @@ use crate::keyed::named_items;
 pub struct Returning {
     pub columns: Arc<[ResultColumn]>,
     exprs: Vec<Expr>,
+    /// Whether it reads the last number that the change has drawn, which suits only one row.
+    pub is_for_one_row: bool,
 }
 
 impl Returning {
@@ -30,12 +32,21 @@ impl Returning {
             columns.push(ResultColumn { name, sql_type: bound.sql_type });
             exprs.push(by_position(bound.expr, tables, column_at)?);
         }
-        Ok((!exprs.is_empty()).then(|| Returning { columns: columns.into(), exprs }))
+        Ok((!exprs.is_empty()).then(|| Returning {
+            columns: columns.into(),
+            exprs,
+            is_for_one_row: false,
+        }))
     }
 
     /// `rows` is the lowered plan, or the scan of a table that it was staged in.
     pub fn of(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
         project(rows, self.exprs.clone())
+    }
+
+    pub fn refusal_of_several_rows() -> SqlError {
+        SqlError::unsupported("currval or lastval in RETURNING, for several rows that call nextval")
+            .with_hint("Return the column that takes the number.")
     }
 
     pub(super) fn reads_sequences(&self) -> bool {
