@@ -3,7 +3,8 @@
 //! A view's text keeps the names that it was written with. What is shown for it must define the
 //! same view today, so a table that has been renamed, moved or hidden is shown by its present name,
 //! with its old name as an alias. If a change to its columns would alter the query, a subquery that
-//! gives the old columns takes its place.
+//! gives the old columns takes its place. In a query that groups, the table gets column aliases
+//! instead, and each `*` that stands for its columns is written out.
 
 use std::ops::ControlFlow;
 
@@ -29,6 +30,15 @@ struct TableReference {
     has_alias: bool,
     /// Its own, or those of a join that it is part of.
     has_column_aliases: bool,
+    stars: Stars,
+}
+
+/// The stars in a select list that take the columns of one table in its `FROM`.
+#[derive(Default)]
+struct Stars {
+    /// Those that take no other table's.
+    own: Vec<Span>,
+    are_shared: bool,
 }
 
 #[derive(Default)]
@@ -39,6 +49,55 @@ struct References {
     common_tables: Vec<Vec<(String, Location)>>,
     /// How many of the enclosing joins have column aliases.
     renaming_joins: usize,
+    /// For the tables that are yet to be visited, by where their names start.
+    stars: HashMap<Location, Stars>,
+}
+
+impl References {
+    fn note_stars(&mut self, select: &ast::Select) {
+        use ast::SelectItem::{QualifiedWildcard, Wildcard};
+        use ast::SelectItemQualifiedWildcardKind::ObjectName;
+        let (mut bare, mut qualified) = (Vec::new(), HashMap::<_, Vec<_>>::default());
+        for item in &select.projection {
+            match item {
+                Wildcard(star) => bare.push(star.wildcard_token.0.span),
+                QualifiedWildcard(ObjectName(name), star) => {
+                    qualified.entry(name_parts(name)).or_default().push(star.wildcard_token.0.span)
+                }
+                _ => {}
+            }
+        }
+        let is_alone = matches!(&select.from[..], [only] if only.joins.is_empty());
+        // Each is paired with whether it is within a join that has a name of its own.
+        let mut pending = Vec::from_iter(select.from.iter().map(|joined| (joined, false)));
+        let mut is_first = true;
+        while let Some((joined, is_hidden)) = pending.pop() {
+            for factor in joined.joins.iter().map(|join| &join.relation).chain([&joined.relation]) {
+                match factor {
+                    ast::TableFactor::NestedJoin { table_with_joins, alias } => {
+                        pending.push((table_with_joins, is_hidden || alias.is_some()))
+                    }
+                    ast::TableFactor::Table { name, alias, .. } => {
+                        let mut idents = name.0.iter().filter_map(|part| part.as_ident());
+                        let Some(first) = idents.next() else { continue };
+                        let called = alias.as_ref().map(|it| &it.name).or(idents.next_back());
+                        let called = vec![identifier(called.unwrap_or(first))];
+                        let mut own = qualified.get(&called).cloned().unwrap_or_default();
+                        let are_shared = match is_alone && is_first {
+                            true => {
+                                own.extend(&bare);
+                                false
+                            }
+                            false => !bare.is_empty() || is_hidden,
+                        };
+                        self.stars.insert(first.span.start, Stars { own, are_shared });
+                    }
+                    _ => {}
+                }
+            }
+            is_first = false;
+        }
+    }
 }
 
 impl ast::Visitor for References {
@@ -56,6 +115,14 @@ impl ast::Visitor for References {
             })
         });
         self.common_tables.push(names.collect());
+        let mut bodies = vec![&*query.body];
+        while let Some(body) = bodies.pop() {
+            match body {
+                ast::SetExpr::Select(select) => self.note_stars(select),
+                ast::SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, right]),
+                _ => {}
+            }
+        }
         ControlFlow::Continue(())
     }
 
@@ -87,6 +154,7 @@ impl ast::Visitor for References {
                     end: span.end,
                     has_alias: alias.is_some(),
                     has_column_aliases,
+                    stars: self.stars.remove(&span.start).unwrap_or_default(),
                 });
             }
         }
@@ -132,8 +200,8 @@ impl Scope {
         }
         let mut edits = Vec::new();
         if !changed.is_empty() {
-            let words = Words::of(view.query.tokens()?);
             let mut found = references(&view.query)?.found;
+            let mut words = Words::of(view.query.tokens()?, &found);
             let mut timed = Vec::from_iter(found.iter_mut().filter(|it| it.has_time));
             timed.sort_by_key(|reference| reference.end);
             // Four words come before the time.
@@ -143,6 +211,7 @@ impl Scope {
             {
                 reference.end = end;
             }
+            words.count_table_names(&found);
             for reference in found {
                 if let Some((binding, relation)) = changed.get(&reference.name) {
                     edits.extend(self.present_form(&reference, binding, relation, &words));
@@ -202,9 +271,9 @@ impl Scope {
         };
         let (at, none, end) = (|place| Span::new(place, place), SqlText::default, reference.end);
         // Aliases can give columns their old names, but cannot hide one that was added.
-        let aliases_suffice = !reference.has_column_aliases
-            && (!words.take_all_of(reference)
-                || present.iter().all(|(id, _)| old_names.contains_key(id)));
+        let has_grown = present.iter().any(|(id, _)| !old_names.contains_key(id));
+        let aliases_suffice =
+            !reference.has_column_aliases && (!has_grown || words.can_list_columns_of(reference));
         // The name is qualified, because a `WITH` query may have the table's new name.
         let mut edits = vec![(reference.span, full_name(relation))];
         if !columns_matter(reference, binding, relation, words) {
@@ -223,6 +292,16 @@ impl Scope {
                 SqlText::of(" (").list(present.iter().filter(is_shown).map(name)).syntax(")");
             let place = words.tokens[words.alias_at(reference)].span.end.max(end);
             edits.push((at(place), aliased(none()).text(&names)));
+            let alias = name_of(&words.tokens[words.alias_at(reference)]).unwrap_or_default();
+            for &star in reference.stars.own.iter().filter(|_| has_grown) {
+                // The first takes over any qualifier that the star has.
+                let column = |(nth, (_, old)): (usize, &(ColumnId, String))| match nth {
+                    0 => none().name(old),
+                    _ => none().name(&alias).syntax(".").name(old),
+                };
+                let kept = known().filter(|(id, _)| present.iter().any(|(other, _)| other == id));
+                edits.push((star, none().list(kept.enumerate().map(column))));
+            }
         } else {
             let columns = known().filter_map(|(id, old)| {
                 let Some((_, new)) = present.iter().find(|(other, _)| other == id) else {
@@ -251,12 +330,27 @@ struct Words {
     /// For each name, how often it is not followed by a period.
     unqualifying: HashMap<String, usize>,
     takes_all_columns: bool,
+    /// The qualifiers of the stars that are not some table's [own](Stars::own).
+    starred: HashSet<String>,
+    /// For each name, how often it is that of a table in `FROM`, or its alias.
+    table_names: HashMap<String, usize>,
 }
 
 impl Words {
-    fn of(tokens: Vec<TokenWithSpan>) -> Words {
-        let mut words =
-            Words { tokens, unqualifying: HashMap::default(), takes_all_columns: false };
+    fn of(tokens: Vec<TokenWithSpan>, references: &[TableReference]) -> Words {
+        let own = HashSet::from_iter(references.iter().flat_map(|it| &it.stars.own));
+        let qualifier = |three: &[TokenWithSpan]| {
+            let is_star = three[1].token == Token::Period && three[2].token == Token::Mul;
+            name_of(&three[0]).filter(|_| is_star && !own.contains(&three[2].span))
+        };
+        let starred = tokens.windows(3).filter_map(qualifier).collect();
+        let mut words = Words {
+            tokens,
+            unqualifying: HashMap::default(),
+            takes_all_columns: false,
+            starred,
+            table_names: HashMap::default(),
+        };
         for (at, token) in words.tokens.iter().enumerate() {
             let is_argument = at > 0 && words.tokens[at - 1].token == Token::LParen;
             words.takes_all_columns |= token.token == Token::Mul && !is_argument;
@@ -267,6 +361,15 @@ impl Words {
         }
         words.takes_all_columns |= words.unqualifying.contains_key("natural");
         words
+    }
+
+    fn count_table_names(&mut self, references: &[TableReference]) {
+        let places = |it: &TableReference| [self.first_from(it.span.end) - 1, self.alias_at(it)];
+        for at in HashSet::from_iter(references.iter().flat_map(places)) {
+            if let Some(name) = self.tokens.get(at).and_then(name_of) {
+                *self.table_names.entry(name).or_default() += 1;
+            }
+        }
     }
 
     fn first_from(&self, place: Location) -> usize {
@@ -284,9 +387,25 @@ impl Words {
 
     /// Whether the query may use all of a table's columns without naming them.
     fn take_all_of(&self, reference: &TableReference) -> bool {
+        self.takes_all_columns || self.take_whole_row_of(reference)
+    }
+
+    fn take_whole_row_of(&self, reference: &TableReference) -> bool {
         let at = self.alias_at(reference);
-        let is_whole_row = |alias| self.unqualifying[&alias] > usize::from(!self.is_qualifier(at));
-        self.takes_all_columns || self.tokens.get(at).and_then(name_of).is_none_or(is_whole_row)
+        self.tokens.get(at).and_then(name_of).is_none_or(|alias| {
+            self.starred.contains(&alias) || self.unqualifying[&alias] > self.table_names[&alias]
+        })
+    }
+
+    /// Whether the query uses all of a table's columns only by stars that can be written out.
+    fn can_list_columns_of(&self, reference: &TableReference) -> bool {
+        let is_written = |star: &Span| {
+            self.tokens.get(self.first_from(star.start)).is_some_and(|it| it.token == Token::Mul)
+        };
+        reference.stars.own.iter().all(is_written)
+            && !reference.stars.are_shared
+            && !self.unqualifying.contains_key("natural")
+            && !self.take_whole_row_of(reference)
     }
 
     fn is_qualifier(&self, at: usize) -> bool {

@@ -67,6 +67,32 @@ async fn the_text_of_a_view_that_reads_history_or_groups_by_a_key_outlives_renam
 }
 
 #[tokio::test]
+async fn the_text_of_a_view_that_groups_by_a_key_and_has_a_star_outlives_a_new_column() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, a int); CREATE TABLE u (k int, n int)").await;
+    rows(&client, "INSERT INTO t VALUES (1, 2); INSERT INTO u VALUES (1, 3), (1, 4)").await;
+    let views = [
+        "SELECT t.a, sum(a * n) FROM t JOIN u USING (k) GROUP BY t.k",
+        "SELECT t.*, sum(n) FROM t JOIN u USING (k) GROUP BY t.k",
+        "SELECT sum(n), z.* FROM (u JOIN t z ON z.k = u.k) GROUP BY z.k",
+        "SELECT *, count(*) FROM t GROUP BY k UNION ALL SELECT z.*, 0 FROM t z WHERE false",
+        "SELECT * FROM (SELECT a, count(*) FROM t WHERE EXISTS (SELECT * FROM u) GROUP BY k) z",
+        "SELECT * FROM t JOIN (SELECT k, sum(n) FROM u GROUP BY k) z USING (k)",
+        "SELECT (SELECT to_json(t.*)::text), count(*) FROM t GROUP BY k, a",
+    ];
+    for (number, query) in views.iter().enumerate() {
+        rows(&client, &format!("CREATE VIEW v{number} AS {query}")).await;
+    }
+    rows(&client, "ALTER TABLE t ADD n int DEFAULT 9; ALTER TABLE u ADD a int").await;
+    for number in 0..views.len() {
+        let shown = definition(&client, &format!("SELECT pg_get_viewdef('v{number}')")).await;
+        let expected = rows(&client, &format!("SELECT * FROM v{number}")).await;
+        assert_eq!(rows(&client, &shown).await, expected, "{shown}");
+    }
+}
+
+#[tokio::test]
 async fn definitions_survive_a_dump_and_a_backup() {
     let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
     let client = old.connect().await;
