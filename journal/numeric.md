@@ -46,7 +46,7 @@ which is exact and keeps the test fit for storage.
   make a `numeric(2,1)`.
 - `CASE .. THEN amount ELSE 0 END` has two scales, and so is unconstrained. Inside `sum`, `avg` and
   `WHERE`, where it is common and runs on every row, the zero is padded instead. A total of only
-  zeros then shows as `0.00`.
+  zeros then showed as `0.00`, until totals were given the scale that their terms really had.
 
 ## How close it comes
 
