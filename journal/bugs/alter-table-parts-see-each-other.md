@@ -14,5 +14,5 @@ statement.
 **Test.** `tests/sql/alterations_together.slt`. No earlier test had two parts that depended on each
 other.
 
-**Cost.** As in PostgreSQL, a statement cannot now drop the default or the `NOT NULL` of a column that
-it adds. It can still change that column's type, which PostgreSQL refuses.
+**Cost.** As in PostgreSQL, a statement cannot now drop the default or the `NOT NULL` of a column
+that it adds. It can still change that column's type, which PostgreSQL refuses.

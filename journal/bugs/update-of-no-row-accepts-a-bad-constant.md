@@ -11,4 +11,5 @@ finds no row computes its constants and parameters.
 
 **Test.** `tests/sql/unused_constants.slt`.
 
-**Cost.** None to speak of.
+**Cost.** A value such as `now()` or `current_user` counts as a constant here. If it does not fit
+its column, a statement that finds no row now fails, where PostgreSQL lets it pass.

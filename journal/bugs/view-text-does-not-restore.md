@@ -8,10 +8,10 @@ A dump then did not restore.
 before `FOR SYSTEM_TIME`. And a subquery has no primary key.
 
 **Fix.** The alias and the end of the subquery come after the time. A view that groups gets column
-aliases in place of a subquery. Aliases cannot hide an added column, so the stars that stand for that
-table alone are written out. At first any `*`, even that of a product, brought the subquery back. It
-is still used, and the text still fails, if a view groups by a key and takes the grown table's
-columns by a bare `*` over a join, by `NATURAL`, or as a whole row.
+aliases in place of a subquery. Aliases cannot hide an added column, so the stars that stand for
+that table alone are written out. At first any `*`, even that of a product, brought the subquery
+back. It is still used, and the text still fails, if a view groups by a key and takes the grown
+table's columns by a bare `*` over a join, by `NATURAL`, or as a whole row.
 
 **Test.** `the_text_of_a_view_that_reads_history_or_groups_by_a_key_outlives_renames`, and
 `the_text_of_a_view_that_groups_by_a_key_and_has_a_star_outlives_a_new_column`.

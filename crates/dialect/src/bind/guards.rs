@@ -181,8 +181,7 @@ impl Binder<'_> {
         let without_empty_totals = |node: LogicalPlan| {
             node.map_children(|input| match &input {
                 LogicalPlan::Aggregate(total)
-                    if matches!(total.group_expr[..], [] | [Expr::GroupingSet(_)])
-                        && is_correlated(&input, &schema) =>
+                    if total.group_expr.is_empty() && is_correlated(&input, &schema) =>
                 {
                     only_reached(input)
                 }
