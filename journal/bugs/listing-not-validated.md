@@ -19,5 +19,14 @@ meanwhile, however unrelated, and somebody also uses what the tool writes. Its c
 timestamp. Functions such as `to_regclass` count as listings. A change to the catalog has one more
 field in the council's log.
 
+Four clients that each looked for a table of their own in `pg_class` and then created it, back to
+back, failed 14 of 20 transactions. None failed before.
+
+**What the first fix missed.** `understudy.table_skew` names every table, but did not count as a
+listing. The first `REFRESH` of a view changes `ispopulated`, but did not count as a change. A
+snapshot could move past a change to a view's options. And the sweep of dead counters, which no
+listing shows, did count. The tests are `whatever_shows_a_definition_is_validated` and
+`sweeping_dead_counters_fails_nobody_who_has_listed_the_catalog`.
+
 **What is left.** `pg_class` shows other sessions' temporary tables, and their coming and going
 fails no commit.

@@ -18,3 +18,10 @@ named `a_copy_of_a_..`, and the simulator.
 **Cost.** `CREATE TABLE AS` makes three more calls to the council. From a table that changes, it
 gets `40001` if anybody looks for the name, lists the catalog (as `\dt` does) or starts a backup
 meanwhile. It then first waits for the source's prepared writers.
+
+**Running it again.** That made a long copy of a fed table fail whenever anybody used `\d` or
+`pg_dump`. So if the copy is its transaction's first statement, it ends by asking whether it can
+still commit. If not, it is run once more, and locks its source if its user may. That costs a fourth
+call to the council, and in that case twice the work and a wait for the source's writers. A listing
+between the end of an unlocked copy and its commit still fails it. The test is
+`a_copy_that_was_found_missing_is_made_again_from_its_new_source`.

@@ -14,6 +14,12 @@ the client's last message.
 **Cost.** A statement that draws numbers waits for one timestamp, unless it or another has just
 taken one. Not measured.
 
+**A second cause.** An insert draws its numbers before it waits for its table. So `LOCK TABLE t;
+SELECT setval(.., max(id)) FROM t`, which is safe in PostgreSQL, still gave a waiting insert's
+number again. A write now ends by checking that no `setval` has gone back behind what it drew, and
+is otherwise run again or gets `40001`. A bulk write that draws numbers takes one more timestamp for
+this. The test is `an_insert_that_waits_for_its_table_keeps_no_number_from_before_setval`.
+
 **What is left.** A statement that was already running when `setval` was called goes on with its
-lease until the council's update reaches its gateway. That is one message's delay, or longer if the
-gateway is cut off.
+lease until the council's update reaches its gateway. Unless it is a bulk write or has waited for a
+table's lock, it may end without noticing, as if it had drawn just before the `setval`.

@@ -71,6 +71,20 @@ struct Lease {
     successor: Option<Oid>,
 }
 
+/// What one statement has drawn: for each counter and origin, the last value and the increment.
+#[derive(Default)]
+pub struct Draws(HashMap<(Oid, u64), (i64, i64)>);
+
+impl Draws {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
 #[derive(Debug)]
 pub struct Sequence {
     pub oid: Oid,
@@ -167,7 +181,12 @@ impl Counters {
     }
 
     /// The sequence's next value, for a client whose request arrived at `asked`.
-    pub async fn next(self: &Arc<Self>, sequence: &Sequence, asked: Instant) -> Result<i64> {
+    pub async fn next(
+        self: &Arc<Self>,
+        sequence: &Sequence,
+        asked: Instant,
+        draws: &Mutex<Draws>,
+    ) -> Result<i64> {
         let (counter, mut lease) = self.current(sequence, asked).await?;
         if lease.left.is_empty() {
             Box::pin(self.renew(&mut lease, counter, sequence)).await?;
@@ -175,7 +194,30 @@ impl Counters {
         let value = lease.origin.after(&sequence.definition, lease.left.start).first;
         let value = sequence.within_bounds(value)?;
         lease.left.start += 1;
+        if !lease.is_private {
+            let drawn = (value, sequence.definition.increment);
+            draws.lock().0.insert((counter, lease.origin.settings), drawn);
+        }
         Ok(value)
+    }
+
+    /// Fails if a `setval` has since gone back behind a value that was drawn. A statement draws
+    /// before it waits for its table's lock, whose holder may then set the sequence by the rows
+    /// that it finds there.
+    pub fn check(&self, draws: &Draws) -> Result<()> {
+        let latest = self.coordinator.council().latest_catalog();
+        for (&(counter, settings), &(last, increment)) in &draws.0 {
+            let Some(entry) = latest.get(&key(counter)) else { continue };
+            let origin = catalog::decode::<Origin>(&entry.value)?;
+            let ahead = (origin.first - i128::from(last)) * i128::from(increment.signum());
+            if origin.settings > settings && ahead <= 0 {
+                return Err(SqlState::SERIALIZATION_FAILURE.error(
+                    "could not serialize access: a sequence was set back while this statement \
+                     drew numbers from it",
+                ));
+            }
+        }
+        Ok(())
     }
 
     async fn renew(
@@ -276,7 +318,9 @@ impl Counters {
             sequences.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
         let all = catalog.scan(COUNTERS).filter_map(|(key, _)| key[COUNTERS.len()..].parse().ok());
         let dead = Vec::from_iter(all.map(Oid).filter(|counter| !live.contains(counter)));
-        dead.iter().for_each(|&counter| transaction.change_catalog(key(counter), None));
+        for &counter in &dead {
+            transaction.change_catalog_for(Audience::OwnSession, key(counter), None);
+        }
         transaction.commit().await.map_err(failed)?;
         dead.into_iter().for_each(|counter| self.forget(counter));
         Ok(())

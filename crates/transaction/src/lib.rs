@@ -55,3 +55,7 @@ pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};
 pub use understudy_council::{CatalogEntry, CatalogVersion, CouncilError, Outcomes};
 pub use understudy_storage::{AddedColumn, Applied, BulkAction, Operation, Operations, TableSize};
+
+/// How many times a statement is retried after a serialization failure, such as one that follows a
+/// wait for `ALTER TABLE` or `TRUNCATE`.
+pub const MAX_RESTARTS: usize = 3;

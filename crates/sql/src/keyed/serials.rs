@@ -70,7 +70,8 @@ impl SerialSource<'_> {
             for serial in serials.iter().filter(|serial| serial.is_drawn_in(nth)) {
                 checkpoint()?;
                 let asked = *self.moments.last_request.lock();
-                let value = self.counters.next(&serial.sequence, asked).await?;
+                let value =
+                    self.counters.next(&serial.sequence, asked, &self.moments.draws).await?;
                 self.identity.last_values.lock().note(serial.sequence.oid, value);
                 row[serial.position] =
                     assign_value(Value::Integer(value), SqlType::Int8, serial.sql_type, context)?;

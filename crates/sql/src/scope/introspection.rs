@@ -49,8 +49,10 @@ impl Scope {
     pub(super) fn system_table(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
         match (self.system_schema_of(name)?, name.last()) {
             (Some(schema), Some(name)) => {
-                // These show the state of the nodes at this moment, and not a snapshot.
-                let is_live = self.live_tables().iter().any(|it| it.name() == (schema, &**name));
+                // These show the state of the nodes at this moment, and not a snapshot. Only one
+                // of them has a row for each of the users' tables.
+                let is_live = name != "table_skew"
+                    && self.live_tables().iter().any(|it| it.name() == (schema, &**name));
                 let inventory =
                     if is_live { self.unrecorded_inventory() } else { self.inventory_for(name) };
                 Ok(inventory?.table(schema, name))

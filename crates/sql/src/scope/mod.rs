@@ -44,6 +44,7 @@ use crate::catalog::{
     self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX,
     Table, decode,
 };
+use crate::sequences::Draws;
 use crate::services::Services;
 use crate::syntax::Privileges;
 use crate::variables::{PendingSettings, Variables};
@@ -74,11 +75,17 @@ pub struct Moments {
     pub last_request: Mutex<Instant>,
     /// The times that the transaction has read tables as of, and their timestamps.
     pub as_of: Mutex<HashMap<i64, Timestamp>>,
+    /// Where the running statement has got to in each sequence.
+    pub draws: Mutex<Draws>,
 }
 
 impl Default for Moments {
     fn default() -> Moments {
-        Moments { last_request: Mutex::new(Instant::now()), as_of: Mutex::default() }
+        Moments {
+            last_request: Mutex::new(Instant::now()),
+            as_of: Mutex::default(),
+            draws: Mutex::default(),
+        }
     }
 }
 

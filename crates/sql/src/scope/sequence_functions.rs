@@ -145,8 +145,8 @@ impl Caller {
 
     fn next(&self, text: &str) -> Result<i64> {
         let sequence = self.find(text, Privileges::INSERT)?;
-        let asked = *self.scope.moments.last_request.lock();
-        let value = wait_for(self.scope.services.counters().next(&sequence, asked))?;
+        let (asked, draws) = (*self.scope.moments.last_request.lock(), &self.scope.moments.draws);
+        let value = wait_for(self.scope.services.counters().next(&sequence, asked, draws))?;
         self.scope.identity.last_values.lock().note(sequence.oid, value);
         Ok(value)
     }
@@ -161,6 +161,8 @@ impl Caller {
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
         let author = self.scope.identity.catalog_author();
         wait_for(self.scope.services.counters().set(&sequence, next, author))?;
+        // A statement that sets a sequence itself must not fail for that.
+        self.scope.moments.draws.lock().clear();
         self.scope
             .identity
             .last_values

@@ -23,6 +23,7 @@ use datafusion::common::ScalarValue;
 use foldhash::HashMap;
 use understudy_budget::{Budget, Charge};
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
+use understudy_transaction::MAX_RESTARTS;
 
 pub use transactions::SavepointNumber;
 use transactions::SessionTransaction;
@@ -37,10 +38,6 @@ use crate::services::Services;
 use crate::statements::{CopyIn, Response, sweep_schemas};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
-
-/// How many times a statement is retried after a serialization failure, such as one that follows a
-/// wait for `ALTER TABLE` or `TRUNCATE`.
-const MAX_RESTARTS: usize = 3;
 
 /// The state of one connection. Dropping it, even in the middle of a call, rolls back its
 /// transaction.
@@ -258,7 +255,7 @@ impl Session {
         if let Command::Control(control) = &*parsed.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
-        let mut restarts = 0..MAX_RESTARTS;
+        let (mut restarts, mut locks_sources) = (0..MAX_RESTARTS, false);
         loop {
             let may_start_early = restarts.start == 0
                 && matches!(*parsed.command, Command::Change(_) | Command::Templated(_));
@@ -266,9 +263,22 @@ impl Session {
                 if may_start_early {
                     self.start_provisionally()?;
                 }
+                self.client.moments.draws.lock().clear();
+                if locks_sources {
+                    self.lock_sources()?;
+                }
                 let answer = self.dispatch(parsed, plan, values).await;
                 self.confirm_snapshot().await?;
-                self.confirm_answer().await.and(answer)
+                let answer = self.confirm_answer().await.and(answer)?;
+                match *parsed.command {
+                    Command::Define(_) if !locks_sources => {
+                        let checked = Box::pin(self.check_creation()).await;
+                        checked.inspect_err(|_| locks_sources = true)?
+                    }
+                    Command::Define(_) | Command::Select { .. } => {}
+                    _ => self.check_draws().await?,
+                }
+                Ok::<_, SqlError>(answer)
             };
             let answer = interrupt.guard(answering).await;
             let conflicts =
@@ -344,7 +354,8 @@ impl Session {
         let interrupt = self.client.interrupt.clone();
         let finishing = async {
             let count = copy.finish(&mut self.running_statement()?).await;
-            self.confirm_answer().await.and(count)
+            let count = self.confirm_answer().await.and(count)?;
+            self.check_draws().await.map(|()| count)
         };
         let count = interrupt.guard(Box::pin(finishing)).await?;
         self.warn_of_skew()?;

@@ -58,6 +58,10 @@ struct NamedSavepoint {
 }
 
 impl SessionTransaction {
+    fn is_unseen(&self) -> bool {
+        !self.has_answered && self.savepoints.is_empty()
+    }
+
     pub fn depth(&self) -> usize {
         self.savepoints.len()
     }
@@ -229,12 +233,33 @@ impl Session {
     /// Replaces the transaction with a new one if the client has seen nothing from it, and returns
     /// whether it did.
     pub(super) fn restart_transaction(&mut self) -> bool {
-        let unseen =
-            self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
+        let unseen = self.open.as_mut().filter(|open| open.is_unseen());
         let session = self.client.identity.process_id;
         unseen
             .map(|open| open.transaction = self.services.coordinator().begin_for(session))
             .is_some()
+    }
+
+    /// Fails a `CREATE TABLE AS` that is bound to fail at commit, if it can still be restarted.
+    pub(super) async fn check_creation(&mut self) -> Result<()> {
+        let Some(open) = self.open.as_mut().filter(|open| open.is_unseen()) else { return Ok(()) };
+        open.transaction.check_creation().await.map_err(failed)
+    }
+
+    pub(super) fn lock_sources(&mut self) -> Result<()> {
+        self.open().map(|open| open.transaction.lock_sources())
+    }
+
+    /// Call this once a statement has written its rows: see `Counters::check`.
+    pub(super) async fn check_draws(&mut self) -> Result<()> {
+        let draws = &self.client.moments.draws;
+        let written = self.open.as_ref().filter(|open| open.transaction.has_written());
+        let Some(open) = written.filter(|_| !draws.lock().is_empty()) else { return Ok(()) };
+        // A keyed write that has waited for a table's lock has taken a timestamp since.
+        if open.transaction.has_written_in_bulk() {
+            Box::pin(self.services.coordinator().timestamp()).await.map_err(failed)?;
+        }
+        self.services.counters().check(&draws.lock())
     }
 
     /// Even a statement that reads no rows, or fails, tells its client something about the catalog

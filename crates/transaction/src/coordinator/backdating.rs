@@ -108,6 +108,23 @@ impl Transaction {
         self.reserve(resources_of(key).collect()).await
     }
 
+    /// Fails if the transaction only creates objects and can no longer commit, because its source
+    /// has changed and somebody has looked for them. Until its client has been answered, it can
+    /// still be run again with [`lock_sources`](Self::lock_sources).
+    pub async fn check_creation(&mut self) -> Result<()> {
+        let is_fill = self.only_creates() && !self.backdating.reserved.is_empty();
+        let Some(id) = self.id.filter(|_| is_fill && !self.reads.is_empty()) else { return Ok(()) };
+        if self.coordinator.council().can_backdate(id, self.snapshot).await? {
+            return Ok(());
+        }
+        self.check_reads(self.coordinator.timestamp().await?).await.map_err(as_target_used)
+    }
+
+    /// Makes the transaction lock what it reads from now on, wherever its user may.
+    pub fn lock_sources(&mut self) {
+        self.reads_lock = true;
+    }
+
     pub(super) fn may_lock(&mut self, table: TableId) -> bool {
         let Backdating { policy: Some(policy), may_lock, .. } = &mut self.backdating else {
             return true;
@@ -242,10 +259,7 @@ impl Transaction {
         let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         coordinator.council().reserve(id, self.first_snapshot(), targets.clone()).await?;
         let now = coordinator.timestamp().await?;
-        if self.reads.is_empty()
-            && self.catalog.check_listed(coordinator.council(), now).is_ok()
-            && self.catalog.check_definitions(coordinator.council(), now).is_ok()
-        {
+        if self.reads.is_empty() && self.catalog.check_listed(coordinator.council(), now).is_ok() {
             self.move_snapshot(now).await?;
         } else {
             probe!("transaction: gateways are asked who has read a target");

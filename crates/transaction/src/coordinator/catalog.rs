@@ -104,12 +104,13 @@ impl Catalog {
     }
 
     /// Notes that the client has been shown the entries under `prefix`. The snapshot will not move
-    /// past any change to them. Unlike with [`rely_on_all`](Self::rely_on_all), the commit fails
-    /// only for a change that [everybody](super::Audience::Everybody) can notice, and only if the
-    /// transaction has changed something shared.
+    /// past any change to them, or past one that [everybody](super::Audience::Everybody) can
+    /// notice. Unlike with [`rely_on_all`](Self::rely_on_all), the commit fails only for the second
+    /// kind, and only if the transaction has changed something shared.
     pub fn note_listing(&self, prefix: &str) {
         let mut reads = self.reads.lock();
         if reads.listed.add(self.snapshot, &format!("{prefix}*")) {
+            reads.listed.add(self.snapshot, CatalogChange::LISTING);
             reads.newly_used.push(Resource::LISTING);
         }
     }

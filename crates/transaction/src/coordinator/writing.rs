@@ -225,6 +225,11 @@ impl Transaction {
         !self.written.is_empty() || !self.catalog.own.is_empty()
     }
 
+    /// Whether it has asked for a [grant](Self::bulk_grant).
+    pub fn has_written_in_bulk(&self) -> bool {
+        self.backdating.wrote_in_bulk
+    }
+
     pub(super) fn has_sent_rows(&self) -> bool {
         self.slices.values().any(|progress| progress.written_upto.is_some())
     }

@@ -486,3 +486,95 @@ async fn a_new_table_is_missing_for_nobody_who_sees_a_later_state_of_its_source(
         }
     }
 }
+
+#[tokio::test]
+async fn whatever_shows_a_definition_is_validated() {
+    let (system, tool, _) = start().await;
+    let other = system.connect().await;
+    let objects = "CREATE MATERIALIZED VIEW m AS SELECT * FROM b WITH NO DATA;
+        CREATE VIEW w AS SELECT * FROM b";
+    for (look, change) in [
+        ("SELECT ispopulated FROM pg_matviews", "REFRESH MATERIALIZED VIEW m"),
+        ("SELECT table_name FROM understudy.table_skew", "DROP TABLE spare"),
+        ("SELECT reloptions FROM pg_class", "ALTER VIEW w SET (security_barrier = true)"),
+    ] {
+        // The second write has to move the snapshot.
+        for write in ["INSERT INTO a VALUES (3, 0)", "UPDATE a SET v = 2 WHERE k = 1"] {
+            rows(&other, TABLES).await;
+            rows(&other, objects).await;
+            rows(&tool, &format!("BEGIN; {look}")).await;
+            rows(&other, &format!("UPDATE a SET v = 1 WHERE k = 1; {change}")).await;
+            let told = answer(&tool, &format!("{write}; COMMIT")).await;
+            assert_eq!(told, "40001", "{look}; {write}");
+            rows(&tool, "ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn sweeping_dead_counters_fails_nobody_who_has_listed_the_catalog() {
+    let (system, tool, _) = start().await;
+    let other = system.connect().await;
+    rows(&other, "CREATE SEQUENCE dead; CREATE SEQUENCE s").await;
+    rows(&other, "DROP SEQUENCE dead").await;
+    rows(&tool, "BEGIN; SELECT count(*) FROM pg_tables; CREATE TABLE fresh (k int)").await;
+    // The first use of a sequence starts the sweep, whose end no client can see.
+    rows(&other, "SELECT nextval('s'), count(*) FROM pg_tables").await;
+    rows(&other, "SELECT pg_sleep(0.5)").await;
+    assert_eq!(answer(&tool, "COMMIT").await, "0 rows");
+}
+
+#[tokio::test]
+async fn a_copy_that_was_found_missing_is_made_again_from_its_new_source() {
+    let (system, administrator, ann) = start().await;
+    let feed = system.connect().await;
+    rows(&feed, "GRANT CREATE ON SCHEMA public TO ann").await;
+    // It runs until the sequence is set to a negative number.
+    let copy = "BEGIN; CREATE TABLE fresh AS SELECT k, v FROM a,
+        (SELECT 1 FROM generate_series(1, 1000000000000) WHERE nextval('gate') < 0 LIMIT 1) g";
+    for copier in [&administrator, &ann] {
+        rows(&feed, TABLES).await;
+        rows(&feed, "CREATE SEQUENCE gate MINVALUE -1000000000 START 1").await;
+        rows(&feed, "GRANT ALL ON gate TO ann; REVOKE ALL ON a FROM ann; GRANT SELECT ON a TO ann")
+            .await;
+        let interfere = async {
+            until(&feed, "SELECT is_called FROM gate", &["t"]).await;
+            rows(&feed, "UPDATE a SET v = 1 WHERE k = 1").await;
+            assert_eq!(answer(&feed, "SELECT to_regclass('fresh')").await, "NULL");
+            rows(&feed, "SELECT setval('gate', -1000000000)").await
+        };
+        tokio::join!(rows(copier, copy), interfere);
+        if std::ptr::eq(copier, &administrator) {
+            // The second attempt has locked the source, so nothing can fail it again.
+            let update = "SET LOCAL lock_timeout = 1; UPDATE a SET v = 2 WHERE k = 1";
+            assert_eq!(answer(&feed, update).await, "55P03");
+        }
+        rows(copier, "COMMIT").await;
+        assert_eq!(answer(&feed, "SELECT sum(v) FROM fresh").await, "1");
+        rows(&feed, "DROP SEQUENCE gate").await;
+    }
+}
+
+#[tokio::test]
+async fn an_insert_that_waits_for_its_table_keeps_no_number_from_before_setval() {
+    let (system, administrator, ann) = start().await;
+    let watcher = system.connect().await;
+    for key in ["", "PRIMARY KEY"] {
+        for source in ["VALUES (2)", "SELECT 2 FROM generate_series(1, 3)"] {
+            let table = format!("CREATE TABLE t (k serial {key}, v int); GRANT ALL ON t TO ann");
+            rows(&administrator, &table).await;
+            rows(&ann, "INSERT INTO t (v) VALUES (1)").await;
+            rows(&administrator, "BEGIN; LOCK TABLE t").await;
+            let reset = async {
+                until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+                rows(&administrator, "SELECT setval('t_k_seq', max(k)) FROM t; COMMIT").await
+            };
+            let insert = format!("INSERT INTO t (v) {source}");
+            tokio::join!(rows(&ann, &insert), reset);
+            rows(&administrator, "INSERT INTO t (v) SELECT 3 FROM generate_series(1, 40)").await;
+            let repeats = "SELECT count(*) - count(DISTINCT k) FROM t";
+            assert_eq!(answer(&administrator, repeats).await, "0", "{key}, {source}");
+            rows(&administrator, "DROP TABLE t").await;
+        }
+    }
+}

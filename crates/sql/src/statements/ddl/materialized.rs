@@ -34,9 +34,15 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     let rows = binding.await?;
     context.transaction.reserve_catalog_entry(&relation_key(relation.oid)).await.map_err(failed)?;
     let table = relation.table_mut()?;
+    let was_populated = table.is_populated;
     (table.id, table.is_populated) =
         (context.transaction.create_table().await.map_err(failed)?, true);
     fill(context, Table::new(relation.clone())?, rows).await?;
-    catalog::store_new_rows(context.transaction, &relation);
+    if was_populated {
+        catalog::store_new_rows(context.transaction, &relation);
+    } else {
+        // A listing shows that it is populated now.
+        catalog::store(context.transaction, &relation);
+    }
     validate_cross_row_constraints(context, &relation).await
 }
