@@ -10,10 +10,13 @@ directory had seen more starts than the council, and each refused start raised t
 the council before it registers or reads anything else. If the council has another, the node says so
 and stops, with nothing changed. The identity is also in its greetings, so running nodes of two
 systems do not replicate to each other. A gateway has no data, and may join a new system once most
-of the workers have. The file has two slots. If both are unreadable, the node warns and starts.
+of the workers have. The file has two slots. If both are unreadable, the node warns and starts. So a
+worker's log names the identity too: at first it did not, and another system's directory without
+that one file was still served.
 
 **Test.** `a_worker_or_gateway_on_another_systems_directory_is_refused_however_often_it_starts`,
 `a_worker_does_not_start_on_another_systems_directory`,
+`another_systems_log_is_refused_even_without_the_file_of_its_identity`,
 `a_node_of_another_system_of_the_same_name_is_no_longer_heard`, and the simulator's foreign
 directories.
 

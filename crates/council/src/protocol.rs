@@ -92,6 +92,8 @@ pub(crate) enum Question {
     ProposeAndUpdate { command: Command, known: Cursor },
     /// The first question of a node that is starting. Gives `()`.
     Join,
+    /// A worker is short of room, and the horizon stands still. Gives `()`.
+    MakeRoom,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

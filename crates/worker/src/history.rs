@@ -6,6 +6,9 @@
 //! old". Snapshots of the last few seconds are never passed, so that short queries do not pay for a
 //! long one.
 //!
+//! A silent gateway may never return, so its snapshots must fail nobody else. A worker asks the
+//! council to release them well before the budget, the disk or a quota is used up.
+//!
 //! The history that `AS OF` reads has only what is left of the budget, and of the disk. A worker
 //! that has too much asks the council to advance the history horizon, which is one for the whole
 //! system. That history is never counted against a transaction. Since the step cannot be undone,
@@ -27,6 +30,8 @@ use crate::Worker;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
+/// A horizon that nobody holds moves several times in this time.
+const HORIZON_IS_HELD_AFTER: Duration = Duration::from_secs(10);
 const MAX_SAMPLES: usize = 64;
 /// Each file of history takes memory too, so it is charged at least this fraction of the budget.
 const MAX_HISTORY_FILES: u64 = 16_384;
@@ -56,10 +61,17 @@ impl TimestampSamples {
     }
 }
 
+/// The council's horizon, when it moved there, and how much room the disk had then.
+struct LastMove {
+    horizon: Timestamp,
+    at: Instant,
+    room: u64,
+}
+
 impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, undo_budget: u64, disk_reserve: u64) {
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
-        let mut short_since = None;
+        let (mut short_since, mut last_move) = (None, None);
         loop {
             self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
             horizon = horizon.max(self.council.horizon());
@@ -69,6 +81,7 @@ impl Worker {
                 self.host.compute(move || store.evict_dropped_files()).await;
             }
             let used = self.participant.undo_usage().total_bytes;
+            self.ask_for_room(used > undo_budget / 2, disk_reserve, &mut last_move).await;
             self.limit_history(undo_budget, disk_reserve, &mut short_since).await;
             if used > undo_budget
                 && self.participant.enforce_undo_budget().is_none()
@@ -82,6 +95,30 @@ impl Worker {
             {
                 samples.note(stamp.timestamp);
             }
+        }
+    }
+
+    /// Has a silent gateway's snapshots released, if they may be what this worker's room goes to.
+    async fn ask_for_room(
+        &self,
+        is_short_of_undo: bool,
+        disk_reserve: u64,
+        last_move: &mut Option<LastMove>,
+    ) {
+        // Bulk writes are refused below two reserves.
+        let free = || self.host.disk.free_bytes().unwrap_or(u64::MAX);
+        let room = || free().saturating_sub(2 * disk_reserve);
+        let horizon = self.council.horizon();
+        last_move.take_if(|last| last.horizon != horizon);
+        let last =
+            last_move.get_or_insert_with(|| LastMove { horizon, at: Instant::now(), room: room() });
+        if last.at.elapsed() >= HORIZON_IS_HELD_AFTER
+            && self.council.has_expired_gateway()
+            && (is_short_of_undo
+                || room() <= last.room / 4 * 3
+                || self.participant.is_much_of_a_temporary_quota_used())
+        {
+            _ = self.council.make_room().await;
         }
     }
 

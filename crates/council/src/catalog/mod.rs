@@ -264,6 +264,11 @@ impl Catalog {
         }
     }
 
+    /// Whether the commits ahead of the horizon take much of some quota.
+    pub fn is_crowded_by_old_versions(&self) -> bool {
+        self.recent_charges.take_much_of_a_quota()
+    }
+
     /// Installs the changes of a transaction that is decided at `timestamp`.
     pub fn commit(
         &mut self,

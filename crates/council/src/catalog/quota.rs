@@ -71,6 +71,11 @@ impl Charges {
         self.by_user.get(&user).copied().unwrap_or(0)
     }
 
+    /// A quarter, which leaves time to free them before anybody is refused.
+    pub fn take_much_of_a_quota(&self) -> bool {
+        self.total > MAX_TOTAL_BYTES / 4 || self.by_user.values().any(|&it| it > MAX_USER_BYTES / 4)
+    }
+
     /// Whether `user` may be charged `bytes` more, beside these charges and the `others`.
     pub fn admit(&self, others: &Charges, user: u64, bytes: u64) -> Result<(), CouncilError> {
         if self.of(user) + others.of(user) + bytes > MAX_USER_BYTES {

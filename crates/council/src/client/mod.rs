@@ -23,7 +23,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use understudy_host::{Host, PingReply, codec};
+use understudy_host::{Host, PingReply, SystemId, codec};
 use understudy_placement::{
     CouncilId, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
     TransactionId, WorkerId,
@@ -141,20 +141,24 @@ impl Client {
     async fn join(&self) -> Result<(), CouncilError> {
         let Link { host, seen, .. } = &*self.link;
         seen.load().await;
-        let system = || seen.mark().map(|mark| mark.system);
-        let former = system();
+        let former = self.system();
         self.ask::<()>(Question::Join).await?;
         // A gateway may change systems only until it has registered.
-        if former.is_some() && former != system() {
+        if former.is_some() && former != self.system() {
             _ = seen.save().await;
         }
-        system().into_iter().for_each(|system| host.network.join(system));
+        self.system().into_iter().for_each(|system| host.network.join(system));
         Ok(())
     }
 
     /// Why the council has refused this client, if it ever has.
     pub fn refusal(&self) -> Option<CouncilError> {
         self.link.refusal.borrow().clone()
+    }
+
+    /// The identity of the system that this client has joined.
+    pub fn system(&self) -> Option<SystemId> {
+        self.mark().map(|mark| mark.system)
     }
 
     /// The latest point in the council's history that this client has heard of.
@@ -183,6 +187,16 @@ impl Client {
     /// No live gateway reads below this.
     pub fn horizon(&self) -> Timestamp {
         self.cache.rest.read().horizon
+    }
+
+    /// Whether the council has given up on some gateway, which may still hold the horizon.
+    pub fn has_expired_gateway(&self) -> bool {
+        self.cache.rest.read().gateways.values().any(|status| status.expired)
+    }
+
+    /// Has the horizon pass the snapshots of the gateways that have long been silent.
+    pub async fn make_room(&self) -> Result<(), CouncilError> {
+        self.ask(Question::MakeRoom).await
     }
 
     /// Numbers for tables and other objects, from 1 up, that are never handed out again.

@@ -17,9 +17,10 @@ use crate::state::{Command, State};
 // In reviews, of which there are two a second.
 const MISSING_AFTER: u32 = 3;
 const EXPIRED_AFTER: u32 = 20;
-/// An hour. A silent gateway may only be paused, and the workers give up old snapshots by
-/// themselves when those cost too much. But its machine may be gone for good, and until the horizon
-/// moves no dropped table is deleted.
+/// From then on its snapshots are released as soon as they take room that others need.
+const SNAPSHOTS_YIELD_AFTER: u32 = 60;
+/// An hour. A silent gateway may only be paused. But its machine may be gone for good, and until
+/// the horizon moves no dropped table is deleted.
 const SNAPSHOTS_RELEASED_AFTER: u32 = 7_200;
 
 #[derive(Default)]
@@ -52,6 +53,13 @@ impl Gateways {
         );
     }
 
+    /// Releases the snapshots of the gateways that have long been silent.
+    pub fn make_room(&mut self) {
+        for watch in self.watches.values_mut().filter(|it| it.silent_for >= SNAPSHOTS_YIELD_AFTER) {
+            watch.silent_for = watch.silent_for.max(SNAPSHOTS_RELEASED_AFTER);
+        }
+    }
+
     /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has
     /// no timestamp yet.
     pub fn review(&mut self, state: &State, last_issued: Timestamp) -> Review {
@@ -59,6 +67,9 @@ impl Gateways {
         self.watches.retain(|(id, incarnation), _| {
             statuses.get(id).is_some_and(|newest| newest.incarnation == *incarnation)
         });
+        if state.catalog.is_crowded_by_old_versions() {
+            self.make_room();
+        }
         let (mut review, mut horizon) = (Review::default(), last_issued);
         for (&gateway, status) in statuses {
             let incarnation = status.incarnation;

@@ -18,7 +18,7 @@ use understudy_host::codec::{self, DecodeError};
 use understudy_placement::Layout;
 
 use crate::raft::{Commands, Entry, LogId, SnapshotMeta, Vote};
-use crate::state::{Command, State};
+use crate::state::{Command, Mark, State};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Image {
@@ -28,6 +28,8 @@ pub(super) struct Image {
     pub entries: BTreeMap<u64, Entry>,
     /// Set once the member has seen the system's founding committed.
     pub system: Option<SystemId>,
+    /// A point in the latest tenure that the member has seen committed.
+    pub committed: Option<Mark>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub(super) enum Record {
     Append(Vec<Entry>),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
-    System(SystemId),
+    Committed(Mark),
 }
 
 impl Image {
@@ -51,7 +53,7 @@ impl Image {
             payload: EntryPayload::Membership(membership),
         };
         let entries = BTreeMap::from([(0, entry)]);
-        Image { vote, snapshot: None, purged: None, entries, system: None }
+        Image { vote, snapshot: None, purged: None, entries, system: None, committed: None }
     }
 
     /// The system whose founding this log holds, committed or not.
@@ -109,7 +111,9 @@ impl Image {
                 self.entries = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);
             }
-            Record::System(system) => self.system = Some(system),
+            Record::Committed(mark) => {
+                (self.system, self.committed) = (self.system.or(Some(mark.system)), Some(mark))
+            }
         }
     }
 

@@ -280,6 +280,10 @@ impl LeaderState {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
             }
+            Question::MakeRoom => {
+                self.gateways.lock().make_room();
+                Some(encode(&()))
+            }
             Question::Reconfigure { from, ref changes, suspicion } => {
                 self.reconfigure(from, changes, suspicion).await
             }

@@ -84,8 +84,8 @@ impl RaftStateMachine<Types> for StateMachine {
                 responder.send(answers);
             }
         }
-        let system = self.state().lineage.system();
-        self.store.note_system(system).await?;
+        let mark = self.state().lineage.now;
+        self.store.note_committed(mark).await?;
         // Every commit changes the list of unsettled transactions, which nobody watches.
         let cursor = Cursor { unsettled: 0, ..self.state().cursor() };
         self.cursor.send_if_modified(|published| std::mem::replace(published, cursor) != cursor);
@@ -99,7 +99,7 @@ impl RaftStateMachine<Types> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         probe!("council: a snapshot was installed");
         let state: State = codec::decode(&snapshot).map_err(io::Error::other)?;
-        self.store.note_system(state.lineage.system()).await?;
+        self.store.note_committed(state.lineage.now).await?;
         self.store.save_snapshot(meta.clone(), snapshot).await?;
         *self.applied.write() = Applied { state, meta: meta.clone() };
         Ok(())
@@ -114,11 +114,11 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, system, snapshot) = {
+        let (meta, mark, snapshot) = {
             let applied = self.applied.read();
-            (applied.meta.clone(), applied.state.lineage.system(), codec::encode(&applied.state))
+            (applied.meta.clone(), applied.state.lineage.now, codec::encode(&applied.state))
         };
-        self.store.note_system(system).await?;
+        self.store.note_committed(mark).await?;
         self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;
         Ok(Snapshot { meta, snapshot })
     }

@@ -25,6 +25,10 @@
 //! A log of another system says nothing about this one, so its member counts as having an empty
 //! disk. A member stops, with its disk as it was, if a majority is of one other system.
 //!
+//! Two copies of one system that have both run have the same identity, and may even have the same
+//! terms. So the best log must also hold the tenures that the members have seen committed. If it
+//! does not, one of the logs may be the only good one, and the member stops with its own untouched.
+//!
 //! This survives one bad disk at a time. If a majority of the disks are empty, damaged or foreign,
 //! the rest may lack commits, so it waits for an operator. Old disks it cannot recognize, and
 //! leaves to [`lineage`](crate::state::Mark). It does not handle changes of membership.
@@ -45,6 +49,7 @@ use super::image::Image;
 use super::peers::{Message, TRANSFER_TIMEOUT};
 use super::{Failure, MemberContext};
 use crate::raft::{LogId, Vote};
+use crate::state::Mark;
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(1);
 const LEARN_TERMS_PAUSE: Duration = Duration::from_millis(250);
@@ -62,6 +67,8 @@ pub(super) struct Summary {
     system: Option<SystemId>,
     /// See [`Image::founded`].
     founded: Option<SystemId>,
+    /// See [`Image::committed`].
+    committed: Option<Mark>,
     /// It has found its log damaged, and has yet to recover.
     is_damaged: bool,
     has_recovered: bool,
@@ -98,6 +105,7 @@ impl Fences {
             fences: fences.clone(),
             system: image.system,
             founded: image.founded(),
+            committed: image.committed,
             is_damaged: context.was_damaged && !context.has_recovered(),
             has_recovered: context.has_recovered(),
         }
@@ -153,6 +161,7 @@ impl Fences {
 /// Returns once the store holds, durably, an image that is safe to vote with.
 pub(super) async fn recover(context: &MemberContext) -> Result<(), Failure> {
     let (mut absent, mut last_doubt, mut outnumbered_at) = (BTreeSet::new(), None, None);
+    let mut has_diverged = false;
     loop {
         let inspect = Message::Inspect { absent: absent.clone() };
         let answers = context.others().map(|member| {
@@ -188,11 +197,20 @@ pub(super) async fn recover(context: &MemberContext) -> Result<(), Failure> {
                 }
             }
             Verdict::Recover(_) if !silent.is_subset(&absent) => absent = silent,
-            Verdict::Recover(system) => {
-                if adopt_best(context, system, &own, summaries).await? {
-                    return Ok(());
+            Verdict::Recover(system) => match adopt_best(context, system, &own, summaries).await? {
+                Adoption::Done => return Ok(()),
+                Adoption::Outdated => {}
+                // The summaries are not of one moment, so one may name a commit that the rest lack.
+                Adoption::Diverged { .. } if !std::mem::replace(&mut has_diverged, true) => {}
+                Adoption::Diverged { best, other } => {
+                    return Err(format!(
+                        "the log of {best} lacks commits that {other} has. One of their \
+                         directories is from another copy of this system, or has run on from an \
+                         old state. Put the right one in its place, or an empty one"
+                    )
+                    .into());
                 }
-            }
+            },
         }
         sleep(RETRY_PAUSE).await;
     }
@@ -239,26 +257,35 @@ fn answers_needed(members: u32, vouched_for: bool) -> usize {
     if vouched_for { majority - 1 } else { others.min(members as usize - majority + 1) }
 }
 
-/// False if the best log could not be fetched, or is no longer the best.
+enum Adoption {
+    Done,
+    /// The best log could not be fetched, or is no longer the best.
+    Outdated,
+    Diverged {
+        best: CouncilId,
+        other: CouncilId,
+    },
+}
+
 async fn adopt_best(
     context: &MemberContext,
     system: Option<SystemId>,
     own: &Summary,
     mut summaries: BTreeMap<CouncilId, Summary>,
-) -> Result<bool, Failure> {
+) -> Result<Adoption, Failure> {
     summaries.retain(|_, summary| summary.system.is_none() || summary.system == system);
     summaries.values_mut().for_each(|summary| summary.last = summary.last_of(system));
     let mut image = context.store.image().clone();
     let mut vote = summaries.values().map(|summary| summary.vote).fold(image.vote, later);
     let best = summaries.iter().max_by_key(|(_, summary)| summary.last);
-    if let Some((&member, summary)) = best.filter(|(_, summary)| summary.last > own.last_of(system))
-    {
+    let best = best.filter(|(_, summary)| summary.last > own.last_of(system));
+    if let Some((&member, summary)) = best {
         probe!("council: a restarted member took another's log");
         let fetched = context.sender().send(member, &Message::Fetch, TRANSFER_TIMEOUT).await;
         let is_as_summarized =
             |it: &Image| it.last() >= summary.last && (system.is_none() || it.founded() == system);
         let Some(fetched) = fetched.filter(is_as_summarized) else {
-            return Ok(false);
+            return Ok(Adoption::Outdated);
         };
         if has_what_is_lost(context, &image, &fetched)? {
             return Err(format!(
@@ -270,6 +297,11 @@ async fn adopt_best(
         }
         vote = later(vote, fetched.vote);
         image = fetched;
+    }
+    let all = summaries.iter().map(|(&member, it)| (member, it)).chain([(context.id, own)]);
+    if let Some(other) = find_divergence(context, &image, all)? {
+        probe!("council: the members' logs have diverged");
+        return Ok(Adoption::Diverged { best: best.map_or(context.id, |(&it, _)| it), other });
     }
     summaries.values().for_each(|summary| context.fences.inherit(&summary.fences));
     for summary in summaries.values() {
@@ -285,7 +317,26 @@ async fn adopt_best(
     image.vote = vote;
     image.system = image.system.or(system);
     context.store.rewrite(move |stored| *stored = image).await?;
-    Ok(true)
+    Ok(Adoption::Done)
+}
+
+/// A member that has seen a commit which `best` lacks. It is passed over if it is another member
+/// and a majority is content with `best`, since it will then stop by itself.
+fn find_divergence<'s>(
+    context: &MemberContext,
+    best: &Image,
+    all: impl Iterator<Item = (CouncilId, &'s Summary)>,
+) -> Result<Option<CouncilId>, Failure> {
+    let marks = Vec::from_iter(all.filter_map(|(member, it)| Some((member, it.committed?))));
+    if marks.iter().all(|(_, mark)| Some(mark.tenure) == best.committed.map(|it| it.tenure)) {
+        return Ok(None);
+    }
+    let layout = Arc::new(context.machine.state().slices.layout().clone());
+    let lineage = best.replay(layout)?.lineage;
+    let (content, lacking): (Vec<_>, Vec<_>) =
+        marks.into_iter().partition(|it| lineage.holds(it.1));
+    let is_outvoted = |member| member != context.id && 2 * content.len() > context.members as usize;
+    Ok(lacking.into_iter().map(|(member, _)| member).find(|&member| !is_outvoted(member)))
 }
 
 /// Members that were vouched for on old disks go on to later terms, so theirs looks the better log.

@@ -16,10 +16,11 @@ use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, oneshot};
 use understudy_host::codec::encode;
-use understudy_host::{Disk, Host, SystemId};
+use understudy_host::{Disk, Host};
 
 use super::image::{Image, Record, frame};
 use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
+use crate::state::Mark;
 
 pub(super) const FILE: &str = "raft";
 
@@ -79,12 +80,14 @@ impl Store {
         .await
     }
 
-    /// Records the identity that committed state has. It reaches the disk before any snapshot that
-    /// is saved afterwards, and so before the entry that it came from can be purged.
-    pub async fn note_system(&self, system: Option<SystemId>) -> io::Result<()> {
-        let news = system.filter(|_| self.image().system.is_none());
-        match news {
-            Some(system) => self.record(Record::System(system), || {}).await,
+    /// Records the identity and the tenure that committed state has. They reach the disk before any
+    /// snapshot that is saved afterwards, and so before the entry that they came from is purged.
+    pub async fn note_committed(&self, mark: Option<Mark>) -> io::Result<()> {
+        let known = self.image().committed;
+        let is_news =
+            |new: &Mark| known.is_none_or(|it| it.tenure != new.tenure && it.changes < new.changes);
+        match mark.filter(is_news) {
+            Some(mark) => self.record(Record::Committed(mark), || {}).await,
             None => Ok(()),
         }
     }

@@ -86,7 +86,10 @@ impl Lineage {
 
     /// Whether this history holds all that the witness has seen.
     pub fn agrees_with(&self, witness: Witness) -> bool {
-        let Some(mark) = witness.mark else { return true };
+        witness.mark.is_none_or(|mark| self.holds(mark))
+    }
+
+    pub fn holds(&self, mark: Mark) -> bool {
         let current = self.now.filter(|now| now.tenure == mark.tenure).map(|now| now.changes);
         let end = current.or_else(|| self.ended.get(&mark.tenure).copied());
         end.is_some_and(|end| mark.changes <= end)

@@ -206,6 +206,28 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
 }
 
 #[test]
+fn a_silent_gateway_uses_up_nobodys_share_of_the_catalog() {
+    simulate(3, 3, |system| async move {
+        let (_paused, (gateway, transaction)) = (system.gateway(0).await, system.gateway(1).await);
+        system.world.pause(GatewayId(0));
+        sleep(seconds(30)).await;
+        for number in 1..=40 {
+            let entry = Some(CatalogEntry { value: vec![0; 1 << 20].into(), table: None });
+            let when = When::Now {
+                snapshot: now(&gateway).await,
+                catalog_keys: Vec::new(),
+                catalog_changes: vec![CatalogChange { entry, ..remove("comment") }],
+                author: Some(7),
+                written: Vec::new(),
+            };
+            let decision = propose(&gateway, transaction(number), when).await;
+            assert!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
+            sleep(seconds(1)).await;
+        }
+    });
+}
+
+#[test]
 fn a_gateway_that_refuses_only_the_council_keeps_its_snapshots() {
     simulate(3, 3, |system| async move {
         let host = system.world.boot(GatewayId(0));

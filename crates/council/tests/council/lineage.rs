@@ -235,3 +235,38 @@ fn members_that_were_wrongly_vouched_for_do_not_overwrite_the_one_good_log() {
         assert_eq!(system.newcomer().allocate_ids(1).await.unwrap().start, saved.end);
     });
 }
+
+#[test]
+fn a_member_from_a_copy_of_the_system_that_has_run_further_overwrites_no_log() {
+    for is_cold in [false, true] {
+        simulate(10, 3, async |system| {
+            let images =
+                || Vec::from_iter(system.members().map(|it| system.world.disk(it).image()));
+            let restart_on = async |images: Vec<DiskImage>| {
+                system.members().zip(images).for_each(|(it, image)| system.swap_disk(it, image));
+                system.members().for_each(|member| system.start(member));
+                let id = system.newcomer().allocate_ids(1).await.unwrap().start;
+                sleep(seconds(2)).await;
+                id
+            };
+            restart_on(images()).await;
+            let common = images();
+            for _ in 0..5 {
+                restart_on(images()).await;
+            }
+            let copy = images().remove(0);
+            restart_on(common).await;
+            let saved = system.newcomer().allocate_ids(100).await.unwrap();
+            sleep(seconds(1)).await;
+
+            let victim = CouncilId(0);
+            system.swap_disk(victim, copy.clone());
+            system.members().filter(|&it| is_cold || it == victim).for_each(|it| system.start(it));
+            sleep(seconds(5)).await;
+            assert!(!system.world.is_running(victim));
+            assert!(system.world.disk(victim).image().0 == copy.0);
+            system.swap_disk(victim, DiskImage::default());
+            assert!(restart_on(images()).await >= saved.end);
+        });
+    }
+}

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_host::SystemId;
 use understudy_placement::{Incarnation, Member, Position, SliceId};
 
 use crate::entry::Entry;
@@ -73,6 +74,8 @@ impl Record {
 pub struct Summary {
     pub format_version: u32,
     pub writer: Member,
+    /// The file that says which system a directory belongs to may be lost without the log.
+    pub system: Option<SystemId>,
     /// Files with lower numbers have been trimmed, though a power cut may bring some back.
     pub first_file: u64,
     pub third_copies: BTreeMap<SliceId, StoredRecord>,

@@ -105,6 +105,7 @@ impl Node {
             self.log.append(&Record::Summary(Summary {
                 format_version: FORMAT_VERSION,
                 writer: self.me,
+                system: self.council.system(),
                 first_file,
                 third_copies: copies.records.clone(),
             }))

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use understudy_host::codec::{self, DecodeError, FORMAT_VERSION};
-use understudy_host::{Disk, Host, probe};
+use understudy_host::{Disk, Host, SystemId, probe};
 use understudy_placement::{Member, Position, Slice, SliceId};
 
 use crate::copy::RecoveredCopy;
@@ -34,6 +34,7 @@ use crate::third_copy::{self, ThirdCopies};
 
 pub struct Recovered<M> {
     me: Member,
+    system: Option<SystemId>,
     pub copies: BTreeMap<SliceId, RecoveredCopy<M>>,
     pub third_copies: ThirdCopies,
     pub log_files: Vec<LogFile>,
@@ -50,12 +51,13 @@ pub struct Recovered<M> {
 pub async fn recover<M: Machine>(
     host: &Host,
     me: Member,
+    system: Option<SystemId>,
     slices: Vec<Slice>,
     context: Arc<M::Context>,
 ) -> Result<Recovered<M>, StartError> {
     let disk = host.disk.clone();
     let mut recovered =
-        host.compute(move || Recovered::read(&*disk, me, slices, &*context)).await?;
+        host.compute(move || Recovered::read(&*disk, me, system, slices, &*context)).await?;
     // What was read may be in the page cache only. The last batch is written again and not just
     // synced, because it may be one whose sync failed.
     if let Some((file, offset, batch)) = recovered.last_batch.take() {
@@ -104,11 +106,13 @@ impl<M: Machine> Recovered<M> {
     fn read(
         disk: &dyn Disk,
         me: Member,
+        system: Option<SystemId>,
         slices: Vec<Slice>,
         context: &M::Context,
     ) -> Result<Self, StartError> {
         let mut recovered = Recovered {
             me,
+            system,
             copies: BTreeMap::new(),
             third_copies: ThirdCopies::default(),
             log_files: Vec::new(),
@@ -226,6 +230,8 @@ impl<M: Machine> Recovered<M> {
     fn read_summary(&mut self, summary: Summary) -> Result<(), StartError> {
         let complaint = if summary.format_version != FORMAT_VERSION {
             format!("its log was {}", DecodeError::Version(summary.format_version))
+        } else if summary.system != self.system {
+            "its log belongs to another system than the council's".to_owned()
         } else if summary.writer.worker != self.me.worker {
             format!("it belongs to {}, not to {}", summary.writer.worker, self.me.worker)
         } else if summary.writer.incarnation >= self.me.incarnation {

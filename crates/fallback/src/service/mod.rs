@@ -59,7 +59,7 @@ impl<M: Machine> Fallback<M> {
         let slices = layout.slices_on(worker).copied().collect();
         let Recovered {
             copies, third_copies, log_files, first_file, next_file, is_damaged, ..
-        } = recover::<M>(&host, me, slices, context.clone()).await?;
+        } = recover::<M>(&host, me, council.system(), slices, context.clone()).await?;
         // The council has been compared with the directory's mark, but that is saved a moment late.
         let map = council.map();
         if let Some(ahead) = copies.values().find(|it| it.last.epoch > map.roles(it.slice.id).epoch)

@@ -47,6 +47,17 @@ async fn a_worker_does_not_start_on_another_systems_directory() {
 }
 
 #[tokio::test]
+async fn another_systems_log_is_refused_even_without_the_file_of_its_identity() {
+    let (other, system) = (stopped_with("theirs").await, stopped_with("ours").await);
+    std::fs::remove_file(other.directory.path().join("worker-0/identity")).unwrap();
+    copy(&["worker-0"], other.directory.path(), system.directory.path());
+    let complaint = fail(&mut up(&system));
+    assert!(complaint.contains("its log belongs to another system"), "{complaint}");
+    let answer = rows(&system.connect().await, "SELECT v, count(*) FROM t GROUP BY v").await;
+    assert_eq!(answer, ["ours 100"]);
+}
+
+#[tokio::test]
 async fn a_member_does_not_start_on_another_systems_directory() {
     is_refused_on_another_systems_directory("council-0").await;
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use understudy_host::simulated::DiskFaults;
-use understudy_placement::WorkerId;
-use understudy_rows::{Filter, TableShape};
-use understudy_transaction::{BulkAction, LockMode};
+use understudy_placement::{GatewayId, WorkerId};
+use understudy_rows::{Filter, TableId, TableShape};
+use understudy_transaction::{BulkAction, CatalogEntry, LockMode};
 
 use crate::bulk::{load, lock_all, many};
 use crate::system::*;
@@ -15,6 +15,7 @@ const SMALL_BUDGET: Options = Options {
     is_spread: false,
     undo_budget: Some(48 << 10),
     lock_budget: None,
+    temporary_quota: None,
     scrub_rest: None,
     bug: None,
     history_retention: Duration::ZERO,
@@ -123,6 +124,65 @@ fn a_snapshot_that_outlives_the_budget_gets_an_error() {
             assert_eq!(system.total().await, 300 * round);
         }
         assert_eq!(sqlstate(old.total(&Filter::default()).await), "72000");
+    });
+}
+
+/// While gateway 0 is paused, fills and drops one table after another, for over two minutes.
+async fn churn_tables(system: &System, id_of: impl Fn(u64) -> TableId) {
+    system.world.pause(GatewayId(0));
+    sleep(Duration::from_secs(30)).await;
+    for number in 2_000..2_040 {
+        let table = std::sync::Arc::new(TableShape { id: id_of(number), ..(*accounts()).clone() });
+        let mut filling = system.begin(1).await;
+        let entry = CatalogEntry { value: "".into(), table: Some(table.id) };
+        filling.change_catalog("scratch".to_owned(), Some(entry));
+        let grant = filling.bulk_grant(&table).await.unwrap();
+        system.write_bulk(&grant, BulkAction::Insert, many(0..300, 1)).await.unwrap();
+        filling.commit().await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+#[test]
+fn a_silent_gateway_uses_up_nobodys_temporary_quota() {
+    let options = Options { temporary_quota: Some(64 << 10), ..Options::default() };
+    transcript_with(options, async |system| {
+        churn_tables(&system, |number| TableId::temporary(number, 7)).await;
+    });
+}
+
+#[test]
+fn a_silent_gateway_keeps_its_snapshots_until_a_disk_begins_to_fill() {
+    transcript(async |system| {
+        let set_capacity = |capacity_bytes| {
+            let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
+            system.world.disk(WorkerId(0)).set_faults(faults)
+        };
+        set_capacity(1 << 30);
+        let council = system.workers()[0].council().clone();
+        churn_tables(&system, TableId).await;
+        assert!(!council.is_dropped(TableId(2_000)));
+        set_capacity(1 << 29);
+        sleep(Duration::from_secs(5)).await;
+        assert!(council.is_dropped(TableId(2_000)));
+    });
+}
+
+#[test]
+fn a_silent_gateway_leaves_the_undo_budget_to_the_others() {
+    transcript_with(SMALL_BUDGET, async |system| {
+        load(&system, 300).await;
+        system.world.pause(GatewayId(0));
+        sleep(Duration::from_secs(30)).await;
+        for round in 0..40 {
+            let mut batch = system.begin(1).await;
+            let grant = lock_all(&mut batch).await;
+            system.write_bulk(&grant, BulkAction::Replace, many(0..300, round)).await.unwrap();
+            batch.commit().await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(system.workers().iter().all(|worker| worker.status().undo_bytes == 0));
     });
 }
 

@@ -33,6 +33,7 @@ pub struct System {
 pub struct Options {
     pub undo_budget: Option<u64>,
     pub lock_budget: Option<u64>,
+    pub temporary_quota: Option<u64>,
     pub scrub_rest: Option<Duration>,
     pub bug: Option<Bug>,
     pub history_retention: Duration,
@@ -102,6 +103,7 @@ impl System {
         settings.fallback.log_bytes = 1 << 20;
         settings.fallback.scrub_rest = options.scrub_rest.unwrap_or(settings.fallback.scrub_rest);
         settings.undo_budget = options.undo_budget.unwrap_or(settings.undo_budget);
+        settings.temporary_quota = options.temporary_quota.unwrap_or(settings.temporary_quota);
         let system = System { world, settings, workers: Arc::default(), gateways: Arc::default() };
         for worker in 0..WORKERS {
             system.start_worker(WorkerId(worker)).await;
