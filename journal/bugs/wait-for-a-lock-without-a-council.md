@@ -10,6 +10,6 @@ that the writer must wait, which is no error, so nothing looked for an outage.
 council, and gets `58000` once most members have been silent for 4 s.
 
 **Test.** `without_a_council_nobody_waits_for_ever_behind_a_commit_in_doubt`, for both kinds of
-writer.
+writer, and `without_a_council_no_reader_waits_for_ever_for_a_decision`.
 
 **Cost.** A node with such a waiter pings each member once a second.

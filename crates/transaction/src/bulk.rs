@@ -25,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
-use understudy_council::{Client, Positions};
-use understudy_host::{DOWN_AFTER, Host, Service};
+use understudy_council::{Client, CouncilError, Positions};
+use understudy_host::{DOWN_AFTER, Host, PING_TIMEOUT, Service};
 use understudy_placement::{
     Hashing, MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId,
 };
@@ -289,8 +289,13 @@ impl BulkWriter {
             let (batch_sender, pending, number) =
                 (self.batch_sender.clone(), std::mem::take(&mut self.gathering), self.rounds_sent);
             let (sender, receiver) = oneshot::channel();
-            let task =
-                async move { drop(sender.send(batch_sender.deliver(pending, number).await)) };
+            let task = async move {
+                let delivered = match batch_sender.deliver(pending, number).await {
+                    Err(error) => Err(batch_sender.blame(error).await),
+                    written => written,
+                };
+                drop(sender.send(delivered))
+            };
             self.sending = Some((self.batch_sender.router.host.spawn(task), receiver));
             self.rounds_sent += 1;
         }
@@ -385,6 +390,21 @@ impl BatchSender {
             *self.delivered.lock() = Positions::default();
         }
         Ok(())
+    }
+
+    /// A worker that can call nobody finds the council and other workers down. That is its own
+    /// trouble, and must not end a statement whose task another worker can run.
+    async fn blame(&self, error: TransactionError) -> TransactionError {
+        let (host, gateway) = (&self.router.host, self.grant.transaction.gateway);
+        let is_outage = matches!(
+            error,
+            TransactionError::Unavailable { .. }
+                | TransactionError::Council(CouncilError::Unavailable { .. })
+        );
+        let is_cut_off = is_outage
+            && host.node != gateway.into()
+            && host.round_trip(gateway.into(), PING_TIMEOUT).await.is_err();
+        if is_cut_off { TransactionError::GatewayUnreachable(gateway) } else { error }
     }
 
     async fn send(

@@ -132,6 +132,8 @@ impl Detector {
 
     /// `None` if the suspect is dead for certain, which is known at once after a crash.
     async fn gather(&self, reporter: WorkerId, suspect: WorkerId) -> Option<Evidence> {
+        let is_reporter_local =
+            !self.host.is_remote(reporter.into()) && self.host.is_remote(suspect.into());
         let links = async {
             match self.host.round_trip(suspect.into(), PING_TIMEOUT).await {
                 Err(Unanswered::Dead) => Err(()),
@@ -142,7 +144,7 @@ impl Detector {
         };
         let is_reliable = async { Ok(self.has_sound_network().await) };
         let ((reporter, suspect), is_reliable) = futures::try_join!(links, is_reliable).ok()?;
-        Some(Evidence { reporter, suspect, is_reliable })
+        Some(Evidence { reporter, suspect, is_reliable, is_reporter_local })
     }
 
     async fn link_to(&self, worker: WorkerId) -> LinkQuality {

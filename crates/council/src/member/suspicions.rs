@@ -33,6 +33,9 @@ const DISPUTED_SUSPICION_TIME: Duration = Duration::from_secs(4);
 /// The same, if the leader has seen that the reporter's link is the worse one. Long before this the
 /// suspect has usually won, or the reporter has been quarantined.
 const CONTRADICTED_SUSPICION_TIME: Duration = Duration::from_secs(9);
+/// The same, if the reporter shares the machine of a leader that doubts its own network, and the
+/// suspect has been heard. Long before this the leader has usually handed over.
+const SHARED_FAULT_SUSPICION_TIME: Duration = Duration::from_secs(20);
 /// A suspicion that is not repeated within this time is withdrawn.
 const SUSPICION_EXPIRY: Duration = Duration::from_millis(1_500);
 /// For how long disputes and evictions are remembered.
@@ -56,6 +59,8 @@ pub(super) struct Evidence {
     /// False if the leader has no steady link to the rest of the council, so that what it saw may
     /// be the fault of its own machine.
     pub is_reliable: bool,
+    /// The reporter is on the leader's machine, and the suspect is not.
+    pub is_reporter_local: bool,
 }
 
 /// One outage, as its reporter counts them. The count starts anew in each incarnation.
@@ -66,6 +71,8 @@ struct Report {
     episode: Episode,
     first_made: Instant,
     last_made: Instant,
+    /// The suspect has answered the leader since the report was first made.
+    was_suspect_heard: bool,
 }
 
 /// How much speaks against a worker. The fields are compared in order, so the past only breaks
@@ -103,7 +110,7 @@ impl Suspicions {
     pub fn note(&mut self, from: Member, suspicion: Suspicion, now: Instant) -> Option<Duration> {
         self.forget_old(now);
         let episode = (from.incarnation, suspicion.episode);
-        let fresh = Report { episode, first_made: now, last_made: now };
+        let fresh = Report { episode, first_made: now, last_made: now, was_suspect_heard: false };
         let report = self.reports.entry((from.worker, suspicion.suspect)).or_insert(fresh);
         match episode.cmp(&report.episode) {
             Ordering::Less => return None,
@@ -123,6 +130,9 @@ impl Suspicions {
     ) -> bool {
         let (reporter, suspect) = (from.worker, suspicion.suspect);
         let repeated_for = self.note(from, suspicion, now);
+        if let Some(report) = self.reports.get_mut(&(reporter, suspect)) {
+            report.was_suspect_heard |= evidence.suspect != LinkQuality::Silent;
+        }
         let needed = self.time_needed(reporter, suspect, evidence, now);
         let is_accepted =
             repeated_for.zip(needed).is_some_and(|(repeated_for, needed)| repeated_for >= needed);
@@ -155,9 +165,14 @@ impl Suspicions {
         evidence: Evidence,
         now: Instant,
     ) -> Option<Duration> {
+        let was_heard =
+            self.reports.get(&(reporter, suspect)).is_some_and(|it| it.was_suspect_heard);
         Some(match (evidence.reporter, evidence.suspect) {
             // An reporter that can speak but not hear would win every copy, and serve none of them.
             (LinkQuality::Silent, _) => return None,
+            _ if !evidence.is_reliable && evidence.is_reporter_local && was_heard => {
+                SHARED_FAULT_SUSPICION_TIME
+            }
             _ if !evidence.is_reliable => DISPUTED_SUSPICION_TIME,
             (_, LinkQuality::Silent) => Duration::ZERO,
             (LinkQuality::Steady, LinkQuality::Unsteady) => MIN_SUSPICION_TIME,
@@ -223,8 +238,12 @@ impl Report {
 mod tests {
     use super::*;
 
-    const BOTH_STEADY: Evidence =
-        Evidence { reporter: LinkQuality::Steady, suspect: LinkQuality::Steady, is_reliable: true };
+    const BOTH_STEADY: Evidence = Evidence {
+        reporter: LinkQuality::Steady,
+        suspect: LinkQuality::Steady,
+        is_reliable: true,
+        is_reporter_local: false,
+    };
 
     impl Default for Suspicions {
         /// All the workers share a machine.
@@ -260,8 +279,7 @@ mod tests {
     #[test]
     fn the_leader_goes_by_what_it_has_seen_itself() {
         use LinkQuality::*;
-        let time =
-            |reporter, suspect| time_to_evict(Evidence { reporter, suspect, is_reliable: true });
+        let time = |reporter, suspect| time_to_evict(Evidence { reporter, suspect, ..BOTH_STEADY });
         assert_eq!(time(Steady, Silent), Some(0));
         assert_eq!(time(Steady, Unsteady), Some(600));
         assert_eq!(time(Unsteady, Steady), Some(9_000));
@@ -274,8 +292,22 @@ mod tests {
             reporter: LinkQuality::Steady,
             suspect: LinkQuality::Silent,
             is_reliable: false,
+            is_reporter_local: false,
         };
         assert_eq!(time_to_evict(evidence), Some(4_000));
+    }
+
+    #[test]
+    fn nor_does_it_believe_a_worker_of_its_own_machine_against_one_that_it_has_heard() {
+        let heard = Evidence { is_reliable: false, is_reporter_local: true, ..BOTH_STEADY };
+        let silent = Evidence { suspect: LinkQuality::Silent, ..heard };
+        assert_eq!(time_to_evict(silent), Some(4_000));
+        let (mut table, start) = (Suspicions::default(), Instant::now());
+        let accepted = (0..30).find(|&second| {
+            let evidence = if second == 1 { heard } else { silent };
+            table.weigh((0, 1, 0), evidence, start + Duration::from_secs(second))
+        });
+        assert_eq!(accepted, Some(20));
     }
 
     #[test]

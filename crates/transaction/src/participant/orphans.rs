@@ -125,13 +125,17 @@ impl Participant {
 
     async fn check_orphans(&self, gateway: GatewayId, mut candidates: Vec<OrphanCandidate>) {
         let ids = |all: &[OrphanCandidate]| Vec::from_iter(all.iter().map(|it| it.transaction));
+        let newest =
+            |all: &[OrphanCandidate]| all.iter().map(|it| it.transaction.incarnation).max();
+        let asked = newest(&candidates);
         let mut known = self.ask_which_are_known(gateway, ids(&candidates)).await;
         // For as long as the gateway stays silent, whoever comes to wait for one of its
         // transactions need not sit through another silence.
         while known.as_ref().is_err_and(|error| !matches!(error, NetworkError::Refused(_))) {
             candidates = self.orphan_candidates();
             candidates.retain(|it| it.transaction.gateway == gateway);
-            if candidates.is_empty() {
+            // The silence of one incarnation is not held against the next.
+            if candidates.is_empty() || newest(&candidates) > asked {
                 return;
             }
             let resolving = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates)));

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use understudy_host::simulated::{DiskFaults, DiskImage, Firewall};
-use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
+use understudy_placement::{CouncilId, GatewayId, NodeId, Slice, WorkerId};
 use understudy_rows::{ColumnType, Filter, TableShape, Value};
-use understudy_transaction::BulkAction;
+use understudy_transaction::{BulkAction, TransactionError};
 
 use crate::locking::tills;
 use crate::system::*;
@@ -307,4 +307,85 @@ fn a_large_state_reaches_a_returning_copy_in_pieces() {
         holder.add(&[(1, 1)]).await.unwrap();
         holder.commit().await.unwrap();
     });
+}
+
+#[test]
+fn without_a_council_no_reader_waits_for_ever_for_a_decision() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let mut writer = system.begin(0).await;
+        writer.add(&[(1, 1)]).await.unwrap();
+        let is_apart =
+            |read: Slice| ![read.primary, read.fallback].contains(&system.slice_of(1).primary);
+        let other = (2..).find(|&id| is_apart(system.slice_of(id))).unwrap();
+        // With a plain read it takes an early stamp, and is then kept from validating the read.
+        writer.balances(&[other]).await.unwrap();
+        let (id, council) = (writer.id().unwrap(), system.gateway(1).council().clone());
+        let read = system.slice_of(other);
+        for copy in [read.primary, read.fallback] {
+            system.world.block_calls(GatewayId(0), copy, Firewall::Drops);
+        }
+        let committing = on(system.gateway(0).host(), writer.commit());
+        let mut reader = loop {
+            let reader = system.begin(1).await;
+            if let Some(stamp) = council.outcomes(None, reader.snapshot()).of(id) {
+                assert!(!stamp.is_decided);
+                break reader;
+            }
+        };
+        system.world.pause(GatewayId(0));
+        let members = [0, 1].map(CouncilId);
+        members.into_iter().for_each(|member| system.world.pause(member));
+
+        let read = timeout(Duration::from_secs(10), reader.balances(&[1])).await.unwrap();
+        assert_eq!(sqlstate(read), "58000");
+        members.into_iter().for_each(|member| system.world.resume(member));
+        system.world.resume(GatewayId(0));
+        _ = committing.join().await;
+    });
+}
+
+#[test]
+fn a_bulk_writer_that_can_call_nobody_blames_neither_the_council_nor_a_slice() {
+    transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
+        let mut holder = system.begin(1).await;
+        let elsewhere = (0..).find(|&id| system.slice_of(id).primary != WorkerId(0)).unwrap();
+        holder.add(&[(elsewhere, 1)]).await.unwrap();
+        let mut loader = system.begin(0).await;
+        let grant = loader.bulk_grant(&accounts()).await.unwrap();
+        // The holder keeps the batch under way until the fault strikes.
+        let loading = system.write_bulk(&grant, BulkAction::Insert, vec![account(elsewhere, 0)]);
+        let striking = async {
+            sleep(Duration::from_millis(500)).await;
+            let machine = [NodeId::from(WorkerId(0)), CouncilId(0).into()];
+            for node in system.world.running().into_iter().filter(|it| !machine.contains(it)) {
+                system.world.block_calls(WorkerId(0), node, Firewall::Refuses);
+            }
+        };
+        let (loaded, ()) = tokio::join!(loading, striking);
+        assert_eq!(loaded, Err(TransactionError::GatewayUnreachable(GatewayId(0))));
+    });
+}
+
+#[test]
+fn the_silence_of_a_gateway_is_not_held_against_its_next_incarnation() {
+    // The new transaction must arrive while a question to the old incarnation is under way.
+    for silent_ms in (4_000..6_000).step_by(500) {
+        transcript(async |system| {
+            system.open(0..10).await;
+            let mut idle = system.begin(0).await;
+            idle.add(&[(1, 1)]).await.unwrap();
+            system.world.isolate(GatewayId(0));
+            system.world.cut_power(GatewayId(0));
+            sleep(Duration::from_millis(silent_ms)).await;
+            system.world.heal();
+            system.start_gateway(0).await;
+            let mut fresh = system.begin(0).await;
+            fresh.add(&[(2, 1)]).await.unwrap();
+            let mut rival = system.spawn(1, |it| add_and_commit(it, vec![(2, 1)]));
+            rival.assert_waits().await;
+            fresh.commit().await.unwrap();
+            rival.join().await.unwrap();
+        });
+    }
 }
