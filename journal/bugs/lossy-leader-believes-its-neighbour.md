@@ -11,7 +11,9 @@ that shares that network.
 **Fix.** It waits 20 s if the reporter is on its machine, and the suspect is on another and has
 answered the leader since the suspicion began. By then it has usually handed over.
 
-**Test.** `nor_does_it_believe_a_worker_of_its_own_machine_against_one_that_it_has_heard`.
+**Test.** `nor_does_it_believe_a_worker_of_its_own_machine_against_one_that_it_has_heard`. With no
+such pause, 600 lossy seeds then passed. One of their 1,219 rounds still evicted a healthy copy, at
+no cost to a client. Why was not found out.
 
 **Cost.** If the leader has no steady link and nobody to hand over to, such a suspect, if it really
 is failing and accuses nobody, holds up its slices for 20 s and not 4.

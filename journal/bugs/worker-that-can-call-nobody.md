@@ -12,9 +12,9 @@ that can still call some peer can ask the council through that one, as before.
 A gateway on such a machine kept its locks in the same way, by answering the workers' questions. It
 now says so too, once it can call neither the asker nor most of the council, and counts as silent.
 
-A load that ran on such a worker ended in `58000`, because the worker reported the council as down. A
-bulk writer now reports an outage only if it can reach its gateway, and otherwise counts as lost, so
-that its task runs elsewhere.
+A load that ran on such a worker ended in `58000`, because the worker reported the council as down.
+A bulk writer now reports an outage only if it can reach its gateway, and otherwise counts as lost,
+so that its task runs elsewhere.
 
 **Test.** `a_machine_can_be_called_but_can_call_nobody` and
 `a_bulk_writer_that_can_call_nobody_blames_neither_the_council_nor_a_slice`.

@@ -194,7 +194,7 @@ fn a_lossy_machine_costs_no_row_and_no_request() {
     }
     let count = |name: &str| totals.counts.get(name).copied().unwrap_or(0);
     let wrong = count("lossy machine: rounds in which a healthy copy was evicted");
-    assert!(wrong * 10 <= count("faults: lossy machine"), "{wrong} rounds evicted a healthy copy");
+    assert!(wrong <= 1, "{wrong} rounds evicted a healthy copy");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Promise 3: while the faults are ones that the system tolerates, clients get no error that they
 //! would not have got anyway, and small requests stall only briefly.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -22,9 +23,8 @@ pub struct Stalls {
     pub allowances: Vec<(Instant, Instant, Duration)>,
     /// The transactions whose snapshots waited for something other than their timestamps.
     pub delayed_snapshots: Vec<usize>,
-    /// For each round of packet loss, when it began and the nodes that it struck. A round lasts
-    /// until the next begins.
-    pub lossy_rounds: Vec<(Moment, Vec<NodeId>)>,
+    /// For each round of packet loss, how long it lasted and the nodes that it struck.
+    pub lossy_rounds: Vec<(Range<Moment>, Vec<NodeId>)>,
 }
 
 pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), Violation> {
@@ -32,13 +32,15 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
     // A gateway that cannot be heard for seconds loses the transactions that hold others up. They
     // are rolled back, and may be run again.
     let was_rolled_back_for_silence = |record: &Record, error: &TransactionError| {
-        let round_at = |moment| lossy_rounds.iter().rfind(|(began, _)| *began <= moment);
-        let mut rounds =
-            [Some(record.began), record.ended].into_iter().flatten().filter_map(round_at);
-        let held_locks = record.id.is_some();
-        held_locks
-            && error.sqlstate() == "40001"
-            && rounds.any(|(_, nodes)| nodes.contains(&record.gateway))
+        let is_struck = |(during, nodes): &(Range<Moment>, Vec<NodeId>)| {
+            nodes.contains(&record.gateway)
+                && record.began < during.end
+                && record.ended.is_none_or(|ended| ended >= during.start)
+        };
+        matches!(
+            error,
+            TransactionError::Lost(_) | TransactionError::Council(CouncilError::Aborted(_))
+        ) && lossy_rounds.iter().any(is_struck)
     };
     for record in history {
         if let Ending::Failed(error) = &record.ending

@@ -17,9 +17,6 @@ use crate::observer;
 
 /// Longer than any request waits before it is refused.
 const DEAD_FOR: Duration = Duration::from_secs(10);
-/// A stall may outlast the loss that caused it by this long, and still get somebody evicted. The
-/// next round must wait, or it would be a second machine's failure.
-const LAST_RETRANSMISSION_MS: u64 = 4_000;
 
 impl Faults {
     pub(super) async fn lossy_machine(&self) {
@@ -39,7 +36,7 @@ impl Faults {
             self.dice.pick(&[(percent, 0), (percent, 0), (0, percent), (percent, percent)]);
         let loss = PacketLoss { outgoing_percent, incoming_percent };
         tracing::info!(?nodes, ?loss);
-        system.stalls.lock().lossy_rounds.push((system.history.now(), nodes.clone()));
+        let began = system.history.now();
         self.world.set_packet_loss(machine, loss);
         self.watch_evictions(&nodes, self.dice.milliseconds(2_000..=20_000)).await;
 
@@ -56,7 +53,7 @@ impl Faults {
             }
         }
         self.world.set_packet_loss(machine, PacketLoss::default());
-        self.lag_ms.set(LAST_RETRANSMISSION_MS);
+        system.stalls.lock().lossy_rounds.push((began..system.history.now(), nodes));
     }
 
     /// A machine without power does not even refuse connections.
