@@ -22,4 +22,4 @@ warning, and reads the rest of that file without a budget, still a few rows at a
 rows, with cheap checks.
 
 **Cost.** Those messages. A line or a page that is too large for a statement's share of
-`worker_memory` gets `53200`. Matching one name against a pattern still cannot be interrupted.
+`worker_memory` gets `53200`.

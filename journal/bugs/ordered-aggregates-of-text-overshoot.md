@@ -11,5 +11,5 @@ those of all the groups in one step, with no checkpoint.
 **Test.** `ordered_aggregates_of_text_take_little_for_a_small_group` in `memory.rs`. Earlier tests
 had few groups, or texts short enough to lie within their views.
 
-**Cost.** One more copy of each result. Several `count(DISTINCT text)` in one grouping use another
-of DataFusion's accumulators, which has not been changed.
+**Cost.** One more copy of each result. Other aggregates of text had
+[causes of their own](texts-in-small-groups-are-refused.md).

@@ -18,4 +18,4 @@ large read is hedged only after half a second, or if its primary is silent or ha
 rows from one session.
 
 **Cost.** A larger read takes a second round trip, and `Get` and `Scan` have a new field. Reads that
-lock are not covered: many sessions that each lock another wide row still have no common bound.
+lock were [bounded later](locks-of-wide-rows-pile-up.md).

@@ -22,7 +22,8 @@ use crate::bind::guarded;
 use crate::copied_tests::copying_only_safe_tests;
 use crate::failing_tests::can_fail;
 use crate::functions::{
-    EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS, WITH_VALUE, scalar_functions,
+    COUNT_TEXTS, CountTextsInSmallSets, EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS,
+    WITH_VALUE, scalar_functions,
 };
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::lists::keeping_lists_apart;
@@ -58,10 +59,13 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());
     builder.window_functions().get_or_insert_default().extend(EXCLUDING.iter().cloned());
     builder.higher_order_functions().get_or_insert_default().push(WITH_VALUE.clone());
-    builder
-        .aggregate_functions()
-        .get_or_insert_default()
-        .extend(FOLDS.iter().chain(&*ORDER_STATISTICS).chain([&*GATHER, &*GATHER_FRAME]).cloned());
+    builder.aggregate_functions().get_or_insert_default().extend(
+        FOLDS
+            .iter()
+            .chain(&*ORDER_STATISTICS)
+            .chain([&*GATHER, &*GATHER_FRAME, &*COUNT_TEXTS])
+            .cloned(),
+    );
     // The check fails where the logical plan knows, and the physical one does not, that `x IS
     // FALSE` is never null.
     builder
@@ -93,6 +97,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         }
     }
     rules.insert(0, Arc::new(LimitInlinedDepth));
+    rules.push(Arc::new(CountTextsInSmallSets));
     *rules = rules.drain(..).map(|rule| Arc::new(Stoppable(rule)) as _).collect();
     builder
 }

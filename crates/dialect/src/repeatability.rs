@@ -193,7 +193,7 @@ fn ignores_order(aggregate: &str, arguments: &[Expr], input: &DFSchema) -> bool 
     let is_exact = |argument: &Expr| argument.get_type(input).is_ok_and(|held| !held.is_floating());
     let is_commutative = COMMUTATIVE_AGGREGATES.contains(&aggregate);
     let is_order_statistic = ORDER_STATISTICS.iter().any(|function| function.name() == aggregate);
-    matches!(aggregate, "count" | "approx_distinct")
+    matches!(aggregate, "count" | "count_texts" | "approx_distinct")
         || is_order_statistic
         || (is_commutative && arguments.iter().all(is_exact))
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::array::ListArray;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use futures::stream::BoxStream;
@@ -57,15 +59,26 @@ fn first_safe_part(
 pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
     // For this copy, and the one that encoding it makes.
     reserve(2 * batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>())?;
-    let compact = |column: &ArrayRef| match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        _ => column.clone(),
-    };
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(
         batch.schema(),
-        batch.columns().iter().map(compact).collect(),
+        batch.columns().iter().map(compact_column).collect::<Result<_>>()?,
         &options,
     )?)
+}
+
+fn compact_column(column: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        // A few of a grouping's arrays would otherwise bring along the texts of all its groups.
+        DataType::List(_) => {
+            let (field, offsets, elements, nulls) = column.as_list::<i32>().clone().into_parts();
+            let (start, end) = (offsets[0] as usize, offsets[column.len()] as usize);
+            let elements = compact_column(&elements.slice(start, end - start))?;
+            let offsets = OffsetBuffer::from_lengths(offsets.lengths());
+            Arc::new(ListArray::try_new(field, offsets, elements, nulls)?)
+        }
+        _ => column.clone(),
+    })
 }

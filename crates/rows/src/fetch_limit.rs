@@ -6,13 +6,15 @@
 
 use crate::Value;
 
-/// The most text and binary data that one request fetches, apart from its last row.
+/// The most that one request fetches, apart from its last row.
 pub const MAX_FETCHED_BYTES: usize = 8 << 20;
 /// Nor may it fetch more than this fraction of the node's free memory. Answers that are in flight
 /// use up that memory, so the bound falls as they pile up and leaves room to encode them.
 const FREE_MEMORY_SHARE: usize = 128;
 /// This much is allowed however little is free, so that the feed goes on.
 const ALWAYS_ALLOWED_BYTES: usize = 128 << 10;
+/// Every value takes room, even a null. The limits on keys and rows bound this many for each row.
+const UNCOUNTED_COLUMNS: usize = 32;
 
 /// The rows are too large to be fetched by key. A query can still read them, in batches.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -27,6 +29,12 @@ pub struct FetchTooLarge;
 pub struct FetchedBytes(usize);
 
 impl FetchedBytes {
+    /// What one row counts for.
+    pub fn of(row: &[Value]) -> usize {
+        row.len().saturating_sub(UNCOUNTED_COLUMNS) * size_of::<Value>()
+            + row.iter().map(Value::heap_bytes).sum::<usize>()
+    }
+
     /// Fails if the earlier rows have passed the limit, so a single row of any size is allowed.
     pub fn add(&mut self, row: &[Value]) -> Result<(), FetchTooLarge> {
         if self.0 > ALWAYS_ALLOWED_BYTES
@@ -35,7 +43,7 @@ impl FetchedBytes {
         {
             return Err(FetchTooLarge);
         }
-        self.0 += row.iter().map(Value::heap_bytes).sum::<usize>();
+        self.0 += Self::of(row);
         Ok(())
     }
 

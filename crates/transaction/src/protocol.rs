@@ -177,6 +177,8 @@ pub struct KeyLock {
     pub keys: Vec<Key>,
     /// It only wants its turn to send operations, which it may share with others that do.
     pub is_shared: bool,
+    /// Larger rows are left out of the answer.
+    pub max_bytes: Option<usize>,
 }
 
 /// A lock on the rows that pass a filter.
@@ -292,6 +294,8 @@ pub enum Answer {
         rows: Vec<Option<Row>>,
         changed_by: Option<Timestamp>,
     },
+    /// The keys are locked, but their rows are larger than the call allows.
+    LockedWithoutRows,
     /// Ask again.
     Waiting(Vec<Blocker>),
     /// A call with this later lock order is in the queue already.

@@ -32,6 +32,7 @@ mod arrays;
 mod casts;
 mod columns;
 mod decimals;
+mod distinct_count;
 mod exclusion;
 mod fields;
 mod gathering;
@@ -56,6 +57,7 @@ use arrow::array::ArrayRef;
 use datafusion::logical_expr::{Expr, ScalarUDF};
 
 use columns::{Input, Output};
+pub use distinct_count::{COUNT_TEXTS, CountTextsInSmallSets};
 pub use exclusion::{EXCLUDING, Exclusion, excluding};
 pub use fields::Field;
 pub use gathering::{GATHER, GATHER_FRAME, held_bytes};

@@ -10,7 +10,7 @@ mod tests;
 use std::fs::File;
 use std::io::{self, Write};
 
-use glob::{MatchOptions, Pattern};
+use glob::Pattern;
 use serde::{Deserialize, Serialize};
 use understudy_dialect::{Result, SqlError, SqlState};
 
@@ -66,7 +66,7 @@ impl Location {
         let free = &self.components[self.confined_to..];
         let depth = self.confined_to + free.iter().take_while(is_plain).count();
         let pattern = (depth < self.components.len())
-            .then(|| Pattern::new(&self.components[depth..].join("/")))
+            .then(|| self.components[depth..].iter().map(|part| Pattern::new(part)).collect())
             .transpose()
             .map_err(|error| SqlError::invalid_parameter(format!("\"{self}\": {error}")))?;
         let wanted = Wanted { depth, pattern, includes_hidden: false };
@@ -146,29 +146,55 @@ impl Location {
 struct Wanted {
     /// How many components the folder has.
     depth: usize,
-    pattern: Option<Pattern>,
+    /// One for each component. `**` stands for any number of folders.
+    pattern: Option<Vec<Pattern>>,
     includes_hidden: bool,
 }
 
 impl Wanted {
     fn includes(&self, file: &Location) -> bool {
-        let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
-        let path = file.components[self.depth..].join("/");
-        !self.hides(file) && self.pattern.as_ref().is_none_or(|it| it.matches_with(&path, options))
+        let names = &file.components[self.depth..];
+        !self.hides(file) && self.pattern.as_ref().is_none_or(|it| matches(it, names))
     }
 
     fn may_lie_in(&self, folder: &Location) -> bool {
-        let reaches = |pattern: &str| {
-            pattern.contains("**")
-                || pattern.matches('/').count() >= folder.components.len() - self.depth
+        let reaches = |pattern: &[Pattern]| {
+            pattern.iter().any(is_any_depth) || pattern.len() > folder.components.len() - self.depth
         };
-        !self.hides(folder) && self.pattern.as_ref().is_none_or(|it| reaches(it.as_str()))
+        !self.hides(folder) && self.pattern.as_deref().is_none_or(reaches)
     }
 
     fn hides(&self, location: &Location) -> bool {
         let mut names = location.components[self.depth..].iter();
         !self.includes_hidden && names.any(|name| name.starts_with(['.', '_']))
     }
+}
+
+fn is_any_depth(part: &Pattern) -> bool {
+    part.as_str() == "**"
+}
+
+/// The library is given one name at a time. On a whole path it tries every way to place the stars
+/// within a folder's name, which can take years.
+fn matches(pattern: &[Pattern], names: &[String]) -> bool {
+    // Whether the parts so far match the first so many names.
+    let mut matched = Vec::from_iter((0..=names.len()).map(|count| count == 0));
+    for (nth, part) in pattern.iter().enumerate() {
+        let before = std::mem::replace(&mut matched, vec![false; names.len() + 1]);
+        // The last part must stand for the file's own name at least.
+        let may_be_empty = is_any_depth(part) && nth + 1 < pattern.len();
+        matched[0] = before[0] && may_be_empty;
+        for (at, name) in names.iter().enumerate() {
+            matched[at + 1] = match is_any_depth(part) {
+                true => before[at] || matched[at] || (may_be_empty && before[at + 1]),
+                false => before[at] && part.matches(name),
+            };
+        }
+        if !matched.contains(&true) {
+            break;
+        }
+    }
+    matched[names.len()]
 }
 
 /// A file that is being written. It does no buffering, and its errors hold an [`SqlError`].

@@ -52,6 +52,18 @@ fn a_folder_or_a_pattern_names_the_files_that_are_not_hidden() {
 }
 
 #[test]
+fn a_pattern_with_many_stars_is_matched_at_once() {
+    let name = "a".repeat(60);
+    let folders = Folders::with(&[&format!("in/{name}/x/y/c.csv"), "in/d.csv"]);
+    assert!(folders.names(&format!("{}b/**/c.csv", "*a".repeat(30))).is_empty());
+    assert_eq!(folders.names(&format!("{}/**/c.csv", "*a".repeat(30))), ["c.csv"]);
+    assert_eq!(folders.names("**"), ["c.csv", "d.csv"]);
+    assert_eq!(folders.names("*/**"), ["c.csv"]);
+    assert_eq!(folders.names("**/x/**/y/**/*.csv"), ["c.csv"]);
+    assert!(folders.names("**/x/*.csv").is_empty());
+}
+
+#[test]
 fn no_link_leads_out() {
     let folders = Folders::with(&["in/own", "out/secret"]);
     folders.link("in/file", "out/secret");

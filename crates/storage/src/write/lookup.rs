@@ -106,6 +106,12 @@ impl Lookup {
         Ok(())
     }
 
+    /// Lets go of the rows that it has read. Call it before a wait, since they count against no
+    /// budget, and any number of requests may be waiting.
+    pub fn release_rows(&mut self) {
+        self.fetched.clear();
+    }
+
     fn row_at(&mut self, store: &Arc<Store>, body: &Body, position: u32) -> Option<Row> {
         let segment = match body {
             Body::Recent(run) => return Some(run.row(&self.shape.columns, position)),

@@ -37,7 +37,7 @@ use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
-use super::reading::KeysBySlice;
+use super::reading::{KeysBySlice, small_share};
 use crate::protocol::{
     Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow,
 };
@@ -85,7 +85,18 @@ impl Transaction {
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let mut locked = vec![None; keys.len()];
         let mut newest = None;
-        let answers = self.queue_for(table, &keys_by_slice, false).await;
+        let share = small_share(keys_by_slice.slice_count());
+        let mut answers = self.queue_for(table, &keys_by_slice, false, Some(share)).await;
+        let lacks_rows = |(_, answer): &(_, Answer)| matches!(answer, Answer::LockedWithoutRows);
+        if answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_rows)) {
+            // Large rows take a turn, as those of a snapshot read do. The keys are held by now, so
+            // the turn is not spent waiting for them.
+            probe!("transaction: a lock call asks again for its large rows");
+            drop(answers);
+            let coordinator = self.coordinator.clone();
+            let _turn = coordinator.0.large_reads.acquire().await;
+            answers = Box::pin(self.queue_for(table, &keys_by_slice, false, None)).await;
+        }
         match answers {
             // The statement goes on, so it must not keep its place in the queues of these keys.
             Err(TransactionError::FetchTooLarge) => self.release_open_call().await?,
@@ -129,6 +140,7 @@ impl Transaction {
         table: &Arc<TableShape>,
         keys_by_slice: &KeysBySlice<'_>,
         is_shared: bool,
+        max_bytes: Option<usize>,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.ensure_id();
         let (mut times_out_of_order, mut met_range) = (0, false);
@@ -141,6 +153,7 @@ impl Transaction {
                 table: table.clone(),
                 keys,
                 is_shared,
+                max_bytes,
             };
             let mut requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
                 Request::LockKeys(key_lock(caller, keys))

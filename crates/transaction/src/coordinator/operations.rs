@@ -270,7 +270,7 @@ impl Transaction {
         probe!("transaction: additions wait for their turn");
         let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
         let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));
-        match self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true).await {
+        match self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true, None).await {
             Ok(_) => self.send_operations(operations).await,
             Err(TransactionError::LockBudget(_)) => {
                 self.release_open_call().await.map(|()| Err(Answer::Refused))

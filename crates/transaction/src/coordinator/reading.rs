@@ -105,16 +105,25 @@ impl<'k> KeysBySlice<'k> {
         self.positions[&slice].iter().map(|&position| &self.keys[position])
     }
 
+    pub fn slice_count(&self) -> usize {
+        self.positions.len()
+    }
+
     /// Puts one slice's rows where their keys were.
     pub fn copy_rows(&self, slice: SliceId, found: Vec<Option<Row>>, rows: &mut [Option<Row>]) {
         self.positions[&slice].iter().zip(found).for_each(|(&position, row)| rows[position] = row);
     }
 }
 
-/// Any number of reads may be fetching this much text and binary data, from all their slices.
+/// Any number of reads may be fetching this much, from all their slices.
 const SMALL_READ_BYTES: usize = 32 << 10;
 const MIN_BYTES_FOR_A_SLICE: usize = 2 << 10;
 pub(super) const MAX_LARGE_READS: usize = 16;
+
+/// What each of so many slices may give to a small read.
+pub(super) fn small_share(slices: usize) -> usize {
+    (SMALL_READ_BYTES / slices.max(1)).max(MIN_BYTES_FOR_A_SLICE)
+}
 
 impl super::Coordinator {
     /// An answer in flight is outside every budget, both at its worker and here, and nobody knows
@@ -131,8 +140,8 @@ impl super::Coordinator {
                 }
             }
         };
-        let share = SMALL_READ_BYTES / requests.len().max(1);
-        allow(&mut requests, Some(share.max(MIN_BYTES_FOR_A_SLICE)));
+        let share = small_share(requests.len());
+        allow(&mut requests, Some(share));
         let mut answers = self.router().gather(&requests).await?;
         let is_refused = |(_, answer): &(SliceId, Answer)| matches!(answer, Answer::Refused);
         if answers.iter().any(is_refused) {

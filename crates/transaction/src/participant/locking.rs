@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use understudy_fallback::Ticket;
 use understudy_host::{Bug, probe};
 use understudy_placement::{Timestamp, TransactionId};
-use understudy_rows::{Filter, Key, TableShape};
+use understudy_rows::{FetchedBytes, Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
@@ -43,9 +43,13 @@ impl SliceRequest<'_> {
         };
         loop {
             match self.take_keys(request, &mut lookup)? {
-                StepResult::Done(answer) => return self.received(ticket).await.map(|()| answer),
+                StepResult::Done(answer) => {
+                    lookup.release_rows();
+                    return self.received(ticket).await.map(|()| answer);
+                }
                 StepResult::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
                 StepResult::Blocked(blocked) => {
+                    lookup.release_rows();
                     if let Some(waiting) = self.wait(blocked, until).await {
                         return Ok(waiting);
                     }
@@ -172,6 +176,10 @@ impl SliceRequest<'_> {
         {
             return Ok(StepResult::Blocked(blocked));
         }
+        let sizes = found.iter().filter_map(|current| current.row.as_deref()).map(FetchedBytes::of);
+        if request.max_bytes.is_some_and(|max_bytes| sizes.sum::<usize>() > max_bytes) {
+            return Ok(StepResult::Done(Answer::LockedWithoutRows));
+        }
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
         let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
         let rows = found.into_iter().map(|current| current.row).collect();
@@ -195,6 +203,7 @@ impl SliceRequest<'_> {
                 StepResult::Done(()) => return Ok(Answer::Done),
                 StepResult::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
                 StepResult::Blocked(blocked) => {
+                    lookup.release_rows();
                     if let Some(waiting) = self.wait(blocked, until).await {
                         return Ok(waiting);
                     }

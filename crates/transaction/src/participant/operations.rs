@@ -41,6 +41,7 @@ impl SliceRequest<'_> {
                 Attempt::Cold => lookup = self.fetch(lookup, operations.rows.len()).await?,
             }
         };
+        drop(lookup);
         let position = self.committed(ticket).await?;
         self.participant.charge(self, caller.transaction)?;
         if meets_read_sets {

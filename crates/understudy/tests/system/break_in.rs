@@ -108,6 +108,25 @@ async fn a_constraint_quotes_only_rows_that_the_user_may_read() {
 }
 
 #[tokio::test]
+async fn a_cast_that_fails_in_a_cascade_quotes_only_rows_that_the_user_may_read() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE TABLE team (id int PRIMARY KEY);
+        CREATE TABLE member (id int PRIMARY KEY, team int REFERENCES team ON DELETE SET NULL,
+            code text, CHECK (team IS NOT NULL OR code::int > 0));
+        CREATE TABLE login (id int PRIMARY KEY, team int REFERENCES team ON DELETE SET NULL,
+            code text);
+        CREATE UNIQUE INDEX ON login ((CASE WHEN team IS NULL THEN code::int END));
+        INSERT INTO team VALUES (1), (2); INSERT INTO member VALUES (1, 1, 'hunter2');
+        INSERT INTO login VALUES (1, 2, 'hunter2'); GRANT SELECT, DELETE ON team TO ann";
+    rows(&root, setup).await;
+    for team in [1, 2] {
+        let delete = format!("DELETE FROM team WHERE id = {team}");
+        assert!(!error_text(&ann, &delete, "22P02").await.contains(SECRET), "{delete}");
+        assert!(error_text(&root, &delete, "22P02").await.contains(SECRET), "{delete}");
+    }
+}
+
+#[tokio::test]
 async fn a_refresh_runs_as_the_owner() {
     let (_system, root, ann) = start().await;
     rows(&root, "GRANT SELECT ON secret TO ann; CREATE SEQUENCE invoice").await;

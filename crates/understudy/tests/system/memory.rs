@@ -532,6 +532,42 @@ async fn many_reads_of_wide_rows_by_key_take_turns() {
     system.assert_within_memory(sql);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn many_locks_of_wide_rows_by_key_take_turns() {
+    let (system, client) = start().await;
+    let create = "CREATE TABLE wide (k int PRIMARY KEY, v text);
+        INSERT INTO wide SELECT n, repeat('x', 2000000) FROM generate_series(1, 300) n";
+    rows(&client, create).await;
+    let mut lockers = Vec::new();
+    for key in 1..=300 {
+        let sql = format!("SELECT length(v) FROM wide WHERE k = {key} FOR UPDATE");
+        lockers.push((system.connect().await, sql));
+    }
+    let reads = lockers.iter().map(|(locker, sql)| rows(locker, sql));
+    assert!(join_all(reads).await.iter().all(|found| found == &["2000000"]));
+    system.assert_within_memory("locks of wide rows");
+    // A row that had to be asked for again is locked like any other.
+    let (locker, sql) = &lockers[0];
+    rows(locker, "BEGIN").await;
+    rows(locker, sql).await;
+    assert_eq!(refusal(&client, &format!("{sql} NOWAIT")).await.0, "55P03");
+}
+
+#[tokio::test]
+async fn a_row_of_many_columns_is_not_copied_for_each_mention_of_its_key() {
+    let (system, client) = start().await;
+    let columns = list(1500, |n| format!("c{n} int"));
+    rows(&client, &format!("CREATE TABLE wide (k int PRIMARY KEY, {columns})")).await;
+    rows(&client, "INSERT INTO wide VALUES (1)").await;
+    let keys = list(15000, |_| "(1)".to_owned());
+    let update = format!("UPDATE wide SET c1 = 7 FROM (VALUES {keys}) v(n) WHERE k = n");
+    // It goes on in bulk, within its budget.
+    if let Err(error) = client.batch_execute(&update).await {
+        assert_eq!(error.code().map(|state| state.code()), Some("53200"));
+    }
+    system.assert_within_memory("a repeated key");
+}
+
 #[tokio::test]
 async fn a_range_lock_tests_wide_locked_rows_a_few_at_a_time() {
     let (system, holder) = start().await;
@@ -567,6 +603,25 @@ async fn ordered_aggregates_of_text_take_little_for_a_small_group() {
     ] {
         let sql = format!("SELECT count(x) FROM (SELECT {gathered} x FROM word GROUP BY pair) s");
         assert_eq!(rows(&client, &sql).await, ["50000"]);
+        system.assert_within_memory(&sql);
+    }
+}
+
+#[tokio::test]
+async fn gathering_or_counting_texts_takes_little_for_a_small_group() {
+    let (system, client) = start().await;
+    let create = "CREATE TABLE word AS SELECT n, n / 3 AS trio, md5((n / 2)::text) AS word
+        FROM generate_series(0, 239999) n";
+    rows(&client, create).await;
+    for (computed, total) in [
+        ("count(DISTINCT word) + count(*)", 400_000),
+        ("count(DISTINCT word::bytea) + count(DISTINCT nullif(word, word))", 160_000),
+        ("cardinality(array_agg(word))", 240_000),
+        ("length(string_agg(word, ''))", 240_000 * 32),
+        ("json_array_length(json_agg(word))", 240_000),
+    ] {
+        let sql = format!("SELECT sum(x) FROM (SELECT {computed} x FROM word GROUP BY trio) s");
+        assert_eq!(rows(&client, &sql).await, [total.to_string()]);
         system.assert_within_memory(&sql);
     }
 }

@@ -156,6 +156,7 @@ fn aggregation(
             let (name, arguments) = (call.fun().name(), list(&call.expressions(), input));
             format!("{name}({distinct}{arguments}){}", String::from_iter(filter))
                 .replace("count(1)", "count(*)")
+                .replace("count_texts(", "count(")
         });
         state += width;
     }

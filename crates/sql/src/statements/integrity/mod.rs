@@ -167,11 +167,16 @@ fn still_referenced(
     redact_detail(context, parent, SqlState::new("23503").error(message).with_detail(detail))
 }
 
-/// Removes the detail of an error that quotes a row of `table`, unless the user may read the table.
+/// Removes from an error what may quote a row of `table`, unless the user may read the table.
 fn redact_detail(context: &StatementContext<'_>, table: &Table, error: SqlError) -> SqlError {
     let scope = context.scope();
     match scope.relation_of(table.oid).and_then(|table| scope.may_use(&table, Privileges::SELECT)) {
         Ok(()) => error,
+        // A cast or a function names the value that it fails on in the message itself.
+        Err(_) if error.state.code().starts_with("22") => error.state.error(format!(
+            "a value of table \"{}\" is invalid, and is not shown to this user",
+            table.name
+        )),
         Err(_) => SqlError { detail: None, ..error },
     }
 }
@@ -204,7 +209,8 @@ async fn ensure_unique(
     index: &Index,
     bounds: &Bounds,
 ) -> Result<()> {
-    let Some(values) = first_text(context, search::duplicates(table, index, bounds)?).await? else {
+    let found = first_text(context, search::duplicates(table, index, bounds)?).await;
+    let Some(values) = found.map_err(|error| redact_detail(context, table, error))? else {
         return Ok(());
     };
     let keys = SqlText::default().list(table.definition.keys_of(index));
