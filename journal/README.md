@@ -4,6 +4,9 @@ Each entry says what the problem was, which options were tried, what was measure
 An entry describes the code as it was when the entry was written. [The design notes](../docs/design)
 describe it as it is now, and the tables below say whether each decision still stands.
 
+Each bug that has been fixed since `e762e96` has a page in [`bugs/`](bugs/README.md). Every run of
+the check of the promises is [recorded](checks-of-the-promises.md).
+
 Many figures come from a shared, busy machine, and each entry says which. "Reasoned" means that only
 the chosen option was built, so that no measurement decided it.
 
