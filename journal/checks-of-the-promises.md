@@ -1,1 +1,18 @@
 # Each run of the check of the promises
+
+[The check](../tests/promises/README.md) runs 29 scenarios of faults under load, and judges 52 of
+[the 78 promises](../tests/promises/list.md) from what the clients sent and got back. Every full run
+is listed, the bad ones too. Each was made once, on a release build and an idle 32-core machine, by
+somebody who had written none of the code that it checked. At `e762e96` it saw eleven promises
+broken.
+
+| commit | seed | transactions | broken |
+| --- | --- | --- | --- |
+| `d585369` | 2701 | 502,163 | P51, in 2 scenarios of 29 |
+
+## `d585369`
+
+No commit was lost, no answer was wrong, nothing hung, and every error was one that its fault
+excuses. In `long-partitions` and in `three`, one small write each waited 3.3 s and 3.01 s for a
+partial partition, where 3 s is promised. By the logs, each of a gateway's channels to a worker
+finds its own way round the broken link, and that of commits took 3 s to do so.

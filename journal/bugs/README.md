@@ -1,0 +1,191 @@
+# Bugs that have been fixed
+
+Each page says how a bug showed, what caused it, how it was fixed, which test shows it, and what the
+fix cost. All were fixed after `e762e96`. [What the fixes cost together](costs.md) was measured.
+Bugs that are still open, and what is left of those that are only partly fixed, are under [known
+issues](../../README.md#known-issues).
+
+## Lost data
+
+| what happened |
+| --- |
+| [A backup of wide rows succeeded, and could not be restored](backup-of-wide-rows-cannot-be-restored.md) |
+| [A CASE in an IN list was taken for its last branch](case-in-a-list-gives-its-last-branch.md) |
+| [A commit was acknowledged from one disk, and was lost with it](commit-on-one-disk.md) |
+| [A log that had lost a compaction destroyed the slice's rows on both disks](copy-without-files-replaces-good-one.md) |
+| [A council that had lost commits was believed, and a new table showed another table's rows](council-that-has-gone-back.md) |
+| [A damaged file was copied to the returning worker, and the good third copy was deleted](damaged-file-replaces-third-copy.md) |
+| [`drain` said that a starting worker had handed over slices of which it had the only copy](drain-gives-up-only-copy.md) |
+| [A worker on another system's directory served its rows, and its peers' copies followed it](foreign-directory-is-served-by-a-worker.md) |
+| [One member on another system's directory replaced the whole council's state](foreign-directory-replaces-the-council.md) |
+| [A join in a bulk write dropped the rows whose distribution column was null](join-in-a-write-drops-null-keys.md) |
+| [A large subquery with nulls lost keys, so DELETE removed the wrong rows](large-subquery-with-nulls-loses-keys.md) |
+| [Two IN lists that met during planning lost their nulls](lists-that-meet-lose-their-nulls.md) |
+| [A merge after many added columns killed both copies of a slice, and again at every start](merge-after-added-columns-kills-both-copies.md) |
+| [One full disk discarded the history of every worker](one-full-disk-discards-history.md) |
+| [A write that outlived a worker lost or repeated rows with a null distribution value](redone-insert-loses-rows.md) |
+| [`salvage` preferred an empty disk to a copy that lacked one file](salvage-prefers-empty-disk.md) |
+| [The scrub started over at each restart, and never read logs, checkpoints or third copies](scrub-misses-logs-and-starts-over.md) |
+| [A third worker dropped a quiet slice's record, and nobody knew](third-worker-drops-a-quiet-record.md) |
+| [Three more ways in which a bad file could take the place of good ones](unchecked-file-replaces-good-ones.md) |
+| [A leader's wrong clock discarded history, or made `AS OF` wrong for good](wrong-clock-spoils-history.md) |
+
+## Isolation, constraints, sequences and history
+
+| what happened |
+| --- |
+| [`AS OF` gave null for some added columns](as-of-loses-added-default.md) |
+| [`AS OF` missed commits from after its transaction's snapshot](as-of-misses-recent-commits.md) |
+| [`AS OF` showed a fill at a time before it was sent](as-of-shows-backdated-commit-early.md) |
+| [What a bulk insert learned of its keys was not a read](bulk-insert-keys-not-read.md) |
+| [DDL's searches of the catalog were not validated](ddl-searches-not-validated.md) |
+| [A deferred foreign key with `SET DEFAULT` was checked at once](deferred-set-default-checked-early.md) |
+| [A foreign key's pending check lost its constraint or its rows, and an orphan committed](foreign-key-check-loses-its-rows.md) |
+| [A foreign key between char(n) and other text compared wrongly](foreign-key-mixes-padding.md) |
+| [One lease could exhaust a sequence](lease-exhausts-a-sequence.md) |
+| [A listing of the catalog was not validated](listing-not-validated.md) |
+| [A new table could be found missing by somebody who saw a later state of its source](new-table-found-missing.md) |
+| [A batch whose snapshot was pinned committed later, with stale reads](pinned-batch-commits-stale-reads.md) |
+| [A suspended portal outlived a rollback, and showed half of the undone statement](portal-outlives-rollback.md) |
+| [A restored sequence gave values that the restored rows already had](restored-sequence-repeats.md) |
+| [Rows could exchange their unique values in one UPDATE](rows-exchange-unique-values.md) |
+| [A sequence gave a number twice after `setval` or `RESTART`](sequence-repeats-after-setval.md) |
+| [A temporary table outlived a session that was ended during its commit](temporary-table-outlives-its-session.md) |
+| [A commit that waited for a lock could not be stopped, and a terminated one happened later](terminated-commit-happens-later.md) |
+
+## Wrong values in writes, definitions and files
+
+| what happened |
+| --- |
+| [In one `ALTER TABLE`, a later `USING` saw what an earlier one had changed](alter-table-parts-see-each-other.md) |
+| [A binary array's element type and lower bound were ignored](binary-array-of-another-type.md) |
+| [`ALTER COLUMN .. TYPE` panicked beside a check that names a relation](change-of-type-panics.md) |
+| [A long `COPY` numbered a `serial` column out of the order of its lines](copy-numbers-lines-out-of-order.md) |
+| [CREATE TABLE AS forgot the precision of a time](create-table-as-forgets-precision.md) |
+| [A quoted default was read again as its column's new type](default-read-again-as-new-type.md) |
+| [`DROP COLUMN` silently changed what a view meant](drop-column-changes-a-view.md) |
+| [`ON_ERROR ignore` skipped good rows for faults that were not theirs](good-rows-are-skipped.md) |
+| [The folder of an export whose gateway died loaded without an error, and lacked rows](half-an-export-is-loaded.md) |
+| [Widening an identity column left its sequence narrow](identity-stays-narrow.md) |
+| [`MERGE` and upserts failed on a value that belonged to another arm](merge-converts-other-arms-values.md) |
+| [Loading a Parquet `INTERVAL` dropped its years and months](parquet-interval-loses-months.md) |
+| [A Parquet `UUID` was loaded into a text column as `\x550e..`](parquet-uuid-loaded-as-bytes.md) |
+| [A file that was replaced during its load was mixed with its successor](replaced-file-is-mixed.md) |
+| [`restore --table` changed a default that used the table's own sequence](restored-table-loses-its-default.md) |
+| [`RETURNING` gave inserted rows in another order than they were sent](returning-out-of-order.md) |
+| [In `MERGE`, `WHEN NOT MATCHED` could see the target](unmatched-arm-sees-target.md) |
+| [An UPDATE that found no row accepted a constant that was too long](update-of-no-row-accepts-a-bad-constant.md) |
+| [An upsert computed a `WITH` query twice](upsert-computes-with-twice.md) |
+| [The text shown for a view did not always define it again](view-text-does-not-restore.md) |
+
+## Wrong answers and false errors in queries
+
+| what happened |
+| --- |
+| [An aggregate whose ORDER BY repeated a key ignored its last key](aggregate-order-repeats-a-key.md) |
+| [With GROUP BY, bit_xor ignored DISTINCT](bit-xor-ignores-distinct.md) |
+| [CASE did not protect its later conditions when it was compared with a constant](case-compared-with-a-constant-is-eager.md) |
+| [CASE did not protect a subquery, or a function that reads a table](case-does-not-protect-a-subquery.md) |
+| [A condition on two sorted columns was believed sorted](condition-believed-sorted.md) |
+| [One member from a copy of the system overwrote the other members' logs](copy-of-the-system-replaces-the-council.md) |
+| [A correlated LIMIT took arbitrary elements of an array](correlated-limit-takes-any-element.md) |
+| [A correlated subquery lost the order of its derived table](correlated-subquery-loses-its-order.md) |
+| [A count that was selected before its group key was believed unique](count-believed-unique.md) |
+| [currval gave the number that the last row of its batch drew](currval-gives-the-last-of-its-batch.md) |
+| [DISTINCT ON the result of a window function failed](distinct-on-a-window-fails.md) |
+| [Equal volatile calls were merged](equal-volatile-calls-are-merged.md) |
+| [FILTER did not keep rows from the argument of its aggregate](filter-does-not-guard-its-aggregate.md) |
+| [A function with a built-in's name was accepted and never called](function-with-a-built-in-name-never-called.md) |
+| [A LIMIT of 2^32 or more was cut to 32 bits on the workers](huge-limit-is-cut-to-32-bits.md) |
+| [A sum of billions of rows wrapped around](huge-sums-wrap-around.md) |
+| [ILIKE folded case differently when its pattern was a constant](ilike-folds-constants-differently.md) |
+| [Rows with an infinite date were missing from each other's RANGE frames](infinite-dates-miss-their-peers.md) |
+| [A join of two sorted inputs was believed sorted by both](join-believed-sorted-by-both-sides.md) |
+| [A join was removed beneath DISTINCT of a volatile value](join-removed-under-volatile-distinct.md) |
+| [Joins lost rows after a set-returning function over grouped rows](keys-believed-unique-after-unnest.md) |
+| [A statement with grouping sets changed its answer from the third run on](lifted-constant-misses-grouping-set.md) |
+| [A function named like a type became a cast from the third run on](lifted-function-becomes-cast.md) |
+| [The sum of a limit and an offset overflowed](limit-and-offset-overflow.md) |
+| [A join without an equality lost rows when memory was short](loop-join-loses-rows-when-memory-is-short.md) |
+| [A leader on a lossy machine evicted a healthy copy for a worker of that machine](lossy-leader-believes-its-neighbour.md) |
+| [Negative zero lost its sign in a group, and differed from zero in an array](negative-zero-in-groups-and-arrays.md) |
+| [`OFFSET 0` and `MATERIALIZED` did not hold back a reader's test](offset-0-is-no-fence.md) |
+| [Rows skipped by OFFSET drew no numbers from a sequence](offset-draws-no-numbers.md) |
+| [A constant on the padded side of an outer join was counted once for each batch](padded-constant-believed-constant.md) |
+| [A panic beneath a broadcast was taken for the end of its rows](panic-beneath-a-broadcast-ends-its-rows.md) |
+| [The place of pg_temp in search_path was ignored](pg-temp-always-searched-first.md) |
+| [The planner took 0 and -0 for different constants](planner-tells-the-two-zeros-apart.md) |
+| [A RANGE frame whose bound overflowed took in the rows with null keys](range-frame-overflows-into-nulls.md) |
+| [A recursive UNION lost the rows that followed two with the same hash](recursive-union-loses-rows.md) |
+| [A restarted gateway's first transactions were aborted for its predecessor's silence](restarted-gateway-pays-for-its-predecessor.md) |
+| [A query that read no table sent its rows again when it was retried for memory](retried-query-repeats-rows.md) |
+| [Grouping sets were believed to keep their input's order, so the sort above them was skipped](rollup-keeps-its-inputs-order.md) |
+| [A window above a runtime filter failed on the workers](runtime-filter-hides-order.md) |
+| [A semi-join and an early aggregate took `-0` for `0`](shortcuts-merge-the-two-zeros.md) |
+| [Groups of sorted rows lost their order in a spill, and were not sorted again](spilled-groups-believed-sorted.md) |
+| [A subquery's test did not protect the query around it](subquery-test-does-not-guard.md) |
+| [A test of a join key was also made of the other side's keys](test-copied-across-a-join.md) |
+| [A test of another column did not protect a cast or a division](test-of-another-column-does-not-guard.md) |
+| [A volatile SQL function that called another, or read a table, ran once for all rows](volatile-function-runs-once.md) |
+| [A read of wide rows by key ended in an internal error](wide-reads-by-key-go-unanswered.md) |
+
+## Security, and nodes that could be killed or frozen
+
+| what happened |
+| --- |
+| [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
+| [Binding a view ran functions with the privileges of whoever caused it to be bound](binding-a-view-runs-its-functions.md) |
+| [A link out of `file_locations` told whether its target existed](dangling-link-tells-what-is-missing.md) |
+| [The history of queries showed values that a view hides](history-shows-hidden-values.md) |
+| [A load had no budget, and went on after its statement had ended](loads-have-no-budget.md) |
+| [One transaction's locks could kill both copies](locks-are-charged-to-nobody.md) |
+| [A few long keys filled both copies' memory for good](long-keys-fill-memory.md) |
+| [Some long lists froze the gateway, or made it outgrow its memory](long-lists-freeze-the-gateway.md) |
+| [A stranger's long passwords shut the administrator out of the console](long-passwords-shut-the-console.md) |
+| [One view made every reading of the catalog take half a minute](one-view-stalls-the-catalog.md) |
+| [Ordered aggregates of text took kilobytes for each group](ordered-aggregates-of-text-overshoot.md) |
+| [The check of privileges followed views without a bound](privilege-check-follows-views-for-ever.md) |
+| [A range lock fetched at once all the rows that others had locked](range-lock-fetches-all-locked-rows.md) |
+| [A reader could redirect names in a view and in its functions](reader-redirects-names-in-a-view.md) |
+| [Thousands of reads by key at once killed workers](reads-by-key-pile-up.md) |
+| [A runtime filter made false rows, which leaked through a security barrier](runtime-filter-makes-false-rows.md) |
+| [A scan gathered 4,096 rows whatever their size](scan-gathers-wide-rows-without-limit.md) |
+| [A stranger could kill a node with silent sockets at its port](silent-sockets-at-a-nodes-port.md) |
+| [Small tables stayed in memory for ever](small-tables-stay-in-memory.md) |
+| [`unnest` of 22 or more arrays killed the gateway](unnest-of-many-arrays-kills-the-gateway.md) |
+| [A view that hid rows by `EXCEPT ALL` or `unnest` got no security barrier](view-without-a-filter-gets-no-barrier.md) |
+
+## Hangs, stalls and needless refusals
+
+| what happened |
+| --- |
+| [One bad sector in a log or a checkpoint kept a worker from starting](bad-sector-stops-a-worker.md) |
+| [With two down, a query was refused although it named only rows on healthy workers](cached-table-needs-every-slice.md) |
+| [The search for a deadlock kept asking a silent gateway, and a small write took over 3 s](deadlock-search-waits-for-silent-gateway.md) |
+| [One disk that refused segments failed every batch](disk-that-refuses-segments.md) |
+| [An overloaded system refused requests with no worker down](heartbeats-wait-for-the-heap.md) |
+| [A worker whose disk hung was not noticed, or was waited for even after its eviction](hung-disk-is-waited-for.md) |
+| [A machine that lost only large packets kept its slices](large-packets-are-lost.md) |
+| [A worker never caught up on a slice whose state was over 1 GiB](large-state-never-catches-up.md) |
+| [A last copy behind a partition held up a small write for more than 3 s](last-copy-behind-a-partition-stalls-a-lock-queue.md) |
+| [A leader that could call out but not be called stopped the whole system](leader-that-cannot-be-called.md) |
+| [A load of files failed if its own gateway was paused](load-fails-when-its-gateway-pauses.md) |
+| [Queries, loads and restores gave up after a count of failures](long-statements-count-failures.md) |
+| [A file that existed nowhere kept the other copy from catching up, even after `TRUNCATE`](lost-file-stops-catch-up.md) |
+| [A reader whose gateway paused for 30 s got `72000`](paused-gateway-loses-its-snapshots.md) |
+| [A paused node held up for ever the connections that passed through it](paused-proxy-holds-its-connections.md) |
+| [Without privileges, the pool of short queries could stay in the idle class for life](quick-pool-in-idle-class.md) |
+| [One refused connection was taken for a gateway's death](refusal-taken-for-a-death.md) |
+| [Reports that fit alone got `53200` when several ran together](reports-that-fit-alone-are-refused.md) |
+| [Requests were refused in the middle of a takeover, when the third worker had just restarted](restarted-third-worker-ends-a-takeover.md) |
+| [A window over small partitions got `53200`, above all with a worker down](sort-leaves-no-memory-for-a-window.md) |
+| [Dashboards starved every report and batch, and a starved batch stopped the feed](starved-batch.md) |
+| [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
+| [Without a majority of the council, a writer waited for ever behind a commit in doubt](wait-for-a-lock-without-a-council.md) |
+| [A worker that could be called but could call nobody was never evicted](worker-that-can-call-nobody.md) |
+
+## Tests that could not fail
+
+| what happened |
+| --- |
+| [The benchmarks reported no failed request after refusals](benchmark-hides-refusals.md) |
