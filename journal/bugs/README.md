@@ -12,6 +12,7 @@ issues](../../README.md#known-issues).
 | [A backup of wide rows succeeded, and could not be restored](backup-of-wide-rows-cannot-be-restored.md) |
 | [A CASE in an IN list was taken for its last branch](case-in-a-list-gives-its-last-branch.md) |
 | [A commit was acknowledged from one disk, and was lost with it](commit-on-one-disk.md) |
+| [One member from a copy of the system overwrote the other members' logs](copy-of-the-system-replaces-the-council.md) |
 | [A log that had lost a compaction destroyed the slice's rows on both disks](copy-without-files-replaces-good-one.md) |
 | [A council that had lost commits was believed, and a new table showed another table's rows](council-that-has-gone-back.md) |
 | [A damaged file was copied to the returning worker, and the good third copy was deleted](damaged-file-replaces-third-copy.md) |
@@ -87,7 +88,6 @@ issues](../../README.md#known-issues).
 | [CASE did not protect its later conditions when it was compared with a constant](case-compared-with-a-constant-is-eager.md) |
 | [CASE did not protect a subquery, or a function that reads a table](case-does-not-protect-a-subquery.md) |
 | [A condition on two sorted columns was believed sorted](condition-believed-sorted.md) |
-| [One member from a copy of the system overwrote the other members' logs](copy-of-the-system-replaces-the-council.md) |
 | [A correlated LIMIT took arbitrary elements of an array](correlated-limit-takes-any-element.md) |
 | [A correlated subquery lost the order of its derived table](correlated-subquery-loses-its-order.md) |
 | [A count that was selected before its group key was believed unique](count-believed-unique.md) |
@@ -107,7 +107,6 @@ issues](../../README.md#known-issues).
 | [A function named like a type became a cast from the third run on](lifted-function-becomes-cast.md) |
 | [The sum of a limit and an offset overflowed](limit-and-offset-overflow.md) |
 | [A join without an equality lost rows when memory was short](loop-join-loses-rows-when-memory-is-short.md) |
-| [A leader on a lossy machine evicted a healthy copy for a worker of that machine](lossy-leader-believes-its-neighbour.md) |
 | [Negative zero lost its sign in a group, and differed from zero in an array](negative-zero-in-groups-and-arrays.md) |
 | [`OFFSET 0` and `MATERIALIZED` did not hold back a reader's test](offset-0-is-no-fence.md) |
 | [Rows skipped by OFFSET drew no numbers from a sequence](offset-draws-no-numbers.md) |
@@ -117,7 +116,6 @@ issues](../../README.md#known-issues).
 | [The planner took 0 and -0 for different constants](planner-tells-the-two-zeros-apart.md) |
 | [A RANGE frame whose bound overflowed took in the rows with null keys](range-frame-overflows-into-nulls.md) |
 | [A recursive UNION lost the rows that followed two with the same hash](recursive-union-loses-rows.md) |
-| [A restarted gateway's first transactions were aborted for its predecessor's silence](restarted-gateway-pays-for-its-predecessor.md) |
 | [A query that read no table sent its rows again when it was retried for memory](retried-query-repeats-rows.md) |
 | [Grouping sets were believed to keep their input's order, so the sort above them was skipped](rollup-keeps-its-inputs-order.md) |
 | [A window above a runtime filter failed on the workers](runtime-filter-hides-order.md) |
@@ -127,7 +125,6 @@ issues](../../README.md#known-issues).
 | [A test of a join key was also made of the other side's keys](test-copied-across-a-join.md) |
 | [A test of another column did not protect a cast or a division](test-of-another-column-does-not-guard.md) |
 | [A volatile SQL function that called another, or read a table, ran once for all rows](volatile-function-runs-once.md) |
-| [A read of wide rows by key ended in an internal error](wide-reads-by-key-go-unanswered.md) |
 
 ## Security, and nodes that could be killed or frozen
 
@@ -171,17 +168,20 @@ issues](../../README.md#known-issues).
 | [A leader that could call out but not be called stopped the whole system](leader-that-cannot-be-called.md) |
 | [A load of files failed if its own gateway was paused](load-fails-when-its-gateway-pauses.md) |
 | [Queries, loads and restores gave up after a count of failures](long-statements-count-failures.md) |
+| [A leader on a lossy machine evicted a healthy copy for a worker of that machine](lossy-leader-believes-its-neighbour.md) |
 | [A file that existed nowhere kept the other copy from catching up, even after `TRUNCATE`](lost-file-stops-catch-up.md) |
 | [A reader whose gateway paused for 30 s got `72000`](paused-gateway-loses-its-snapshots.md) |
 | [A paused node held up for ever the connections that passed through it](paused-proxy-holds-its-connections.md) |
 | [Without privileges, the pool of short queries could stay in the idle class for life](quick-pool-in-idle-class.md) |
 | [One refused connection was taken for a gateway's death](refusal-taken-for-a-death.md) |
 | [Reports that fit alone got `53200` when several ran together](reports-that-fit-alone-are-refused.md) |
+| [A restarted gateway's first transactions were aborted for its predecessor's silence](restarted-gateway-pays-for-its-predecessor.md) |
 | [Requests were refused in the middle of a takeover, when the third worker had just restarted](restarted-third-worker-ends-a-takeover.md) |
 | [A window over small partitions got `53200`, above all with a worker down](sort-leaves-no-memory-for-a-window.md) |
 | [Dashboards starved every report and batch, and a starved batch stopped the feed](starved-batch.md) |
 | [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
 | [Without a majority of the council, a writer waited for ever behind a commit in doubt](wait-for-a-lock-without-a-council.md) |
+| [A read of wide rows by key ended in an internal error](wide-reads-by-key-go-unanswered.md) |
 | [A worker that could be called but could call nobody was never evicted](worker-that-can-call-nobody.md) |
 
 ## Tests that could not fail
