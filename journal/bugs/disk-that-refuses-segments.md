@@ -21,6 +21,3 @@ simulator now takes away a worker's inodes.
 
 **Cost.** A batch that fills one disk before the other now costs that copy until the disk has room.
 One bad directory stops its whole worker. The reports on disk space have a new encoding.
-
-**Left undone.** A query that must spill to a disk which is nearly full or failing still gets an
-error, and is not moved to the other copy.

@@ -8,7 +8,8 @@ for it.
 
 **Fix.** Once the primary says that the file is missing, and every third worker that it does not
 have it, the returning copy puts an empty file in its place. That is a damaged file like any other:
-reads of it fail, and repair goes on trying. An error in reading is not taken for a loss.
+reads of it fail, and repair goes on trying. An error in reading is not taken for a loss,
+except for [a bad sector](bad-sector-stops-catch-up.md).
 
 **Test.** `a_file_that_exists_nowhere_stops_no_catch_up_and_what_it_replaced_is_set_aside`.
 

@@ -143,7 +143,7 @@ pub enum Request {
     /// Asks for the file's checksum, which is given only if the file is complete.
     Checksum(FilePath),
     /// Reads part of a file. The answer is a [`Chunk`], or why there is none.
-    Read { file: FilePath, offset: u64 },
+    Read { file: FilePath, offset: u64, bad_sectors: BadSectors },
     /// Asks the other copy to fetch these files. The answer is a result with [`PullFailure`].
     Pull(Vec<FilePath>),
     /// Asks whether the disk can take a large write of this many bytes.
@@ -161,6 +161,13 @@ pub enum Request {
     Defect(FilePath),
     /// Asks whether the copy is the acting primary.
     IsActing,
+}
+
+/// What a read does about the parts of a file that the device cannot read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum BadSectors {
+    Fail,
+    GiveZeros,
 }
 
 /// Why the acting primary cannot give a file that its state names.
@@ -219,8 +226,10 @@ pub struct RecordSnapshot {
 pub struct Retained {
     /// With their sizes.
     pub files: BTreeMap<FilePath, u64>,
-    /// Its state names these, but it cannot open them.
+    /// Its state names these, but it cannot open them just now.
     pub unreadable: Vec<FilePath>,
+    /// Its state names these, but they are not on its disk.
+    pub missing: Vec<FilePath>,
     /// The others were dropped by entries up to here.
     pub as_of: Position,
 }

@@ -29,7 +29,7 @@ use crate::error::FileError;
 use crate::files::transfer::{self, RETRY_DELAY, partial_path};
 use crate::log::Record;
 use crate::machine::{FilePath, Machine, directory_of};
-use crate::messages::{Missed, RecordSnapshot, Refusal, Request, Retained};
+use crate::messages::{BadSectors, Missed, RecordSnapshot, Refusal, Request, Retained};
 use crate::node::Node;
 use crate::third_copy::{
     Span, StoredRecord, ThirdCopies, is_snapshot_file, snapshot_file, stored_path,
@@ -191,7 +191,8 @@ pub(crate) async fn scrub_stored<M: Machine>(local: &LocalCopies<M>, file: FileP
     } else {
         let survivor = node.council.map().roles(slice).acting.worker;
         let download = async |partial: &str| {
-            transfer::download(node, survivor, slice, &file, partial, |_| ()).await?;
+            transfer::download(node, survivor, slice, &file, partial, BadSectors::Fail, |_| ())
+                .await?;
             let damaged = || transfer::source_error(survivor, &file, "its copy is damaged");
             is_intact(partial).await.then_some(()).ok_or_else(damaged)
         };
@@ -379,6 +380,10 @@ async fn fetch_for_record(
 ) -> Result<(), Failure> {
     files.retain(|file| is_of(source.slice, file));
     let retained = ask_retained(node, source, files).await.ok_or(Failure::Transient)?;
+    // Without such a file, the commit that names it would be on one disk.
+    if retained.unreadable.iter().any(|file| !node.third_copies.lock().files.contains_key(file)) {
+        return Err(Failure::Transient);
+    }
     let fetch = |(file, bytes): (FilePath, u64)| async move {
         store_file(node, source, &file, bytes).await
     };
@@ -397,8 +402,8 @@ async fn ask_retained(node: &Node, source: Source, files: Vec<FilePath>) -> Opti
 async fn store_file(node: &Node, source: Source, file: &str, bytes: u64) -> Result<(), Failure> {
     let download = async |partial: &str| {
         let progress = |length| node.third_copies.lock().fetched_bytes += length;
-        transfer::download(node, source.survivor.worker, source.slice, file, partial, progress)
-            .await
+        let (survivor, slice) = (source.survivor.worker, source.slice);
+        transfer::download(node, survivor, slice, file, partial, BadSectors::Fail, progress).await
     };
     store(node, file, bytes, Existing::Keep, download).await
 }
@@ -495,13 +500,14 @@ async fn review_record(node: &Arc<Node>, slice: SliceId) -> Option<()> {
         timeout(node.settings.heartbeat_timeout, ask_retained(node, source, stored.clone()))
             .await
             .ok()??;
+    let Retained { files, unreadable, missing, as_of } = retained;
     let is_needed =
-        |file: &_| retained.files.contains_key(file) || retained.unreadable.contains(file);
+        |file: &_| files.contains_key(file) || unreadable.contains(file) || missing.contains(file);
     let dropped: Vec<_> = stored.into_iter().filter(|file| !is_needed(file)).collect();
     if !dropped.is_empty() {
         sleep(node.settings.tick()).await;
         let is_dropped = |copies: &ThirdCopies, file: &str| {
-            reaches(copies, slice, retained.as_of) && !is_snapshot_in_use(copies, slice, file)
+            reaches(copies, slice, as_of) && !is_snapshot_in_use(copies, slice, file)
         };
         delete_stored_files(node, dropped, is_dropped).await;
     }

@@ -1,6 +1,7 @@
 //! Why a task failed, in a form that survives DataFusion's operators and the network.
 
 use std::error::Error;
+use std::io;
 
 use datafusion::common::DataFusionError;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ pub(crate) enum Failure {
     /// gateway.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
+    /// The worker's disk is too full for a temporary file, or fails under one.
+    #[error("{1}")]
+    CannotSpill(WorkerId, SqlError),
     /// The worker has not been sent a cached broadcast, or no longer keeps it.
     #[error("a worker lacks a cached broadcast")]
     BroadcastMissing,
@@ -34,7 +38,9 @@ impl Failure {
     /// The worker without which another try may succeed.
     pub fn failed_worker(&self) -> Option<WorkerId> {
         match self {
-            Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
+            Failure::Lost(worker)
+            | Failure::Refused(worker, _)
+            | Failure::CannotSpill(worker, _) => Some(*worker),
             Failure::BroadcastMissing
             | Failure::MaterializationLost(_)
             | Failure::Transaction(_)
@@ -77,7 +83,12 @@ impl From<DataFusionError> for Failure {
     fn from(error: DataFusionError) -> Failure {
         let outermost: &(dyn Error + 'static) = &error;
         std::iter::successors(Some(outermost), |&error| error.source())
-            .find_map(|error| error.downcast_ref::<Failure>().cloned())
+            .find_map(|error| match error.downcast_ref::<io::Error>() {
+                // Its `source` skips the error that it wraps.
+                Some(error) => error.get_ref()?.downcast_ref::<Failure>(),
+                None => error.downcast_ref::<Failure>(),
+            })
+            .cloned()
             .unwrap_or_else(|| Failure::Sql(SqlError::from(&error)))
     }
 }
@@ -92,7 +103,7 @@ impl From<Failure> for SqlError {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
             Failure::BroadcastMissing => SqlError::internal(failure),
-            Failure::Sql(error) => error,
+            Failure::CannotSpill(_, error) | Failure::Sql(error) => error,
         }
     }
 }

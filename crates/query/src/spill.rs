@@ -3,7 +3,7 @@
 //! A join partitions its rows to many files, and a worker may be running dozens of such joins. So a
 //! file is open only for the moment of a read or a write: descriptors are few, and commits and
 //! scans need them too. They need the disk as well, so a query that would eat into its reserve is
-//! refused first.
+//! refused first. It is then tried on the other copies, as it is if the disk fails.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufWriter, Write};
@@ -17,8 +17,11 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, StreamExt, stream};
-use understudy_dialect::{SqlState, checkpoint};
+use understudy_dialect::{SqlError, SqlState, checkpoint};
 use understudy_host::Host;
+use understudy_placement::NodeId;
+
+use crate::failure::Failure;
 
 const WRITE_BYTES: usize = 16 << 10;
 const READ_BYTES: u64 = 128 << 10;
@@ -61,7 +64,23 @@ impl Directory {
         let advice = "free some space, lower disk_reserve, or raise worker_memory";
         let message =
             format!("the disk of {node} is too full for this query's temporary files: {advice}");
-        io::Error::other(SqlState::DISK_FULL.error(message))
+        self.refusal(SqlState::DISK_FULL.error(message))
+    }
+
+    fn failed(&self, error: io::Error) -> io::Error {
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            return self.full();
+        }
+        let message =
+            format!("{} cannot use this query's temporary files: {error}", self.host.node);
+        self.refusal(SqlState::IO_ERROR.error(message))
+    }
+
+    fn refusal(&self, error: SqlError) -> io::Error {
+        match self.host.node {
+            NodeId::Worker(worker) => io::Error::other(Failure::CannotSpill(worker, error)),
+            _ => io::Error::other(error),
+        }
     }
 }
 
@@ -95,10 +114,7 @@ impl Write for Spill {
             }
             OpenOptions::new().create(true).append(true).open(path)?.write_all(bytes)
         };
-        directory.host.disk.timed(&mut append).map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => directory.full(),
-            _ => error,
-        })?;
+        directory.host.disk.timed(&mut append).map_err(|error| directory.failed(error))?;
         written.fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes.len())
     }
@@ -124,7 +140,8 @@ impl SpillFile for Spill {
             let mut bytes = vec![0; (file.bytes.load(Relaxed) - offset).min(READ_BYTES) as usize];
             if !bytes.is_empty() {
                 let mut read = || File::open(&file.path)?.read_exact_at(&mut bytes, offset);
-                file.directory.host.disk.timed(&mut read)?;
+                let directory = &file.directory;
+                directory.host.disk.timed(&mut read).map_err(|error| directory.failed(error))?;
             }
             offset += bytes.len() as u64;
             Ok(Some(Bytes::from(bytes)).filter(|bytes| !bytes.is_empty()))

@@ -103,10 +103,13 @@ pub(crate) async fn retained_files<M: Machine>(
         let named: HashSet<_> = transfer::named_files(copy).into_iter().collect();
         unreadable.retain(|file| named.contains(file));
     }
+    let is_there = |file: &FilePath| copy.is_complete(file) && transfer::may_have(copy, file);
+    let (unreadable, missing) = unreadable.into_iter().partition(is_there);
     let state = copy.state.lock();
     (state.role == Role::Acting && state.roles.epoch == epoch).then_some(Retained {
         files,
         unreadable,
+        missing,
         as_of: state.last,
     })
 }

@@ -14,9 +14,9 @@ use understudy_placement::WorkerId;
 
 use crate::copy::SliceCopy;
 use crate::error::FileError;
-use crate::files::{sweep, transfer};
+use crate::files::{bad_sectors, sweep, transfer};
 use crate::machine::{FilePath, Machine, Role};
-use crate::messages::{Defect, Request};
+use crate::messages::{BadSectors, Defect, Request};
 
 /// What came of asking the holders for a file.
 enum Search {
@@ -86,7 +86,7 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
         Search::Undecided => return Err(error),
         Search::Nowhere => {}
     }
-    // An error in reading may pass, and says nothing of the contents.
+    // An error that is not a bad sector may pass, and says nothing of the contents.
     if matches!(defect, Defect::Unreadable) {
         return Err(error);
     }
@@ -98,7 +98,16 @@ pub(crate) async fn obtain_for_catch_up<M: Machine>(
             // Its undamaged pieces can still be read.
             let partial = transfer::partial_path(file);
             let _pinned = copy.pin(vec![partial.clone()]);
-            transfer::download(node, copy.peer, slice, file, &partial, |_| ()).await?;
+            transfer::download(
+                node,
+                copy.peer,
+                slice,
+                file,
+                &partial,
+                BadSectors::GiveZeros,
+                |_| (),
+            )
+            .await?;
             transfer::publish(node, &partial, file).await?;
         }
         Defect::Missing | Defect::Unreadable => {
@@ -118,10 +127,12 @@ pub(crate) async fn defect_of<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -
     if !is_needed() || transfer::is_intact(copy, &file).await {
         return None;
     }
-    let defect = match copy.node.host.disk.open(&file).map(drop) {
+    let (disk, path) = (copy.node.host.disk.clone(), file.clone());
+    let read = move || bad_sectors::is_partly_readable(&*disk.open(&path)?);
+    let defect = match copy.node.host.compute(read).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Defect::Missing,
-        _ if transfer::checksum(copy, file.clone()).await.is_some() => Defect::Damaged,
-        _ => Defect::Unreadable,
+        Ok(true) => Defect::Damaged,
+        Ok(false) | Err(_) => Defect::Unreadable,
     };
     is_needed().then_some(defect)
 }

@@ -25,8 +25,9 @@ use crate::copy::file_set::FileSet;
 use crate::copy::primary_state::{Redundancy, Stage};
 use crate::durable::Durably;
 use crate::error::{DiskFull, FileError};
+use crate::files::bad_sectors::read_around;
 use crate::machine::{FilePath, Machine, directory_of};
-use crate::messages::{Chunk, PullFailure, Request};
+use crate::messages::{BadSectors, Chunk, PullFailure, Request};
 use crate::node::Node;
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -323,7 +324,7 @@ pub(crate) async fn download_if_intact<M: Machine>(
     }
     let partial = partial_path(file);
     let _pinned = copy.pin(vec![partial.clone()]);
-    download(&copy.node, source, copy.slice.id, file, &partial, progress).await?;
+    download(&copy.node, source, copy.slice.id, file, &partial, BadSectors::Fail, progress).await?;
     if !is_intact_at(copy, file, &partial).await {
         probe!("a file arrives damaged");
         _ = copy.node.host.disk.remove(&partial);
@@ -348,7 +349,7 @@ pub(crate) async fn checksum<M: Machine>(copy: &SliceCopy<M>, file: FilePath) ->
     let sum = move || {
         let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
         loop {
-            let chunk = chunk_of(&*disk, &file, offset).ok()?;
+            let chunk = chunk_of(&*disk, &file, offset, BadSectors::Fail).ok()?;
             hasher.update(&chunk.bytes);
             offset += CHUNK_BYTES;
             if offset >= chunk.file_bytes {
@@ -384,12 +385,13 @@ pub(crate) async fn download(
     slice: SliceId,
     file: &str,
     target: &str,
+    bad_sectors: BadSectors,
     progress: impl Fn(u64),
 ) -> Result<(), FileError> {
     let host = &node.host;
     let failed = |error| disk_error(node, file, error);
     let read = |offset| async move {
-        let request = Request::Read { file: file.to_owned(), offset };
+        let request = Request::Read { file: file.to_owned(), offset, bad_sectors };
         let chunk = node.ask::<Result<Chunk, String>>(source, slice, request).await;
         let chunk = chunk.map_err(|error| source_error(source, file, error))?;
         chunk.map(|chunk| (offset, chunk)).map_err(|reason| source_error(source, file, reason))
@@ -440,11 +442,11 @@ pub(crate) async fn read_chunk(
     node: &Node,
     path: Option<String>,
     offset: u64,
+    bad_sectors: BadSectors,
 ) -> Result<Chunk, String> {
     let (disk, path) = (node.host.disk.clone(), path.ok_or("it has no such file")?);
-    node.host
-        .compute(move || chunk_of(&*disk, &path, offset).map_err(|error| error.to_string()))
-        .await
+    let read = move || chunk_of(&*disk, &path, offset, bad_sectors);
+    node.host.compute(read).await.map_err(|error| error.to_string())
 }
 
 pub(crate) fn disk_error(node: &Node, path: &str, source: io::Error) -> FileError {
@@ -463,11 +465,19 @@ pub(crate) fn source_error(source: WorkerId, path: &str, reason: impl ToString) 
     FileError::Peer { path: path.to_owned(), peer: source, reason: reason.to_string() }
 }
 
-fn chunk_of(disk: &dyn Disk, path: &str, offset: u64) -> io::Result<Chunk> {
+fn chunk_of(
+    disk: &dyn Disk,
+    path: &str,
+    offset: u64,
+    bad_sectors: BadSectors,
+) -> io::Result<Chunk> {
     let file = disk.open(path)?;
     let file_bytes = file.size()?;
-    let bytes =
-        file.read_at(offset, file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize)?;
+    let length = file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize;
+    let bytes = match bad_sectors {
+        BadSectors::Fail => file.read_at(offset, length)?,
+        BadSectors::GiveZeros => read_around(&*file, offset, length)?,
+    };
     Ok(Chunk { file_bytes, bytes })
 }
 

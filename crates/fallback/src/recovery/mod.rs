@@ -26,6 +26,7 @@ use understudy_placement::{Member, Position, Slice, SliceId};
 use crate::copy::RecoveredCopy;
 use crate::entry::{Body, Entry};
 use crate::error::StartError;
+use crate::files::bad_sectors::{is_bad_sector, read_around};
 use crate::log::{self, Batch, Contents, FileName, LogFile, Lsn, Record, Summary};
 use crate::machine::{Machine, directory_of};
 use crate::missed_changes::MissedChanges;
@@ -84,22 +85,12 @@ pub async fn recover<M: Machine>(
 /// Reads a whole file, with zeros for the blocks that the device cannot read, so that they show as
 /// damage. Any other error says nothing of the contents, and fails.
 fn read_around_bad_sectors(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
-    const EIO: Option<i32> = Some(5);
-    const BLOCK_BYTES: usize = 4 << 10;
     match disk.read(path) {
-        Err(error) if error.raw_os_error() == EIO => tracing::warn!(%error, "cannot read {path}"),
+        Err(error) if is_bad_sector(&error) => tracing::warn!(%error, "cannot read {path}"),
         outcome => return outcome,
     }
     let file = disk.open(path)?;
-    let mut bytes = vec![0; file.size()? as usize];
-    for (number, block) in bytes.chunks_mut(BLOCK_BYTES).enumerate() {
-        match file.read_at((number * BLOCK_BYTES) as u64, block.len()) {
-            Ok(read) => block.copy_from_slice(&read),
-            Err(error) if error.raw_os_error() == EIO => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(Some(bytes.into()))
+    read_around(&*file, 0, file.size()? as usize).map(Some)
 }
 
 impl<M: Machine> Recovered<M> {

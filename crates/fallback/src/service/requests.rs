@@ -72,7 +72,7 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
             encode(&transfer::checksum(copy?, file).await)
         }
         Request::Checksum(_) => encode(&None::<u32>),
-        Request::Read { file, offset } => {
+        Request::Read { file, offset, bad_sectors } => {
             let path = match copy {
                 Some(copy) => transfer::owns(copy, &file).then_some(file),
                 None => local
@@ -83,7 +83,7 @@ async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Byt
                     .contains_key(&file)
                     .then(|| stored_path(&file)),
             };
-            encode(&transfer::read_chunk(&local.node, path, offset).await)
+            encode(&transfer::read_chunk(&local.node, path, offset, bad_sectors).await)
         }
         Request::Pull(files) => encode(&transfer::pull(copy?, files).await),
         Request::Remainder(name) => local.node.remainders.lock().remove(&name)?,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::sleep;
-use understudy_fallback::{FilePath, Role, Settings, SliceCopy, directory_of};
+use understudy_fallback::{FilePath, Pinned, Role, Settings, SliceCopy, Ticket, directory_of};
 use understudy_host::simulated::{DiskFaults, DiskImage};
 use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
 
@@ -368,6 +368,74 @@ fn a_bad_sector_in_the_log_does_not_keep_a_worker_from_starting() {
         let logs = disk.image().0.into_keys().filter(|path| path.starts_with("log/"));
         logs.for_each(|path| disk.make_unreadable(&path, 100));
         system.boot(A);
+        system.assert_both_have(&files).await;
+    });
+}
+
+impl System {
+    /// Writes a file on `A` and ships it. It stays pinned, and no entry names it yet.
+    async fn ship(&self, file: &str, contents: &[u8]) -> Pinned {
+        let (copy, files) = (self.copy_on(A), vec![file.to_owned()]);
+        let pinned = copy.pin(files.clone());
+        self.hosts.lock()[&A].disk.create(file).unwrap().write_at(0, contents).unwrap();
+        understudy_fallback::ship(&copy, &files).await.unwrap();
+        pinned
+    }
+
+    fn name(&self, file: &str) -> Ticket {
+        let line = Line { number: 1, file: Some(file.to_owned()), padding: Default::default() };
+        self.copy_on(A).primary(Epoch::default()).unwrap().append(line)
+    }
+}
+
+#[test]
+fn a_third_worker_takes_no_entry_whose_file_the_survivor_cannot_open_just_then() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.world.kill(C);
+        sleep(seconds(2)).await;
+        let file = format!("{}/1", directory_of(SLICE));
+        let _pinned = system.ship(&file, &contents_of(&file)).await;
+        let ticket = system.name(&file);
+        system.world.disk(A).refuse_to_open(&file, true);
+        system.boot(C);
+        sleep(seconds(3)).await;
+        system.world.disk(A).refuse_to_open(&file, false);
+        system.copy_on(A).committed(ticket).await.unwrap();
+        system.assert_survives_loss_of(A, B).await;
+    });
+}
+
+#[test]
+fn a_bad_sector_in_the_only_copy_of_a_file_stops_no_catch_up() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        sleep(seconds(1)).await;
+        let file = format!("{}/{}", directory_of(SLICE), "1".repeat(100));
+        let _pinned = system.ship(&file, &contents_of(&file)).await;
+        system.copy_on(A).committed(system.name(&file)).await.unwrap();
+        system.world.disk(A).make_unreadable(&file, 5_000);
+        system.boot(B);
+        system.until_serving().await;
+        let mut readable = contents_of(&file);
+        readable[4 << 10..8 << 10].fill(0);
+        assert_eq!(system.world.disk(B).image().0[&file], readable);
+    });
+}
+
+/// That may be the whole device, which may come back.
+#[test]
+fn a_file_of_which_nothing_can_be_read_is_not_given_up() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        let files = system.files(A);
+        system.world.disk(A).make_unreadable(&files[0], 100);
+        system.boot(B);
+        sleep(seconds(20)).await;
+        assert_eq!(system.role_of(B), Role::Stale);
+        let disk = system.hosts.lock()[&A].disk.clone();
+        disk.open(&files[0]).unwrap().write_at(0, &contents_of(&files[0])).unwrap();
         system.assert_both_have(&files).await;
     });
 }

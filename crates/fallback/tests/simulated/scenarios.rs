@@ -67,12 +67,8 @@ fn a_new_system_takes_one_change_of_roles_for_each_slice_and_then_none() {
 fn a_killed_worker_is_failed_over_at_once_and_catches_up() {
     in_every_shape(async |system| {
         system.world.kill(A);
-        // The record is looked at early, because its budget lasts for only 1.5 s of this log.
-        let keeps_a_record = async {
-            sleep(seconds(1)).await;
-            assert!(system.worker(B).unwrap().status().missed_change_bytes > 0);
-        };
-        futures::join!(assert_all_slices_work(&system), keeps_a_record);
+        assert_all_slices_work(&system).await;
+        assert!(system.worker(B).unwrap().status().missed_change_bytes > 0);
         system.boot(A);
         system.until_serving().await;
         let stall = system.longest_stall();

@@ -18,6 +18,7 @@ use crate::{Disk, File};
 /// A power cut keeps or loses each sector of an unsynced write separately.
 const SECTOR_BYTES: usize = 512;
 const EIO: i32 = 5;
+const EMFILE: i32 = 24;
 
 #[derive(Clone, Debug)]
 pub struct DiskFaults {
@@ -70,6 +71,7 @@ struct Contents {
     edits: u64,
     /// A byte that the device cannot read until it is written again.
     unreadable: Option<usize>,
+    cannot_be_opened: bool,
 }
 
 enum Edit {
@@ -188,6 +190,11 @@ impl SimulatedDisk {
         self.device.lock().names[path].lock().unreadable = Some(offset);
     }
 
+    /// Makes opening the file fail, or succeed again, as a shortage of descriptors does.
+    pub fn refuse_to_open(&self, path: &str, refuses: bool) {
+        self.device.lock().names[path].lock().cannot_be_opened = refuses;
+    }
+
     /// Flips one bit, if the file has it.
     pub fn flip_bit(&self, path: &str, offset: usize) {
         let Some(inode) = self.device.lock().names.get(path).cloned() else { return };
@@ -253,6 +260,9 @@ impl Disk for Mount {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let inode = self.device()?.names.get(path).ok_or(io::ErrorKind::NotFound)?.clone();
+        if inode.lock().cannot_be_opened {
+            return Err(io::Error::from_raw_os_error(EMFILE));
+        }
         Ok(Arc::new(OpenFile { mount: self.clone(), inode }))
     }
 

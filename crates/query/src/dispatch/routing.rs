@@ -43,6 +43,8 @@ pub(crate) struct RetryState {
     streak: Option<(Instant, Instant)>,
     streaks: usize,
     losses: Losses,
+    /// The workers that could not spill its rows.
+    without_disk: Vec<WorkerId>,
     /// Whether tasks keep their rows of an exchange, so that each can be replaced alone.
     pub spools_exchanges: bool,
     pub memory_mode: MemoryMode,
@@ -112,6 +114,15 @@ impl RetryState {
         slices: &[SliceId],
     ) -> Result<(), Failure> {
         let Some(failed_worker) = failure.failed_worker() else { return Err(failure) };
+        if matches!(failure, Failure::CannotSpill(..)) {
+            // A second disk in one cluster is more than a fault: the query may be what fills them.
+            let layout = node.council.map().layout.clone();
+            let cluster = layout.cluster_of(failed_worker);
+            if self.without_disk.iter().any(|&worker| layout.cluster_of(worker) == cluster) {
+                return Err(Failure::Sql(failure.into()));
+            }
+            self.without_disk.push(failed_worker);
+        }
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(failed_worker);
         if self.losses.note(&node.council.map(), failed_worker) {

@@ -200,3 +200,21 @@ async fn a_query_that_would_spill_into_the_reserve_is_refused_and_no_bystander()
     );
     rows(&client, "INSERT INTO t VALUES (0, 'there is room for this')").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_cannot_spill_on_one_worker_runs_on_the_others() {
+    const MANY: u64 = 10 * ROWS;
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=48MiB"]);
+    load_notes(&system, MANY).await;
+    let client = system.connect().await;
+    let block = |worker: &str| {
+        let spills = system.directory.path().join(worker).join("spill");
+        _ = std::fs::remove_dir_all(&spills);
+        std::fs::write(spills, "no directory can be made here").unwrap();
+    };
+    block("worker-0");
+    let answer = rows(&client, SELF_JOIN).await;
+    assert!(answer[0].starts_with(&format!("{MANY} ffff")), "{answer:?}");
+    block("worker-1");
+    assert_eq!(refusal(&client, SELF_JOIN).await.0, "58030");
+}
