@@ -102,13 +102,26 @@ pub struct StoredRecord {
     /// How often this process has found the record in use.
     #[serde(skip)]
     pub reviews: u32,
+    /// This process has stored its snapshot, and so has itself logged any entries after that.
+    #[serde(skip)]
+    pub is_renewed: bool,
 }
 
 impl StoredRecord {
+    fn empty(after: Position, epoch: Epoch) -> StoredRecord {
+        StoredRecord {
+            span: Span::empty(after),
+            epoch,
+            entry_bytes: 0,
+            reviews: 0,
+            is_renewed: false,
+        }
+    }
+
     /// A record that consists of a snapshot at `position`.
     pub fn of_snapshot(base: Position, position: Position, epoch: Epoch) -> StoredRecord {
         let span = Span { base, ..Span::empty(position) };
-        StoredRecord { span, epoch, entry_bytes: 0, reviews: 0 }
+        StoredRecord { span, ..StoredRecord::empty(position, epoch) }
     }
 
     /// This record with a snapshot in place of the entries up to `position`, which come to at least
@@ -152,9 +165,7 @@ impl ThirdCopies {
         let before = self.records.remove(&slice);
         if let Some(after) = after {
             let epoch = before.map_or(after.epoch, |before| before.epoch.max(after.epoch));
-            let record =
-                StoredRecord { span: Span::empty(after), epoch, entry_bytes: 0, reviews: 0 };
-            self.records.insert(slice, record);
+            self.records.insert(slice, StoredRecord::empty(after, epoch));
         }
     }
 
@@ -232,7 +243,11 @@ mod tests {
 
     #[test]
     fn a_snapshot_replaces_only_entries_of_the_record_and_leaves_the_later_ones() {
-        let record = StoredRecord { span: span(), epoch: Epoch(4), entry_bytes: 400, reviews: 0 };
+        let record = StoredRecord {
+            span: span(),
+            entry_bytes: 400,
+            ..StoredRecord::empty(at(2, 5), Epoch(4))
+        };
         assert!([at(2, 8), at(4, 10)].into_iter().all(|it| record.folded(it, 0).is_none()));
         let folded = record.folded(at(4, 8), 300).unwrap().span;
         assert_eq!((folded.base, folded.after, folded.last()), (at(2, 5), at(4, 8), at(4, 9)));

@@ -37,7 +37,8 @@ use crate::third_copy::{
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
 /// A record that has lasted for this many reviews is given a snapshot, however small it is. That
-/// serves an evicted copy whose diverged tail is too long or too damaged to be truncated.
+/// serves an evicted copy whose diverged tail is too long or too damaged to be truncated. Each
+/// process does so afresh, since a summary may vouch for entries that its log has lost.
 const REVIEWS_WITHOUT_SNAPSHOT: u32 = 5;
 
 /// The primary, and the epoch, from which a record is being filled.
@@ -326,8 +327,8 @@ fn is_due_for_folding(node: &Node, copies: &ThirdCopies, slice: SliceId) -> bool
     let share = node.missed_change_budget.limit / 2 / copies.records.len() as u64;
     match copies.snapshot_of(slice).and_then(|file| copies.files.get(&file)) {
         _ if record.span.last() == record.span.after => false,
-        Some(&snapshot_bytes) => record.entry_bytes > share.max(snapshot_bytes),
-        None => record.entry_bytes > share || record.reviews > REVIEWS_WITHOUT_SNAPSHOT,
+        Some(&bytes) if record.is_renewed => record.entry_bytes > share.max(bytes),
+        _ => record.entry_bytes > share || record.reviews > REVIEWS_WITHOUT_SNAPSHOT,
     }
 }
 
@@ -356,7 +357,7 @@ async fn store_snapshot(
         // After a fence the evicted copy is reading the record, and must find it unchanged.
         let is_wanted = copies.is_open(slice, epoch) && copies.files.contains_key(&file);
         let record = copies.records.get(&slice).filter(|_| is_wanted).and_then(revise);
-        let record = record.ok_or(Failure::Transient)?;
+        let record = StoredRecord { is_renewed: true, ..record.ok_or(Failure::Transient)? };
         let replaced = copies.snapshot_of(slice);
         copies.records.insert(slice, record.clone());
         node.log.append(&Record::ThirdCopySnapshot { slice, record });

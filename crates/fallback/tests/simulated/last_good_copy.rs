@@ -439,3 +439,29 @@ fn a_file_of_which_nothing_can_be_read_is_not_given_up() {
         system.assert_both_have(&files).await;
     });
 }
+
+/// The summary of the first restart says that the record is whole, and the scrub knows only of the
+/// batches that the second one could read.
+#[test]
+fn a_third_worker_that_restarts_on_a_damaged_log_renews_its_record() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        system.compact(A).await;
+        sleep(seconds(20)).await;
+        system.compact(A).await;
+        system.boot(C);
+        sleep(seconds(3)).await;
+        system.world.kill(C);
+        let (disk, name) = (system.world.disk(C), system.files(A).remove(0));
+        let entry = disk.image().0.into_iter().find_map(|(path, bytes)| {
+            let offset = bytes.windows(name.len()).position(|it| it == name.as_bytes())?;
+            path.starts_with("log/").then_some((path, offset))
+        });
+        let (path, offset) = entry.unwrap();
+        disk.flip_bit(&path, offset);
+        system.boot(C);
+        sleep(seconds(20)).await;
+        system.compact(A).await;
+        system.assert_survives_loss_of(A, B).await;
+    });
+}
