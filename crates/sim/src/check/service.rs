@@ -1,6 +1,7 @@
 //! Promise 3: while the faults are ones that the system tolerates, clients get no error that they
 //! would not have got anyway, and small requests stall only briefly.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -25,10 +26,14 @@ pub struct Stalls {
     pub delayed_snapshots: Vec<usize>,
     /// For each round of packet loss, how long it lasted and the nodes that it struck.
     pub lossy_rounds: Vec<(Range<Moment>, Vec<NodeId>)>,
+    /// Each round of wild faults, from its first blow until the system was whole again.
+    pub wild_rounds: Vec<(Moment, Moment)>,
+    /// The transactions that did something for which they might be backdated.
+    pub fills: BTreeSet<usize>,
 }
 
 pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), Violation> {
-    let Stalls { waits, allowances, delayed_snapshots, lossy_rounds } = stalls;
+    let Stalls { waits, allowances, delayed_snapshots, lossy_rounds, .. } = stalls;
     // A gateway that cannot be heard for seconds loses the transactions that hold others up. They
     // are rolled back, and may be run again.
     let was_rolled_back_for_silence = |record: &Record, error: &TransactionError| {
@@ -44,7 +49,7 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
     };
     for record in history {
         if let Ending::Failed(error) = &record.ending
-            && !is_fair(error, record.kind, plan)
+            && !is_fair(error, record, history, plan, stalls)
             && !was_rolled_back_for_silence(record, error)
         {
             return Err(Violation::Refused(format!("transaction {} got {error:?}", record.number)));
@@ -68,19 +73,39 @@ pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), V
     Ok(())
 }
 
-fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {
+fn is_fair(
+    error: &TransactionError,
+    record: &Record,
+    history: &[Record],
+    plan: &Plan,
+    stalls: &Stalls,
+) -> bool {
     use TransactionError::*;
+    let kind = record.kind;
+    let overlaps = |from: Moment, to: Option<Moment>| {
+        record.ended.is_none_or(|ended| from <= ended) && to.is_none_or(|to| record.began <= to)
+    };
+    let is_in_wild_round = stalls.wild_rounds.iter().any(|&(from, to)| overlaps(from, Some(to)));
+    let is_rival = |&fill: &usize| {
+        let other = &history[fill];
+        let may_have_committed = other.is_in_doubt() || other.timestamp(|_| None).is_some();
+        // A commit in doubt may be decided long after its client has given up.
+        may_have_committed && overlaps(other.began, other.ended.filter(|_| !other.is_in_doubt()))
+    };
     match error {
         Conflict { .. } | Deadlock => kind == Kind::Contended,
         Council(CouncilError::Conflict { .. }) => kind != Kind::Uncontended,
-        Council(CouncilError::TargetUsed | CouncilError::Overtaken) if kind == Kind::Contended => {
-            true
+        Council(CouncilError::TargetUsed) => {
+            stalls.fills.contains(&record.number) && (kind != Kind::Uncontended || is_in_wild_round)
         }
-        Council(CouncilError::TargetUsed) if kind == Kind::Creating => true,
+        Council(CouncilError::Overtaken) => {
+            (kind == Kind::Contended || is_in_wild_round) && stalls.fills.iter().any(is_rival)
+        }
         // A correction may take a key that a batch was about to insert.
         DuplicateKey { .. } => kind == Kind::Contended,
         Misuse(_) | ChangedTwice { .. } | TryOtherCopy { .. } | Cancelled => false,
         UndoBudget(_) => plan.undo_budget < Plan::AMPLE_BYTES,
-        _ => matches!(plan.regime, Regime::Wild | Regime::UntimelyDamage),
+        SnapshotTooOld { .. } if plan.undo_budget < Plan::AMPLE_BYTES => true,
+        _ => is_in_wild_round,
     }
 }

@@ -8,8 +8,9 @@ use understudy_host::Host;
 use understudy_placement::{Timestamp, WorkerId};
 use understudy_rows::{Key, Row, TableId, TableShape, Value};
 use understudy_transaction::{
-    AddedColumn, BulkAction, CatalogEntry, Coordinator, LockMode, LockPolicy, Operation,
-    Operations, ReadBack, Result, Savepoint, Transaction, TransactionError,
+    AddedColumn, BulkAction, Catalog, CatalogEntry, Coordinator, LockMode, LockPolicy,
+    MAX_RESTARTS, Operation, Operations, ReadBack, Result, Savepoint, Transaction,
+    TransactionError,
 };
 
 use crate::dice::Dice;
@@ -55,20 +56,33 @@ impl Session {
 
     /// As for a user who may only `SELECT` from the tables that it reads.
     pub fn forbid_read_locks(&mut self) {
+        self.may_be_backdated();
         self.transaction.restrict_locks(&(Arc::new(|_: &_, _: &_| false) as LockPolicy));
+    }
+
+    fn may_be_backdated(&self) {
+        self.system.stalls.lock().fills.insert(self.number);
     }
 
     /// Starts an `INSERT .. SELECT`, whose source is to be read next.
     pub async fn begin_bulk(&mut self, table: TableId) -> Result<()> {
         self.transaction.next_statement().await?;
+        self.may_be_backdated();
         self.transaction.bulk_grant(&shape(table)).await.map(drop)
     }
 
-    /// As SQL does before it answers. If the catalog is refreshed, what is read from it next is
-    /// right.
-    async fn declare_catalog_reads(&mut self) -> Result<()> {
-        let declared = self.transaction.declare_catalog_reads().await;
-        if self.transaction.take_catalog_refresh() { Ok(()) } else { declared }
+    /// Runs a statement that only reads the catalog. As in SQL, it is repeated a few times if its
+    /// catalog lacked a backdated commit, and then fails.
+    async fn read_catalog(&mut self, read: impl Fn(&Catalog)) -> Result<()> {
+        let mut restarts = 0..MAX_RESTARTS;
+        loop {
+            self.transaction.next_statement().await?;
+            read(self.transaction.catalog());
+            let declared = self.transaction.declare_catalog_reads().await;
+            if !(self.transaction.take_catalog_refresh() && restarts.next().is_some()) {
+                return declared;
+            }
+        }
     }
 
     pub fn expect_contention(&self) {
@@ -276,6 +290,7 @@ impl Session {
         items: Vec<Item>,
     ) -> Result<()> {
         self.transaction.next_statement().await?;
+        self.may_be_backdated();
         let grant = self.transaction.bulk_grant(&shape(table)).await?;
         let view = self.transaction.view(&[]).await?;
         let mut batch = Batch { grant, action, items: items.clone() };
@@ -332,9 +347,7 @@ impl Session {
 
     /// The table that the catalog has under this name.
     pub async fn look_up(&mut self, name: i64) -> Result<Option<TableId>> {
-        self.transaction.next_statement().await?;
-        self.transaction.catalog().rely_on(&name.to_string());
-        self.declare_catalog_reads().await?;
+        self.read_catalog(|catalog| catalog.rely_on(&name.to_string())).await?;
         let table = self.transaction.catalog().get(&name.to_string()).and_then(|entry| entry.table);
         let items = table.map(|table| Item::new(name, 0, table.0 as i64));
         self.note_read(CATALOG, Selection::Keys(vec![name]), items.into_iter().collect());
@@ -343,9 +356,8 @@ impl Session {
 
     /// As a query of `pg_class` does.
     pub async fn list_tables(&mut self) -> Result<()> {
-        self.transaction.next_statement().await?;
-        self.transaction.catalog().note_listing("");
-        self.declare_catalog_reads().await?;
+        self.may_be_backdated();
+        self.read_catalog(|catalog| catalog.note_listing("")).await?;
         let catalog = self.transaction.catalog();
         let item = |(name, entry): (&str, &CatalogEntry)| {
             Some(Item::new(name.parse().ok()?, 0, entry.table?.0 as i64))
@@ -363,6 +375,7 @@ impl Session {
 
     /// Points a name at a table, whatever it meant before.
     pub fn name_table(&mut self, name: i64, table: TableId) {
+        self.may_be_backdated();
         let entry = CatalogEntry { value: table.to_string().into(), table: Some(table) };
         self.transaction.change_catalog(name.to_string(), Some(entry));
         self.note(Step::Put { table: CATALOG, item: Item::new(name, 0, table.0 as i64) });

@@ -26,6 +26,7 @@ use understudy_placement::NodeId;
 
 use crate::check::Violation;
 use crate::dice::Dice;
+use crate::history::Moment;
 use crate::observer;
 use crate::plan::Regime;
 use crate::system::System;
@@ -47,6 +48,7 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
         faults.work(20..=200).await;
         faults.back_up();
         faults.work(20..=200).await;
+        let began = system.history.now();
         match system.plan.regime {
             Regime::Tolerated => faults.tolerated().await?,
             Regime::Wild if faults.dice.percent(50) => faults.storm().await,
@@ -55,19 +57,21 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::WrongEviction => faults.wrong_eviction().await,
             Regime::UntimelyDamage => faults.untimely_damage().await?,
         }
-        faults.mend().await?;
+        faults.end_round(began).await?;
     }
     if matches!(system.plan.regime, Regime::Wild) && faults.dice.percent(25) {
+        let began = system.history.now();
         faults.commits_held_up().await;
-        faults.mend().await?;
+        faults.end_round(began).await?;
     }
     if matches!(system.plan.regime, Regime::Wild) && faults.dice.percent(12) {
+        let began = system.history.now();
         if faults.dice.percent(50) {
             faults.foreign_directory().await?;
         } else {
             faults.council_goes_back().await;
         }
-        faults.mend().await?;
+        faults.end_round(began).await?;
     }
     Ok(())
 }
@@ -275,6 +279,14 @@ impl Faults {
         self.world.heal();
         self.world.set_latency_ms(0..=2);
         self.world.set_loss_percent(0);
+    }
+
+    async fn end_round(&self, began: Moment) -> Result<(), Violation> {
+        self.mend().await?;
+        if matches!(self.system.plan.regime, Regime::Wild | Regime::UntimelyDamage) {
+            self.system.stalls.lock().wild_rounds.push((began, self.system.history.now()));
+        }
+        Ok(())
     }
 
     /// Ends every fault, and waits for the system to be whole.
