@@ -12,6 +12,10 @@ count of kills for memory rose. A statement asks the workers that it has lost, a
 count against it. Other failures are limited only while the map has no news of the worker. Loads and
 restores share one scheme of rounds, which are halved after a loss and doubled after a success.
 
+The kernel may kill a whole container, with the supervisor that would have noted the crash. So the
+supervisor keeps the count that it has accounted for in a file, and its successor notes a crash of
+every node if the kernel's is higher.
+
 The pattern of deaths alone cannot tell the two cases apart. A query that takes a minute to exhaust
 a worker's memory looks just like an operator who kills one worker a minute.
 

@@ -8,7 +8,20 @@ may have over half.
 **Fix.** No threshold can tell, so a query that runs out of memory is always tried alone before it
 is refused.
 
-**Test.** `reports_that_fit_one_at_a_time_wait_for_each_other`.
+That was not enough, for two reasons.
 
-**Cost.** A query that can never fit runs once more, and first waits for its user's other large
-queries.
+- *One try alone is a matter of chance.* On an idle system the same grouping ran out in 7 of 60
+  runs. Each worker had three tasks, each filling a batch for twelve readers. Those buffers are not
+  in the pool, so the query held 60 MiB while the pool showed 20. It now first runs frugally: one
+  task on each worker, smaller batches, and operators that spill at an eighth of the pool. Spilling
+  early was tried by itself, and left the peak where it was.
+- *A gateway holds back only its own queries.* Through three gateways, 10 of 16 were refused. A
+  worker now knows what its other statements hold, and says whether the query would have had room
+  without them. If so the query pauses and tries again, and keeps its slot twice as long.
+
+**Test.** `reports_that_fit_one_at_a_time_wait_for_each_other` and
+`reports_wait_for_those_of_other_gateways`.
+
+**Cost.** A query that can never fit runs twice more, and first waits for its user's other large
+queries. On busy workers it may run 14 times more, with about 25 s of pauses, and up to 20 s of
+waiting for other users before each. One that is crowded out every time still gets `53200`.

@@ -76,6 +76,9 @@ struct Shared {
     /// What the same statement already held under another budget when this one was made.
     inherited_bytes: usize,
     is_abandoned: AtomicBool,
+    /// Whether it is among the large budgets, which a shortage may be blamed on.
+    is_listed: AtomicBool,
+    is_frugal: AtomicBool,
     processor_nanoseconds: AtomicU64,
     watcher: Option<Watcher>,
 }
@@ -105,6 +108,8 @@ impl Budget {
             account,
             inherited_bytes,
             is_abandoned,
+            is_listed: AtomicBool::new(false),
+            is_frugal: AtomicBool::new(false),
             processor_nanoseconds,
             watcher,
         }))
@@ -151,12 +156,22 @@ impl Budget {
             std::future::poll_fn(|_| if is_large() { Poll::Ready(()) } else { Poll::Pending })
                 .await;
             tokio::time::sleep(WATCH_INTERVAL).await;
-            if let Err(shortage) = memory::admit(self.bytes(), 0)
+            if let Err(shortage) = memory::admit(self, self.bytes(), 0)
                 && is_large()
             {
                 return shortage.into();
             }
         }
+    }
+
+    /// Asks the work to use the disk in place of memory wherever it can. The limit is the same.
+    pub fn set_frugal(&self, is_frugal: bool) {
+        self.0.is_frugal.store(is_frugal, Ordering::Relaxed);
+    }
+
+    /// As last given to [`set_frugal`](Self::set_frugal).
+    pub fn is_frugal(&self) -> bool {
+        self.0.is_frugal.load(Ordering::Relaxed)
     }
 
     /// Whether its [`StopOnDrop`] has been dropped.

@@ -6,13 +6,13 @@
 //! always remains for small ones. Nothing has to be divided up beforehand, and the sum cannot pass
 //! the node's setting.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use bytesize::ByteSize;
 
-use crate::allocator::heap_growth;
-use crate::{Budget, heap_bytes};
+use crate::allocator::{charging, heap_growth};
+use crate::{Budget, Shared, heap_bytes};
 
 /// A statement may hold this many times what is still free.
 const TIMES_FREE: usize = 4;
@@ -23,6 +23,9 @@ const OVERSHOOT_SHARE: usize = 8;
 const MIN_OVERSHOOT_BYTES: usize = 16 << 20;
 /// No statement is refused this much, so that short ones go on while the node is full.
 const MIN_STATEMENT_BYTES: usize = 512 << 10;
+
+/// Other statements are in one's way once they hold this fraction of the node between them.
+const CROWD_SHARE: usize = 32;
 
 /// A session may keep this fraction of the node's memory, and all of them together the second.
 const SESSION_SHARE: usize = 8;
@@ -37,6 +40,9 @@ static LIMIT: OnceLock<MemoryLimit> = OnceLock::new();
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static GROWTH_AT_LAST_TRIM: AtomicUsize = AtomicUsize::new(0);
 static KEPT_BY_ALL_SESSIONS: AtomicUsize = AtomicUsize::new(0);
+/// The budgets that have ever held more than [`MIN_STATEMENT_BYTES`]. One that has been stopped
+/// stays for as long as its work takes to let go.
+static LARGE_BUDGETS: Mutex<Vec<Weak<Shared>>> = Mutex::new(Vec::new());
 
 /// The most that this process's heap may hold, and how to name that in an error.
 #[derive(Debug)]
@@ -50,6 +56,15 @@ pub struct MemoryLimit {
 }
 
 impl MemoryLimit {
+    /// The most that a statement may hold while the rest of the node holds so much.
+    fn share_beside(&self, held_by_others: usize) -> usize {
+        let free_without_it = self.bytes.saturating_sub(held_by_others);
+        let leaving_some_free = free_without_it / (TIMES_FREE + 1) * TIMES_FREE;
+        let with_room_to_double =
+            (free_without_it + (self.bytes / OVERSHOOT_SHARE).max(MIN_OVERSHOOT_BYTES)) / 2;
+        leaving_some_free.min(with_room_to_double).max(MIN_STATEMENT_BYTES)
+    }
+
     /// An allocator keeps freed memory for a while, and cannot always use it for blocks of other
     /// sizes. So what is resident can be several times the heap.
     fn trim_now_and_then(&self, more: usize) {
@@ -85,6 +100,7 @@ pub struct OutOfMemory {
     needed_bytes: usize,
     allowed_bytes: usize,
     limit: &'static MemoryLimit,
+    is_due_to_others: bool,
 }
 
 fn size(bytes: usize) -> ByteSize {
@@ -94,7 +110,32 @@ fn size(bytes: usize) -> ByteSize {
 impl OutOfMemory {
     /// Whether the statement might well fit when the node is quieter.
     pub fn is_due_to_others(&self) -> bool {
-        self.needed_bytes < self.limit.bytes / 4
+        self.is_due_to_others
+    }
+}
+
+impl Budget {
+    fn list_as_large(&self) {
+        let is_listed = &self.0.is_listed;
+        if !is_listed.load(Ordering::Relaxed) && !is_listed.swap(true, Ordering::Relaxed) {
+            let mut large = LARGE_BUDGETS.lock().unwrap_or_else(PoisonError::into_inner);
+            large.retain(|budget| budget.strong_count() > 0);
+            charging(None, || large.push(Arc::downgrade(&self.0)));
+        }
+    }
+
+    /// What the node's other statements hold, unless that is too little to matter.
+    fn held_by_crowd(&self) -> Option<usize> {
+        let large = LARGE_BUDGETS.lock().unwrap_or_else(PoisonError::into_inner);
+        let others = large.iter().filter_map(Weak::upgrade).filter(|it| !Arc::ptr_eq(it, &self.0));
+        let held: usize = others.map(|other| other.account.bytes()).sum();
+        let held = held.saturating_sub(self.0.inherited_bytes);
+        (held >= LIMIT.get()?.bytes / CROWD_SHARE).then_some(held)
+    }
+
+    /// Whether other statements hold much of the node's memory.
+    pub fn is_crowded(&self) -> bool {
+        self.held_by_crowd().is_some()
     }
 }
 
@@ -112,8 +153,11 @@ impl Drop for Reservation {
 }
 
 /// Whether a statement that holds `held` bytes may go on, and allocate `more`.
-pub(crate) fn admit(held: usize, more: usize) -> Result<Reservation, OutOfMemory> {
+pub(crate) fn admit(budget: &Budget, held: usize, more: usize) -> Result<Reservation, OutOfMemory> {
     let Some(limit) = LIMIT.get() else { return Ok(Reservation(0)) };
+    if held > MIN_STATEMENT_BYTES {
+        budget.list_as_large();
+    }
     // A request that could never be met must not frighten others meanwhile.
     let reservation =
         Reservation(if more <= limit.bytes.saturating_sub(heap_bytes()) { more } else { 0 });
@@ -121,18 +165,19 @@ pub(crate) fn admit(held: usize, more: usize) -> Result<Reservation, OutOfMemory
         0 => RESERVED_BYTES.load(Ordering::Relaxed),
         bytes => RESERVED_BYTES.fetch_add(bytes, Ordering::Relaxed),
     };
-    let held_by_others = heap_bytes().saturating_sub(held) + reserved_by_others;
-    let free_without_it = limit.bytes.saturating_sub(held_by_others);
-    let leaving_some_free = free_without_it / (TIMES_FREE + 1) * TIMES_FREE;
-    let with_room_to_double =
-        (free_without_it + (limit.bytes / OVERSHOOT_SHARE).max(MIN_OVERSHOOT_BYTES)) / 2;
-    let allowed_bytes = leaving_some_free.min(with_room_to_double).max(MIN_STATEMENT_BYTES);
+    let held_by_others = heap_bytes().saturating_sub(held);
+    let allowed_bytes = limit.share_beside(held_by_others + reserved_by_others);
     let needed_bytes = held.saturating_add(more);
     if needed_bytes <= allowed_bytes {
         limit.trim_now_and_then(more);
         return Ok(reservation);
     }
-    Err(OutOfMemory { holder: "statement", needed_bytes, allowed_bytes, limit })
+    // One that is refused even a quarter has met something that passes, such as a catch-up.
+    let fits_alone =
+        |crowd| needed_bytes <= limit.share_beside(held_by_others.saturating_sub(crowd));
+    let is_due_to_others =
+        needed_bytes < limit.bytes / 4 || budget.held_by_crowd().is_some_and(fits_alone);
+    Err(OutOfMemory { holder: "statement", needed_bytes, allowed_bytes, limit, is_due_to_others })
 }
 
 /// One session's part of what all sessions keep between their statements.
@@ -159,7 +204,8 @@ impl KeptBytes {
         if self.0 <= allowed_bytes {
             return Ok(());
         }
-        Err(OutOfMemory { holder: "session", needed_bytes: self.0, allowed_bytes, limit })
+        let (needed_bytes, is_due_to_others) = (self.0, self.0 <= limit.bytes / SESSION_SHARE);
+        Err(OutOfMemory { holder: "session", needed_bytes, allowed_bytes, limit, is_due_to_others })
     }
 }
 

@@ -147,7 +147,11 @@ fn look(more_bytes: usize) -> Result<(), Stopped> {
         }
         let for_copies =
             scope.account.bytes().saturating_add(more_bytes).saturating_mul(scope.copies);
-        scope.reservation.set(memory::admit(scope.bytes(), more_bytes.saturating_add(for_copies))?);
+        scope.reservation.set(memory::admit(
+            scope.budget,
+            scope.bytes(),
+            more_bytes.saturating_add(for_copies),
+        )?);
         PASSED_AT.set(coarse_time());
         Ok(())
     })

@@ -10,21 +10,26 @@
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{
     MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation, human_readable_size,
 };
 use parking_lot::Mutex;
+use understudy_budget::Budget;
 use understudy_dialect::{CROWDED_OUT, SqlError, SqlState, checkpoint, reserve};
 use understudy_placement::NodeId;
 
 use crate::UserId;
 
-/// Whether an error of 53200 was for a share of the pool that might be had at a quieter time.
-pub(crate) fn was_crowded_out(error: &SqlError) -> bool {
-    error.message.contains(CROWDED_OUT)
-}
+/// The pause doubles with each setback, and they take up to 25 s in all. Without a limit, a query
+/// that can never fit would run for as long as the workers are busy.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const MAX_SETBACKS: u32 = 7;
+
+/// In a frugal attempt, an operator that can spill gets this fraction of the pool.
+const FRUGAL_SHARE: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct QueryMemory {
@@ -64,7 +69,9 @@ impl QueryMemory {
     /// How full the pool may get by giving this reservation more.
     fn ceiling(&self, reservation: &MemoryReservation, additional: usize) -> usize {
         let size = reservation.size().saturating_add(additional);
+        let is_frugal = || Budget::current().is_some_and(|budget| budget.is_frugal());
         let percent = match reservation.consumer().can_spill() {
+            true if size > self.capacity / FRUGAL_SHARE && is_frugal() => 0,
             _ if size <= self.capacity / 128 => 100,
             // An operator that has just spilled needs some room to go on at all.
             true if size > self.capacity / 16 => 60,
@@ -125,7 +132,11 @@ impl MemoryPool for QueryMemory {
             .or_else(|_| grow_upto(ceiling + self.overdraft(reservation, additional)));
         grown.map(|_| self.account(reservation, |bytes| bytes + additional)).map_err(|_| {
             let is_modest = reservation.size().saturating_add(additional) < self.capacity / 2;
-            let cause = if is_modest { CROWDED_OUT } else { "and one operator wants most of it" };
+            let cause = match Budget::current().is_some_and(|budget| budget.is_crowded()) {
+                _ if !is_modest => "and one operator wants most of it",
+                true => CROWDED_OUT,
+                false => "mostly by this query",
+            };
             DataFusionError::ResourcesExhausted(format!(
                 "{} is out of memory for queries ({self}, {cause}): raise {}",
                 self.node,
@@ -160,14 +171,52 @@ pub(crate) enum MemoryMode {
     Spilling,
     /// It has run out again, so the query runs beside none of its user's others but short ones. It
     /// also waits a while for other users' to end, but never holds those up.
-    Exclusive,
+    ///
+    /// A gateway cannot ensure that a query is alone. The workers may still be dropping the query
+    /// before it, or be running those of other gateways. `setbacks` counts the times that a worker
+    /// has found this to be so.
+    ///
+    /// A shuffle's buffers are outside the pool, and whether they fill at the same time is a matter
+    /// of chance. So the query first runs *frugally*: with one task on each worker, small batches,
+    /// and operators that spill early. Some cannot work in so little, and the next try has it all.
+    Exclusive { setbacks: u32, is_frugal: bool },
+}
+
+impl MemoryMode {
+    /// The mode in which to try again after running out, unless that would not help.
+    pub fn after(self, error: &SqlError, has_join: bool, can_spill: bool) -> Option<MemoryMode> {
+        use MemoryMode::*;
+        let was_crowded_out = error.message.contains(CROWDED_OUT);
+        match self {
+            InMemory if has_join || was_crowded_out => Some(Spilling),
+            // Nothing but running it alone shows whether it fits.
+            InMemory | Spilling => Some(Exclusive { setbacks: 0, is_frugal: can_spill }),
+            Exclusive { setbacks, is_frugal: true } => {
+                Some(Exclusive { setbacks, is_frugal: false })
+            }
+            Exclusive { setbacks, is_frugal: false } => (was_crowded_out
+                && setbacks < MAX_SETBACKS)
+                .then_some(Exclusive { setbacks: setbacks + 1, is_frugal: can_spill }),
+        }
+    }
+
+    pub fn is_frugal(self) -> bool {
+        matches!(self, MemoryMode::Exclusive { is_frugal: true, .. })
+    }
+
+    /// How long an attempt keeps its slot idle before it starts, so that the workers may empty. It
+    /// is random, or the queries of two gateways would meet again.
+    pub fn pause(self, random: impl FnOnce() -> u64) -> Option<Duration> {
+        let MemoryMode::Exclusive { setbacks: setbacks @ 1.., .. } = self else { return None };
+        Some(FIRST_PAUSE * 2u32.pow(setbacks - 1) * (50 + (random() % 100) as u32) / 100)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::successors;
     use std::sync::Arc;
 
-    use understudy_budget::Budget;
     use understudy_placement::WorkerId;
 
     use super::*;
@@ -184,6 +233,21 @@ mod tests {
         let _others = Vec::from_iter((2..).map_while(|user| reserve(user, 1_000)));
         assert_eq!(pool.reserved(), 160_000);
         assert!(reserve(1, 1).is_none());
+    }
+
+    #[test]
+    fn a_frugal_query_spills_early_and_is_refused_only_once_it_has_had_the_whole_pool() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(WorkerId(0).into(), 128_000));
+        let sort = MemoryConsumer::new("a sort").with_can_spill(true).register(&pool);
+        let query = Budget::until_dropped();
+        let error = SqlState::OUT_OF_MEMORY.error("out of memory");
+        let modes = successors(Some(MemoryMode::InMemory), |mode| mode.after(&error, false, true));
+        let is_granted = |mode: MemoryMode| {
+            query.budget().set_frugal(mode.is_frugal());
+            sort.free();
+            query.budget().run(|| sort.try_grow(32_000)).is_ok()
+        };
+        assert_eq!(Vec::from_iter(modes.map(is_granted)), [true, false, true]);
     }
 
     #[test]

@@ -95,6 +95,7 @@ impl TaskRegistry {
             .handles
             .insert(handle.number, Entry { open: sender, pages: None, materialized: None });
         let (row_counts, budget) = (query.row_counts.clone(), query.budget.budget());
+        budget.set_frugal(handle.query.is_frugal);
         // The woken thread preempts this one, and would then wait for the lock.
         drop(gateways);
         if is_new {

@@ -4,7 +4,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use nix::sys::signal::Signal;
 use understudy_host::real::HALT_STATUS;
@@ -14,6 +14,7 @@ use understudy_placement::NodeId;
 use crate::system::System;
 
 const CRASHES_KEPT: usize = 16;
+const TIME_TO_DIE: Duration = Duration::from_secs(5);
 
 fn path_of(system: &System, node: NodeId) -> PathBuf {
     system.run_file(&format!("{node}.crashes"))
@@ -28,9 +29,43 @@ fn read(path: &Path) -> Vec<u64> {
 }
 
 /// How many processes the kernel has killed for lack of memory, on this whole machine.
-pub fn memory_kills() -> u64 {
+fn memory_kills() -> i64 {
     let counters = std::fs::read_to_string("/proc/vmstat").unwrap_or_default();
     counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()).unwrap_or(0)
+}
+
+/// Follows the kernel's count of kills for memory, also from one supervisor to the next.
+pub struct MemoryKills {
+    path: PathBuf,
+    count: i64,
+    /// A process takes a while to die, so a kill is remembered until then.
+    short_until: Option<Instant>,
+}
+
+impl MemoryKills {
+    /// In a container the kernel may kill the supervisor along with the worker, and systemd stops
+    /// it. So a kill that the last supervisor has not accounted for counts against every node.
+    pub fn take_over(system: &System) -> MemoryKills {
+        let (path, count) = (system.run_file("memory-kills"), memory_kills());
+        let accounted = std::fs::read_to_string(&path).ok().and_then(|it| it.parse::<i64>().ok());
+        if accounted.is_some_and(|accounted| accounted < count) {
+            system.local_seats().iter().for_each(|location| note(system, location.node));
+        }
+        _ = std::fs::write(&path, count.to_string());
+        MemoryKills { path, count, short_until: None }
+    }
+
+    /// Whether there has been one lately.
+    pub fn is_recent(&mut self) -> bool {
+        let before = std::mem::replace(&mut self.count, memory_kills());
+        if self.count > before {
+            self.short_until = Some(Instant::now() + TIME_TO_DIE);
+        }
+        if self.short_until.take_if(|until| *until <= Instant::now()).is_some() {
+            _ = std::fs::write(&self.path, self.count.to_string());
+        }
+        self.short_until.is_some()
+    }
 }
 
 /// The kernel uses the same signal as an operator, so `was_memory_short` must tell them apart.

@@ -62,14 +62,9 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         |node| Supervised { node, child: None, launched: now, delay: FIRST_DELAY, due: Some(now) };
     let mut children: Vec<Supervised> =
         system.local_seats().iter().map(|location| supervised(location.node)).collect();
-    // A process takes a while to die, so a kill for memory is remembered for some time.
-    let (mut memory_kills, mut short_until) = (crashes::memory_kills(), now);
+    let mut memory_kills = crashes::MemoryKills::take_over(system);
     loop {
-        let before = std::mem::replace(&mut memory_kills, crashes::memory_kills());
-        if memory_kills > before {
-            short_until = Instant::now() + IDLE_ROUND;
-        }
-        let was_memory_short = Instant::now() < short_until;
+        let was_memory_short = memory_kills.is_recent();
         children.iter_mut().for_each(|child| child.tend(system, restart, was_memory_short));
         if !restart && children.iter().all(|supervised| supervised.child.is_none()) {
             return Ok(());

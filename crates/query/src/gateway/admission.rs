@@ -186,7 +186,7 @@ impl Admission {
         let queues = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
         let one = Claim::Slots(1);
         let (wanted, claim) = match (memory_mode, demand) {
-            (MemoryMode::Exclusive, _) => {
+            (MemoryMode::Exclusive { .. }, _) => {
                 let both = [&self.for_readers, &self.for_lock_holders];
                 (both.iter().flat_map(|all| all.large.values().rev()).collect(), Claim::Exclusive)
             }
@@ -202,6 +202,11 @@ impl Admission {
         }
         for queue in wanted {
             permits.push(queue.acquire(user, claim).await);
+        }
+        if let MemoryMode::Exclusive { setbacks, .. } = memory_mode {
+            // Its slots may have expired under it last time, and let in those that crowded it out.
+            let more = SLOT_TIMEOUT * (2u32.pow(setbacks) - 1);
+            permits.iter().for_each(|permit| permit.renew(more));
         }
         if demand >= Demand::Scanning {
             let _turn = queues.turnstile.acquire(user, one).await;
@@ -232,7 +237,25 @@ mod tests {
         assert_eq!(scans.len(), 4);
         assert!(try_to_enter(Demand::Short(1), MemoryMode::InMemory, false).is_some());
         assert!(try_to_enter(Demand::Scanning, MemoryMode::InMemory, true).is_some());
-        assert!(try_to_enter(Demand::Heavy, MemoryMode::Exclusive, false).is_none());
+        let alone = MemoryMode::Exclusive { setbacks: 0, is_frugal: false };
+        assert!(try_to_enter(Demand::Heavy, alone, false).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_that_is_crowded_out_again_is_left_alone_twice_as_long() {
+        let (admission, queueing) = (Admission::default(), Queueing::default());
+        for (setbacks, slots) in [(0, 1), (1, 2), (3, 8)] {
+            let _alone = admission
+                .enter(
+                    Demand::Steady,
+                    MemoryMode::Exclusive { setbacks, is_frugal: false },
+                    &queueing,
+                )
+                .await;
+            let began = tokio::time::Instant::now();
+            admission.enter(Demand::Steady, MemoryMode::InMemory, &queueing).await;
+            assert_eq!(began.elapsed().as_secs() / SLOT_TIMEOUT.as_secs(), slots);
+        }
     }
 
     #[tokio::test]

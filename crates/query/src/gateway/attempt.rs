@@ -81,7 +81,9 @@ impl Attempt {
             number: node.host.random(),
             user: queueing.user,
             is_analyzed,
+            is_frugal: retry_state.memory_mode.is_frugal(),
         };
+        let budget = Budget::current().inspect(|budget| budget.set_frugal(query.is_frugal));
         let row_counts = Arc::<RowCounts>::default();
         gateway.live.lock().insert(query, row_counts.clone());
         let may_reuse = reuse == Reuse::Allowed;
@@ -109,7 +111,7 @@ impl Attempt {
             queueing,
             context,
             estimator: OnceLock::new(),
-            budget: Budget::current(),
+            budget,
             progress: Mutex::default(),
         })
     }
@@ -197,6 +199,9 @@ impl Attempt {
                 admission.check_backlog(demand, &self.queueing)?;
             }
             let slot = admission.enter(demand, memory_mode, &self.queueing).await;
+            if let Some(pause) = memory_mode.pause(|| self.node().host.random()) {
+                tokio::time::sleep(pause).await;
+            }
             self.progress.lock().admitted = Some((demand, slot));
         }
         let node = self.node();
@@ -251,7 +256,11 @@ impl Attempt {
     /// A fragment's tasks. Between them they hold each of its slices once.
     pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Assignment> {
         let (node, map) = (self.node(), self.node().council.map());
-        let most = self.context.tasks_for(fragment.rows, staged);
+        let most = match self.caller.query.is_frugal {
+            // A shuffle has buffers for each pair of tasks.
+            true => self.context.layout.worker_count(),
+            false => self.context.tasks_for(fragment.rows, staged),
+        };
         let slices = fragment.slices(&self.context.layout);
         if slices.is_empty() {
             let count =

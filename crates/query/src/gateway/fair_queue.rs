@@ -184,6 +184,16 @@ impl State {
     }
 }
 
+impl Permit {
+    /// Unless its slots have expired, they now last as long as new ones, and `more`.
+    pub fn renew(&self, more: Duration) {
+        let mut state = self.queue.0.state.lock();
+        if let Some(Holding { since: Some(since), .. }) = state.holdings.get_mut(&self.number) {
+            *since = Instant::now() + more;
+        }
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.queue.0.state.lock();

@@ -21,7 +21,6 @@ use super::delivery::{Delivery, Progress};
 use super::{Attempt, Explanation, Gateway, Queueing, Reuse, explain, small_tables};
 use crate::dispatch::RetryState;
 use crate::failure::Failure;
-use crate::memory::{MemoryMode, was_crowded_out};
 use crate::operators::{Plan, Sink};
 use crate::planner::{
     BoundPlan, Estimator, Materializations, PlanKey, ReusablePlan, arrange, distribute,
@@ -155,15 +154,18 @@ impl Query {
         {
             tracing::debug!(%error, memory_mode = ?retry_state.memory_mode, "a query is short of \
                 memory");
-            let is_join = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(_)));
-            let has_join = with_materializations(self.plan.outline())
-                .any(|plan| matches!(plan.exists(is_join), Ok(true)));
-            retry_state.memory_mode = match retry_state.memory_mode {
-                MemoryMode::InMemory if has_join || was_crowded_out(error) => MemoryMode::Spilling,
-                // Nothing but running it alone shows whether it fits.
-                MemoryMode::InMemory | MemoryMode::Spilling => MemoryMode::Exclusive,
-                MemoryMode::Exclusive => return Err(failure),
+            let has = |test: fn(&LogicalPlan) -> bool| {
+                with_materializations(self.plan.outline())
+                    .any(|plan| matches!(plan.exists(|node| Ok(test(node))), Ok(true)))
             };
+            let has_join = has(|node| matches!(node, LogicalPlan::Join(_)));
+            let can_spill = has(|node| match node {
+                LogicalPlan::Aggregate(aggregate) => !aggregate.group_expr.is_empty(),
+                LogicalPlan::Join(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) => true,
+                _ => false,
+            });
+            retry_state.memory_mode =
+                retry_state.memory_mode.after(error, has_join, can_spill).ok_or(failure)?;
             return Ok(());
         }
         // A new attempt computes every materialization again.

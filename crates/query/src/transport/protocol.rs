@@ -26,6 +26,8 @@ pub(crate) struct QueryId {
     pub user: UserId,
     /// Whether each step of its plan is measured, for `EXPLAIN ANALYZE`.
     pub is_analyzed: bool,
+    /// Whether it saves memory at the cost of time. See [`MemoryMode`](crate::memory::MemoryMode).
+    pub is_frugal: bool,
 }
 
 /// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before

@@ -30,6 +30,7 @@ use crate::transport::{
 
 /// A shuffle fills a batch for each reader before it sends it. About this many rows wait in all.
 const ROWS_BEING_BATCHED: usize = 128 << 10;
+const FRUGALLY_BATCHED: usize = 16 << 10;
 const MIN_BATCH_ROWS: usize = 256;
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
@@ -123,8 +124,10 @@ impl Server {
         let plan = Codec::read_stage(&encoded, node.functions())?;
         let count = plan.output_partitioning().partition_count();
         let inputs = Arc::new(Inputs { server: self, caller: running.caller.clone() });
+        let waiting =
+            if running.caller.query.is_frugal { FRUGALLY_BATCHED } else { ROWS_BEING_BATCHED };
         let batch_rows =
-            (ROWS_BEING_BATCHED / count).clamp(MIN_BATCH_ROWS, node.state().config().batch_size());
+            (waiting / count).clamp(MIN_BATCH_ROWS, node.state().config().batch_size());
         let mut config = node
             .config()
             .with_batch_size(batch_rows)

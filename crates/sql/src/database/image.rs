@@ -54,16 +54,17 @@ impl Database {
             entries.keys().for_each(|key| catalog.rely_on(key));
             catalog.note_listing("");
             let sequences = catalog::sequences(catalog)?;
-            let sequences = sequences.iter().filter_map(|relation| relation.sequence());
-            let counters = sequences.map(|sequence| self.0.services.counters().saved(sequence));
-            entries.extend(try_join_all(counters).await?.into_iter().flatten());
-            let entries = Vec::from_iter(entries);
             let mut all = tables_of(transaction)?;
             let reads = Vec::from_iter(
                 all.tables.iter().map(|table| (table.shape.clone(), Filter::default())),
             );
             let view = all.transaction.view(&reads).await;
             if !all.transaction.take_catalog_refresh() {
+                // Only now is the snapshot final, and the counters must be past all of its rows.
+                let sequences = sequences.iter().filter_map(|relation| relation.sequence());
+                let counters = sequences.map(|sequence| self.0.services.counters().saved(sequence));
+                entries.extend(try_join_all(counters).await?.into_iter().flatten());
+                let entries = Vec::from_iter(entries);
                 let next_id = self.council().allocate_ids(1).await.map_err(failed)?.end;
                 return Ok((Image { entries, next_id }, all, view.map_err(failed)?));
             }

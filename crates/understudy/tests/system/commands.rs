@@ -142,6 +142,18 @@ async fn with_two_down_a_query_needs_only_the_rows_of_a_small_table_that_it_name
     assert_eq!(rows(&client, &both).await, [format!("{key} 10000")]);
 }
 
+/// The kernel's count cannot be raised, so the test lowers the one that was last accounted for.
+#[test]
+fn a_kill_for_memory_that_takes_the_supervisor_too_is_noted_as_a_crash() {
+    let system = System::start(&["--workers", "2"]);
+    let run_file = |name| system.directory.path().join("run").join(name);
+    succeed(&mut system.command("down"));
+    assert!(!run_file("worker-0.crashes").exists());
+    std::fs::write(run_file("memory-kills"), "-1").unwrap();
+    succeed(system.command("up").arg("--detach"));
+    assert!(run_file("worker-0.crashes").exists());
+}
+
 #[test]
 fn misuse_is_named() {
     let directory = TempDir::new().unwrap();

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::Client;
 
-use crate::support::{System, refusal, rows, succeed};
+use crate::support::{System, connect, refusal, rows, succeed};
 
 const SETTING_MIB: u64 = 256;
 
@@ -646,14 +646,29 @@ async fn a_window_over_small_partitions_of_wide_rows_spills_with_a_worker_down()
     }
 }
 
+/// Sixteen at once, each of which needs over a third of every worker.
+async fn run_reports_through(gateways: u16) {
+    let options = ["--workers", "4", "--set", "worker_memory=128MiB", "--gateways"];
+    let system = System::start(&[&options[..], &[&gateways.to_string()]].concat());
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (id int PRIMARY KEY, customer int, note text)").await;
+    let sales = "SELECT i, i % 300000, md5(i::text) FROM generate_series(1, 1500000) i";
+    rows(&client, &format!("INSERT INTO t {sales}")).await;
+    let report = async |n: u16| {
+        let url = format!("postgresql://understudy@127.0.0.1:{}", system.port + n % gateways);
+        let groups = format!("SELECT note, count(*) FROM t WHERE id <> -{n} GROUP BY note");
+        rows(&connect(&url).await, &format!("SELECT count(*) FROM ({groups}) g")).await
+    };
+    assert_eq!(report(0).await, ["1500000"]);
+    assert_eq!(join_all((0..16).map(report)).await, [["1500000"]; 16]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn reports_that_fit_one_at_a_time_wait_for_each_other() {
-    let (system, client) = start_small_workers().await;
-    rows(&client, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
-    rows(&client, "INSERT INTO t SELECT i, md5(i::text) FROM generate_series(1, 1100000) i").await;
-    let report = async |n| {
-        let groups = format!("SELECT note, count(*) FROM t WHERE id <> -{n} GROUP BY note");
-        rows(&system.connect().await, &format!("SELECT count(*) FROM ({groups}) g")).await
-    };
-    assert_eq!(futures::future::join_all((0..16).map(report)).await, [["1100000"]; 16]);
+    run_reports_through(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_wait_for_those_of_other_gateways() {
+    run_reports_through(3).await;
 }

@@ -109,13 +109,13 @@ pub fn serve_loads(worker: Worker, queries: Serving, memory_bytes: usize, thread
         };
         async move {
             tokio::select! {
-                            biased;
-                            loaded = running => loaded,
-                            reason = revoked => match reason {
-             TransactionError::GatewayUnreachable(_) => Ok(None),
-             other => Err(failed(other)),
-            },
-                        }
+                biased;
+                loaded = running => loaded,
+                reason = revoked => match reason {
+                    TransactionError::GatewayUnreachable(_) => Ok(None),
+                    other => Err(failed(other)),
+                },
+            }
         }
     });
 }
