@@ -348,19 +348,17 @@ fn without_a_council_no_reader_waits_for_ever_for_a_decision() {
 #[test]
 fn a_bulk_writer_that_can_call_nobody_blames_neither_the_council_nor_a_slice() {
     transcript_with(Options { is_spread: true, ..Options::default() }, async |system| {
-        let mut holder = system.begin(1).await;
         let elsewhere = (0..).find(|&id| system.slice_of(id).primary != WorkerId(0)).unwrap();
-        holder.add(&[(elsewhere, 1)]).await.unwrap();
         let mut loader = system.begin(0).await;
         let grant = loader.bulk_grant(&accounts()).await.unwrap();
-        // The holder keeps the batch under way until the fault strikes.
+        let block = |node| system.world.block_calls(WorkerId(0), node, Firewall::Refuses);
+        // The gateway is lost last, once the writer has enlisted the slice there.
+        let spared = [NodeId::from(WorkerId(0)), CouncilId(0).into(), GatewayId(0).into()];
+        system.world.running().into_iter().filter(|it| !spared.contains(it)).for_each(block);
         let loading = system.write_bulk(&grant, BulkAction::Insert, vec![account(elsewhere, 0)]);
         let striking = async {
             sleep(Duration::from_millis(500)).await;
-            let machine = [NodeId::from(WorkerId(0)), CouncilId(0).into()];
-            for node in system.world.running().into_iter().filter(|it| !machine.contains(it)) {
-                system.world.block_calls(WorkerId(0), node, Firewall::Refuses);
-            }
+            block(GatewayId(0).into());
         };
         let (loaded, ()) = tokio::join!(loading, striking);
         assert_eq!(loaded, Err(TransactionError::GatewayUnreachable(GatewayId(0))));
