@@ -10,7 +10,8 @@ use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
 use super::comparison::{key, sort_key};
 use super::expression::unparenthesized;
 use super::nodes::{self, named};
-use super::query::Output;
+use super::query::{Output, sorted};
+use super::row_order::takes_rows_as_given;
 use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed};
@@ -279,7 +280,11 @@ impl Binder<'_> {
         let mut inputs =
             [grouping.keys.iter().map(grouped_by).collect::<Result<_>>()?, written.clone()]
                 .concat();
-        let input = self.join_subqueries(input, &mut inputs)?;
+        let (input, order) = match written.iter().any(takes_rows_as_given) {
+            true => self.order_to_restore(input, &inputs)?,
+            false => (input, Vec::new()),
+        };
+        let input = sorted(self.join_subqueries(input, &mut inputs)?, order)?;
         let input = self.expand_sets(input, &mut inputs)?;
         let mut aggregates = inputs.split_off(grouping.keys.len());
         let (mut computed, mut keys) = (Vec::new(), Vec::new());

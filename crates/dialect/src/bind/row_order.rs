@@ -4,6 +4,9 @@
 //! of a sorted derived table, of an array's elements, or of a list of `VALUES`. Once a subquery is
 //! [decorrelated](super::decorrelate), the rows for all outer rows are mixed by joins and sorts. So
 //! beforehand that order is put into columns, and each node that depends on it sorts by them.
+//!
+//! The join also mixes the outer rows, although the query has no join as it is written. If they had
+//! an order, they are sorted by it again.
 
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -17,6 +20,7 @@ use super::Binder;
 use super::decorrelate::is_correlated;
 use super::nodes::{self, named};
 use super::query::sorted;
+use super::subquery::as_marker;
 use super::windows::window_node;
 use crate::functions::{EXCLUDING, GATHER};
 use crate::materialization::Shared;
@@ -53,6 +57,22 @@ impl Binder<'_> {
             Ok(Transformed::yes(nodes::project(explicit, nodes::columns_of(&node))?))
         };
         Ok(plan.transform_up(rewrite)?.data)
+    }
+
+    /// For rows to which the subqueries of `exprs` are about to be joined: the keys by which they
+    /// must then be sorted again.
+    pub(super) fn order_to_restore(
+        &mut self,
+        plan: LogicalPlan,
+        exprs: &[Expr],
+    ) -> Result<Ordered> {
+        let markers = nodes::find_all(exprs, |part| as_marker(part).is_some());
+        let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+        // Rows that are themselves correlated get their order when they are decorrelated.
+        let is_needed = markers.iter().any(|marked| self.depends_on(marked, plan.schema()))
+            && has_written_order(&plan)
+            && !nodes::plan_contains(&plan, is_reference);
+        if is_needed { self.ordered(&plan) } else { Ok((plan, Vec::new())) }
     }
 
     #[recursive::recursive]
@@ -187,6 +207,30 @@ impl Binder<'_> {
         }
         Ok((nodes::union_all(branches)?, keys.map(|key| ascending(Expr::Column(key))).into()))
     }
+}
+
+/// Whether the rows come from a sort, a list or a series. The order of a join or a union of tables
+/// would cost too much to keep, and a recursion may have no end.
+#[recursive::recursive]
+fn has_written_order(plan: &LogicalPlan) -> bool {
+    match (plan, plan.inputs().as_slice()) {
+        (LogicalPlan::Sort(_), _) => true,
+        (LogicalPlan::Values(values), _) => values.values.len() > 1,
+        (LogicalPlan::TableScan(scan), _) => super::series::is_streamed(scan),
+        (LogicalPlan::Unnest(_), [input]) => {
+            let mut firsts = std::iter::successors(Some(*input), |it| it.inputs().first().copied());
+            firsts.any(|it| matches!(it, LogicalPlan::EmptyRelation(_))) || has_written_order(input)
+        }
+        (LogicalPlan::Window(window), _) if !arrangement(window).is_empty() => false,
+        (LogicalPlan::Aggregate(_), _) => false,
+        (_, [input]) => has_written_order(input),
+        _ => false,
+    }
+}
+
+/// Whether the expression has an aggregate or a window that takes rows in the order they come in.
+pub fn takes_rows_as_given(expr: &Expr) -> bool {
+    nodes::contains(expr, |part| gathers_as_given(part) || counts_rows_as_given(part))
 }
 
 fn relies_on_order(node: &LogicalPlan) -> bool {

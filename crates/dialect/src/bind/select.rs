@@ -8,6 +8,7 @@ use super::expression::unparenthesized;
 use super::grouping::Grouping;
 use super::nodes;
 use super::query::{Output, Rows, refuse, sorted};
+use super::row_order::takes_rows_as_given;
 use super::scope::{Clause, ScopeColumn, missing_table};
 use super::volatility::{keep_steps_apart, volatile_steps};
 use super::{Binder, Typed};
@@ -164,9 +165,17 @@ impl Binder<'_> {
             columns.extend(self.in_clause(clause, |binder| binder.select_item(item))?);
         }
         super::volatility::keep_results_apart(&mut columns)?;
+        let results = || columns.iter().map(|output| &output.value.expr);
+        let is_aggregate = |part: &Expr| matches!(part, Expr::AggregateFunction(_));
+        let shows_order = results().any(takes_rows_as_given)
+            || (order.is_empty() && !results().any(|it| nodes::contains(it, is_aggregate)));
         if let Some(condition) = &select.selection {
             let condition = self.row_condition(condition, "WHERE")?;
-            plan = self.restrict(plan, condition)?;
+            let mut keys = Vec::new();
+            if shows_order {
+                (plan, keys) = self.order_to_restore(plan, std::slice::from_ref(&condition))?;
+            }
+            plan = sorted(self.restrict(plan, condition)?, keys)?;
         }
         self.separate_twin_keys(&select.group_by, &mut columns)?;
         let having = select.having.as_ref().map(|having| {
@@ -217,7 +226,11 @@ impl Binder<'_> {
         if let Some(having) = exprs.pop_if(|_| has_having) {
             plan = self.restrict(plan, having)?;
         }
-        plan = self.join_subqueries(plan, &mut exprs)?;
+        let mut earlier_order = Vec::new();
+        if shows_order {
+            (plan, earlier_order) = self.order_to_restore(plan, &exprs)?;
+        }
+        plan = sorted(self.join_subqueries(plan, &mut exprs)?, earlier_order)?;
         plan = self.compute_windows(plan, &mut exprs)?;
         // As in PostgreSQL, `DISTINCT ON` and the sort come first if no key needs the sets. Each
         // row's elements then stay in order.

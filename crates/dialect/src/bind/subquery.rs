@@ -295,7 +295,7 @@ impl Binder<'_> {
     }
 
     /// Whether a marker's answer varies with the columns of `outer`.
-    fn depends_on(&self, marked: &Expr, outer: &DFSchema) -> bool {
+    pub(super) fn depends_on(&self, marked: &Expr, outer: &DFSchema) -> bool {
         nodes::contains(marked, |part| match (part, as_marker(part)) {
             (Expr::Column(column), _) => outer.has_column(column),
             (_, Some((_, number, _))) => {
