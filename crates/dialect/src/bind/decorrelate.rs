@@ -30,6 +30,7 @@ use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
 use super::query::sorted;
 use super::{Binder, Coercion, Typed};
+use crate::failing_tests::can_fail;
 use crate::lists::map_named;
 use crate::materialization::{Shared, reads_last_round};
 use crate::repeatability::is_volatile_call;
@@ -150,6 +151,7 @@ impl Binder<'_> {
         let plan = self.with_explicit_order(plan, outer.schema())?;
         let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
         if row_tag.is_none()
+            && !needs_only_matches(&plan, outer)
             && let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())?
         {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
@@ -176,6 +178,7 @@ impl Binder<'_> {
         };
         let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
         if row_tag.is_none()
+            && !needs_only_matches(&plan, outer)
             && let Some((plan, mut conditions)) = self.lift_aggregate(aggregate, outer.schema())?
         {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
@@ -427,6 +430,17 @@ impl Binder<'_> {
             [Expr::Column(position).gt(lit(skip))].into_iter().chain(last).collect(),
         )
     }
+}
+
+/// Whether `plan` computes something that can fail. With its conditions lifted it would do so for
+/// rows that match no outer row, too. The last round of a recursion cannot supply a domain.
+fn needs_only_matches(plan: &LogicalPlan, outer: &LogicalPlan) -> bool {
+    let may_fail = |node: &LogicalPlan| {
+        Ok(matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_))
+            && nodes::node_contains(node, |part| can_fail(part) && part.any_column_refs())
+            && is_correlated(node, outer.schema()))
+    };
+    plan.exists(may_fail).unwrap_or(false) && !reads_last_round(outer)
 }
 
 /// A plan that reads no table, such as a function in `FROM`, computed directly over the outer rows.

@@ -18,6 +18,7 @@ use super::subquery::{as_marker, has_subquery};
 use super::volatility::once_per_row_value;
 use super::{Binder, nodes};
 use crate::Result;
+use crate::failing_tests::can_fail;
 use crate::lists::map_named;
 use crate::materialization::Shared;
 use crate::repeatability::is_volatile_call;
@@ -142,6 +143,7 @@ impl Binder<'_> {
         let refers = |part: &Expr| is_reference(part, &schema);
         let matters = |part: &Expr| {
             is_volatile_call(part)
+                || (can_fail(part) && part.any_column_refs())
                 || (matches!(part, Expr::ScalarFunction(_)) && nodes::contains(part, refers))
         };
         // Its other copies must stay the same.

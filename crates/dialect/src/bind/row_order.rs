@@ -223,6 +223,10 @@ fn has_written_order(plan: &LogicalPlan) -> bool {
         }
         (LogicalPlan::Window(window), _) if !arrangement(window).is_empty() => false,
         (LogicalPlan::Aggregate(_), _) => false,
+        // That of a subquery which has one value.
+        (LogicalPlan::Join(join), [left, right]) if join.join_type == JoinType::Inner => {
+            is_single_row(right) && has_written_order(left)
+        }
         (_, [input]) => has_written_order(input),
         _ => false,
     }
