@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Statement, Timestamp, TransactionId};
-use understudy_rows::{ColumnId, ColumnType, Filter, Key, Row, TableId, TableShape, Value};
+use understudy_rows::{
+    ColumnId, ColumnType, FetchedBytes, Filter, Key, Row, TableId, TableShape, Value,
+};
 
 use super::plan::WriteBuilder;
 use super::{Attempt, Lookup};
@@ -18,6 +20,10 @@ use crate::escrow::{EscrowRow, may_pass};
 use crate::journal::{Addition, Amounts};
 use crate::key::{self, IndexKey};
 use crate::{Change, Result, SliceRows};
+
+/// A row in escrow is logged and kept whole, at the word of a request of a few bytes. A larger one
+/// must be locked and written, so that it counts against its gateway's memory.
+const MAX_ESCROW_ROW_BYTES: usize = 32 << 10;
 
 /// What one statement does to rows of one table. No key may occur twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -225,6 +231,9 @@ impl SliceRows {
                 }
                 continue;
             };
+            if FetchedBytes::of(&values) > MAX_ESCROW_ROW_BYTES {
+                return Ok(Attempt::Ready(Admission::Refused));
+            }
             let key = IndexKey::from_slice(lookup.search.keys.get(index as usize));
             let (held, new) = (tablet.escrow.rows.get(&key), values.into());
             let new = EscrowRow::new(shape.clone(), new, address);

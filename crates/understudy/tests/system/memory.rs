@@ -554,6 +554,21 @@ async fn many_locks_of_wide_rows_by_key_take_turns() {
 }
 
 #[tokio::test]
+async fn an_addition_to_a_wide_row_locks_it() {
+    let (system, first) = start().await;
+    let create = "CREATE TABLE wide (k int PRIMARY KEY, n int, v text);
+        INSERT INTO wide VALUES (1, 0, repeat('x', 2000000))";
+    rows(&first, create).await;
+    let (second, add) = (system.connect().await, "UPDATE wide SET n = n + 1 WHERE k = 1");
+    rows(&first, "BEGIN").await;
+    rows(&first, add).await;
+    rows(&second, "SET lock_timeout = '100ms'").await;
+    assert_eq!(refusal(&second, add).await.0, "55P03");
+    rows(&first, "COMMIT").await;
+    assert_eq!(rows(&second, "SELECT n FROM wide").await, ["1"]);
+}
+
+#[tokio::test]
 async fn a_row_of_many_columns_is_not_copied_for_each_mention_of_its_key() {
     let (system, client) = start().await;
     let columns = list(1500, |n| format!("c{n} int"));
