@@ -17,6 +17,10 @@ four times a second whether its statement still runs, and is dropped if not.
 which earlier versions write for rows of 2 MB. So a restore that has no room even for one row logs a
 warning, and reads the rest of that file without a budget, still a few rows at a time.
 
+The budget also refused a load whose `CHECK` needed 20 KB for each row, which had worked before. A
+check that has no room is now given half of the rows at a time.
+`a_check_that_has_no_room_for_a_batch_is_given_fewer_rows` shows that.
+
 **Test.** `a_load_that_repeats_a_long_value_goes_a_few_rows_at_a_time` in `memory.rs`, and
 `a_load_that_has_been_cancelled_gives_up_its_turn` in `files.rs`. Earlier tests loaded only narrow
 rows, with cheap checks.

@@ -264,6 +264,27 @@ async fn a_load_outlives_a_pause_of_its_gateway() {
 }
 
 #[tokio::test]
+async fn a_check_that_has_no_room_for_a_batch_is_given_fewer_rows() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = folder.path().to_str().unwrap();
+    let allowed = format!("file_locations={path}");
+    let system =
+        System::start(&["--workers", "2", "--set", &allowed, "--set", "worker_memory=256MiB"]);
+    let client = system.connect().await;
+    let lines: String = (1..=10_000).map(|line| format!("{line}\t{line:0100}\n")).collect();
+    std::fs::write(format!("{path}/lines"), lines).unwrap();
+    for (table, limit) in [("good", 20_000), ("bad", 7_777)] {
+        let check = format!("length(repeat(note, 200)) > 0 AND k <> {limit}");
+        rows(&client, &format!("CREATE TABLE {table} (k int, note text, CHECK ({check}))")).await;
+    }
+    let load = format!("COPY good FROM '{path}/lines'; SELECT count(*) FROM good");
+    assert_eq!(rows(&client, &load).await, ["10000"]);
+    let refused = client.simple_query(&format!("COPY bad FROM '{path}/lines'")).await.unwrap_err();
+    let detail = refused.as_db_error().unwrap().detail().unwrap();
+    assert!(detail.contains("line 7777"), "{detail}");
+}
+
+#[tokio::test]
 async fn a_load_that_has_been_cancelled_gives_up_its_turn() {
     let folder = TempDir::new().unwrap();
     let path = folder.path().to_str().unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::SessionState;
 use understudy_dialect::{
-    Binder, ColumnDecoder, Context, Result, ResultColumn, SqlError, SqlType, pack_column,
+    Binder, ColumnDecoder, Context, Result, ResultColumn, SqlError, SqlState, SqlType, pack_column,
     round_column,
 };
 use understudy_files::text::{CopyOptions, Fields, malformed, named_by};
@@ -150,10 +150,7 @@ impl Decoder {
     ) -> Result<RecordBatch, (usize, SqlError)> {
         let somewhere = |error| (0, error);
         let arrays = self.complete(given, count).map_err(somewhere)?;
-        let violation = self
-            .constraints
-            .violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
-        violation.map_err(somewhere)?.map_or(Ok(()), Err)?;
+        self.check(&arrays, count)?;
         let table = &self.constraints.table;
         let packed = arrays
             .iter()
@@ -163,6 +160,22 @@ impl Decoder {
             .collect::<Result<_>>()
             .and_then(|arrays| Ok(RecordBatch::try_new(table.shape.schema(), arrays)?))
             .map_err(somewhere)
+    }
+
+    /// A check may need far more memory than its rows take, so it gets fewer of them if it must.
+    fn check(&self, arrays: &[ArrayRef], count: usize) -> Result<(), (usize, SqlError)> {
+        let (inputs, arguments) = (Inputs::Arrays(arrays, count), Arguments::none(self.context));
+        match self.constraints.violation(inputs, arguments) {
+            Ok(violation) => violation.map_or(Ok(()), Err),
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY && count > 1 => {
+                for (start, length) in [(0, count / 2), (count / 2, count - count / 2)] {
+                    let half = Vec::from_iter(arrays.iter().map(|it| it.slice(start, length)));
+                    self.check(&half, length).map_err(|(index, error)| (start + index, error))?;
+                }
+                Ok(())
+            }
+            Err(error) => Err((0, error)),
+        }
     }
 
     /// An error comes with the position of its column, if it is about one value.
