@@ -27,6 +27,8 @@ issues](../../README.md#known-issues).
 | [A write that outlived a worker lost or repeated rows with a null distribution value](redone-insert-loses-rows.md) |
 | [`salvage` preferred an empty disk to a copy that lacked one file](salvage-prefers-empty-disk.md) |
 | [The scrub started over at each restart, and never read logs, checkpoints or third copies](scrub-misses-logs-and-starts-over.md) |
+| [A third worker that restarted on a damaged log kept a record with a hole](third-copy-with-a-hole.md) |
+| [A third worker acknowledged an entry without its file](third-copy-without-its-file.md) |
 | [A third worker dropped a quiet slice's record, and nobody knew](third-worker-drops-a-quiet-record.md) |
 | [Three more ways in which a bad file could take the place of good ones](unchecked-file-replaces-good-ones.md) |
 | [A leader's wrong clock discarded history, or made `AS OF` wrong for good](wrong-clock-spoils-history.md) |
@@ -121,6 +123,8 @@ issues](../../README.md#known-issues).
 | [A window above a runtime filter failed on the workers](runtime-filter-hides-order.md) |
 | [A semi-join and an early aggregate took `-0` for `0`](shortcuts-merge-the-two-zeros.md) |
 | [Groups of sorted rows lost their order in a spill, and were not sorted again](spilled-groups-believed-sorted.md) |
+| [A correlated subquery failed for rows that match no outer row](subquery-computed-for-unmatched-rows.md) |
+| [A correlated subquery mixed the rows for which it was computed](subquery-mixes-its-outer-rows.md) |
 | [A subquery's test did not protect the query around it](subquery-test-does-not-guard.md) |
 | [A test of a join key was also made of the other side's keys](test-copied-across-a-join.md) |
 | [A test of another column did not protect a cast or a division](test-of-another-column-does-not-guard.md) |
@@ -132,15 +136,18 @@ issues](../../README.md#known-issues).
 | --- |
 | [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
 | [Binding a view ran functions with the privileges of whoever caused it to be bound](binding-a-view-runs-its-functions.md) |
+| [A cast that failed in a cascade quoted a row to a user who may not read it](cascade-quotes-a-hidden-value.md) |
 | [A link out of `file_locations` told whether its target existed](dangling-link-tells-what-is-missing.md) |
 | [The history of queries showed values that a view hides](history-shows-hidden-values.md) |
 | [A load had no budget, and went on after its statement had ended](loads-have-no-budget.md) |
 | [One transaction's locks could kill both copies](locks-are-charged-to-nobody.md) |
+| [Locks of wide rows killed both copies](locks-of-wide-rows-pile-up.md) |
 | [A few long keys filled both copies' memory for good](long-keys-fill-memory.md) |
 | [Some long lists froze the gateway, or made it outgrow its memory](long-lists-freeze-the-gateway.md) |
 | [A stranger's long passwords shut the administrator out of the console](long-passwords-shut-the-console.md) |
 | [One view made every reading of the catalog take half a minute](one-view-stalls-the-catalog.md) |
 | [Ordered aggregates of text took kilobytes for each group](ordered-aggregates-of-text-overshoot.md) |
+| [A pattern with many stars could not be matched, or stopped](pattern-of-files-takes-for-ever.md) |
 | [The check of privileges followed views without a bound](privilege-check-follows-views-for-ever.md) |
 | [A range lock fetched at once all the rows that others had locked](range-lock-fetches-all-locked-rows.md) |
 | [A reader could redirect names in a view and in its functions](reader-redirects-names-in-a-view.md) |
@@ -157,6 +164,7 @@ issues](../../README.md#known-issues).
 | what happened |
 | --- |
 | [One bad sector in a log or a checkpoint kept a worker from starting](bad-sector-stops-a-worker.md) |
+| [One bad sector on the only current copy kept the other copy from catching up](bad-sector-stops-catch-up.md) |
 | [With two down, a query was refused although it named only rows on healthy workers](cached-table-needs-every-slice.md) |
 | [The search for a deadlock kept asking a silent gateway, and a small write took over 3 s](deadlock-search-waits-for-silent-gateway.md) |
 | [One disk that refused segments failed every batch](disk-that-refuses-segments.md) |
@@ -178,8 +186,10 @@ issues](../../README.md#known-issues).
 | [A restarted gateway's first transactions were aborted for its predecessor's silence](restarted-gateway-pays-for-its-predecessor.md) |
 | [Requests were refused in the middle of a takeover, when the third worker had just restarted](restarted-third-worker-ends-a-takeover.md) |
 | [A window over small partitions got `53200`, above all with a worker down](sort-leaves-no-memory-for-a-window.md) |
+| [A query failed because it could not spill on one worker](spill-to-one-bad-disk.md) |
 | [Dashboards starved every report and batch, and a starved batch stopped the feed](starved-batch.md) |
 | [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
+| [Aggregates of a few megabytes of text were refused for memory](texts-in-small-groups-are-refused.md) |
 | [Without a majority of the council, a writer waited for ever behind a commit in doubt](wait-for-a-lock-without-a-council.md) |
 | [A read of wide rows by key ended in an internal error](wide-reads-by-key-go-unanswered.md) |
 | [A worker that could be called but could call nobody was never evicted](worker-that-can-call-nobody.md) |

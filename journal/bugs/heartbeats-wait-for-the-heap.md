@@ -13,5 +13,6 @@ holds a lock soon runs again.
 
 **Test.** `the_heartbeats_have_a_heap_to_themselves_whose_blocks_any_thread_may_take_over`. The
 overload itself takes minutes and 4 GiB, and is not in the suite.
+Run once by hand after the fix, it refused nothing.
 
 **Cost.** A little memory for each small node.
