@@ -9,6 +9,7 @@ broken.
 | commit | seed | transactions | broken |
 | --- | --- | --- | --- |
 | `d585369` | 2701 | 502,163 | P51, in 2 scenarios of 29 |
+| `94d62cc` | 5813 | 519,940 | none |
 
 ## `d585369`
 
@@ -16,3 +17,14 @@ No commit was lost, no answer was wrong, nothing hung, and every error was one t
 excuses. In `long-partitions` and in `three`, one small write each waited 3.3 s and 3.01 s for a
 partial partition, where 3 s is promised. By the logs, each of a gateway's channels to a worker
 finds its own way round the broken link, and that of commits took 3 s to do so.
+
+## `94d62cc`
+
+All 52 promises were kept in all 29 scenarios. Under a tolerated fault the longest small write
+waited 2.8 s, and the longest read 1.6 s, both in `partial`. Nothing had been done about the slow
+way round a broken link, so this run does not show that it is fixed.
+
+The tests that the fixes changed were also read by somebody who had not changed them. Two checks are
+looser than they could be. The simulator excuses `TargetUsed` for a fill that creates its table
+without proof that a rival looked for the name. The benchmark excuses `58000` throughout the phase
+in which it crashes every node, even once service has resumed.
