@@ -25,3 +25,7 @@ That was not enough, for two reasons.
 **Cost.** A query that can never fit runs twice more, and first waits for its user's other large
 queries. On busy workers it may run 14 times more, with about 25 s of pauses, and up to 20 s of
 waiting for other users before each. One that is crowded out every time still gets `53200`.
+
+**What is left.** The retries do not ask whether those who hold the memory are running. Beside idle
+cursors every one of them is wasted, and a run of 50 such queries had not ended after ten minutes.
+`test_slow_refusal_for_memory.py` in `tests/open_bugs` shows the wait.
