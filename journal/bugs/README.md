@@ -278,6 +278,7 @@ issues](../../README.md#known-issues).
 | [Dashboards starved every report and batch, and a starved batch stopped the feed](starved-batch.md) |
 | [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
 | [The `t` of `t.a[1]` was taken for a column](subscripted-column-loses-its-qualifier.md) |
+| [A column named `user` needed its quotes after a qualifier](reserved-word-after-a-qualifier.md) |
 | [Aggregates of a few megabytes of text were refused for memory](texts-in-small-groups-are-refused.md) |
 | [Without a majority of the council, a writer waited for ever behind a commit in doubt](wait-for-a-lock-without-a-council.md) |
 | [A read of wide rows by key ended in an internal error](wide-reads-by-key-go-unanswered.md) |

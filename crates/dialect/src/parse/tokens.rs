@@ -8,7 +8,7 @@ use understudy_budget::{catch_stop, or_unwind};
 use super::effort::Effort;
 use super::grammar::Grammar;
 use super::respelling::respelled;
-use super::{depth, precedence, references, with_position};
+use super::{depth, precedence, references, reserved_words, with_position};
 use crate::{Result, SqlError, ast};
 
 /// The tokens of one text, which may hold several statements.
@@ -29,6 +29,7 @@ impl<'t> Tokens<'t> {
     pub fn new(text: &'t str) -> Result<Tokens<'t>> {
         let mut tokens = respelled(tokenize(text)?)?;
         let truncated_names = super::names::truncate_names(&mut tokens);
+        quote_qualified_names(&mut tokens);
         free_names(&mut tokens);
         free_calls(&mut tokens);
         respell(&mut tokens);
@@ -126,6 +127,21 @@ fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
         }
     }
     tokens.retain(|token| token.token != Token::EOF);
+}
+
+/// After a qualifier, a reserved word is a name. `sqlparser` would read the `user` of `t.user` as a
+/// function and the `null` of `t.null` as a value.
+fn quote_qualified_names(tokens: &mut [TokenWithSpan]) {
+    for at in 1..tokens.len() {
+        if tokens[at - 1].token == Token::Period
+            && tokens.get(at + 1).is_none_or(|next| next.token != Token::LParen)
+            && let Token::Word(word) = &tokens[at].token
+            && word.keyword != Keyword::NoKeyword
+            && let Some(name) = reserved_words().find(|it| it.eq_ignore_ascii_case(&word.value))
+        {
+            tokens[at].token = Token::make_word(name, Some('"'));
+        }
+    }
 }
 
 /// Other systems reserve these, and so `sqlparser` will not have them as aliases.
