@@ -12,7 +12,6 @@ import lab
         ("""SELECT 'é'::"char" > 'z'::"char" """, [(True,)]),
         ("""SELECT ' '::char(1)::"char"::text""", [(" ",)]),
         ("SELECT ARRAY[4294967295]::oid[]::int[]", [([-1],)]),
-        ("PREPARE p AS UPDATE t SET due = t.due + $1 FROM t u RETURNING u.id = $1", "PREPARE"),
     ],
 )
 def test_a_corner_is_as_in_postgresql(statement, expected):

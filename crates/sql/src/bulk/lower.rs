@@ -148,6 +148,18 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
                 let found = build::select(nothing, vec![target.clone()], condition.clone());
                 compiler.binder.assignments(change.verb(), &found, &[])?;
                 Returning::bind(compiler, &change.returning, &[table.called(&change.alias)])?;
+            } else if matches!(effect, Effect::Update(_)) && build::has_parameter(&change.returning)
+            {
+                let typing = change.returning.iter().filter_map(|item| match item {
+                    ast::SelectItem::UnnamedExpr(expr)
+                    | ast::SelectItem::ExprWithAlias { expr, .. } => {
+                        build::has_parameter(expr).then(|| expr.clone())
+                    }
+                    _ => None,
+                });
+                let tables = [&target].into_iter().chain(from).cloned().collect();
+                let found = build::select(typing.collect(), tables, condition.clone());
+                compiler.binder.assignments(change.verb(), &found, &[])?;
             }
             let arm = Arm { matched: true, condition: None, effect: effect.clone() };
             let repeated_key =
