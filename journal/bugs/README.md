@@ -230,6 +230,7 @@ issues](../../README.md#known-issues).
 | --- |
 | [One bad sector in a log or a checkpoint kept a worker from starting](bad-sector-stops-a-worker.md) |
 | [One bad sector on the only current copy kept the other copy from catching up](bad-sector-stops-catch-up.md) |
+| [A `UNIQUE` array of `numeric`, `interval` or `jsonb` could not be written](arrays-of-decimals-cannot-be-compared.md) |
 | [With two down, a query was refused although it named only rows on healthy workers](cached-table-needs-every-slice.md) |
 | [A check named `t_pkey` kept its table from having a primary key](check-takes-the-name-of-the-key.md) |
 | [With two workers down, a bulk insert under a foreign key was refused wherever its rows were](checked-insert-needs-every-slice.md) |
@@ -247,6 +248,7 @@ issues](../../README.md#known-issues).
 | [A node whose answers were all late was taken for down](late-answers-count-as-silence.md) |
 | [A worker never caught up on a slice whose state was over 1 GiB](large-state-never-catches-up.md) |
 | [A parameter of `UPDATE` took its type from `SET` before `WHERE`](parameter-is-typed-by-set-first.md) |
+| [`= ANY` of a long array, and a long `IN` list, got `54001`](long-list-is-taken-for-deep.md) |
 | [A copy never caught up if a piece of the snapshot took ten seconds](slow-piece-restarts-a-snapshot.md) |
 | [A large write kept its turn while it waited for a lock, and hid a deadlock](large-write-keeps-its-turn.md) |
 | [A last copy behind a partition held up a small write for more than 3 s](last-copy-behind-a-partition-stalls-a-lock-queue.md) |

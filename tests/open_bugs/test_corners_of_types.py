@@ -11,7 +11,6 @@ import lab
     [
         ("""SELECT 'é'::"char" > 'z'::"char" """, [(True,)]),
         ("""SELECT ' '::char(1)::"char"::text""", [(" ",)]),
-        ("SELECT ARRAY[4294967295]::oid[]::int[]", [([-1],)]),
     ],
 )
 def test_a_corner_is_as_in_postgresql(statement, expected):

@@ -18,6 +18,9 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 
 use crate::repeatability::is_volatile_call;
 
+/// The constants of a longer list become one sorted array.
+pub(crate) const MAX_LISTED_ITEMS: usize = 200_000;
+
 /// Longer than any name that SQL can give.
 const HIDDEN: &str = "a list or its column, hidden so that the simplifier combines it with none";
 

@@ -69,11 +69,12 @@ impl Parameters {
     }
 
     /// The values of the plan's parameters. `None` if one cannot be computed, is null, or is a list
-    /// that is empty or holds a null.
+    /// that is empty, holds a null, or is too long for `IN`.
     pub fn evaluate(&self, of_statement: &[ScalarValue], now: i64) -> Option<Vec<ScalarValue>> {
         let suits = |value: &ScalarValue| match value {
             ScalarValue::List(list) if list.is_valid(0) => {
-                !list.value(0).is_empty() && list.value(0).null_count() == 0
+                (1..=crate::lists::MAX_LISTED_ITEMS).contains(&list.value(0).len())
+                    && list.value(0).null_count() == 0
             }
             _ => !value.is_null(),
         };

@@ -5,7 +5,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, lit};
 
-use super::nodes::{text, witness};
+use super::nodes::{of_each_element, text, witness};
 use super::{Binder, Typed};
 use crate::functions::{self, call};
 use crate::types::MAX_PRECISION;
@@ -322,6 +322,12 @@ impl Binder<'_> {
                 && !from.is_text() =>
             {
                 via(Text, expr)?
+            }
+            _ if (from.element(), to.element()) == (Some(Oid), Some(SqlType::Int4)) => {
+                of_each_element("oid_to_integer", expr, to)
+            }
+            _ if (from.element(), to.element()) == (Some(Int8), Some(Oid)) => {
+                of_each_element("oid_from_bigint", expr, to)
             }
             _ if from.element().is_some() && from.arrow() == to.arrow() => expr,
             (SqlType::Int2Vector, _) => via(SqlType::Int2.array(), expr)?,

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, lit};
 
 use super::casts::{Coercion, can_cast, decimal, digits};
 use super::expression::{Matching, negated_if, unparenthesized};
+use super::long_lists::any_of;
 use super::nodes::{self, text, witness};
 use super::overloads::no_operator;
 use super::volatility::for_each_copy;
@@ -46,8 +47,19 @@ pub fn key(value: &Typed) -> Result<Expr> {
             call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
         }
         SqlType::Char(None) => call("rtrim_text", [value.expr.clone()]),
-        array if array.element().is_some_and(|element| !element.can_be_key()) => {
-            return Err(SqlError::unsupported(format!("comparing values of type {array}")));
+        array if let Some(element) = array.element().filter(|it| !it.can_be_key()) => {
+            let (function, keys) = match element {
+                SqlType::Numeric => ("key_numeric", array),
+                SqlType::Interval => ("key_interval", array),
+                SqlType::Jsonb => ("key_jsonb", SqlType::Bytea.array()),
+                SqlType::Char(None) => ("rtrim_text", array),
+                _ => {
+                    let message =
+                        format!("could not identify an equality operator for type {array}");
+                    return Err(SqlState::UNDEFINED_FUNCTION.error(message));
+                }
+            };
+            nodes::of_each_element(function, value.expr.clone(), keys)
         }
         array if array.element().is_some_and(SqlType::is_float) => {
             call("array_key", [value.expr.clone()])
@@ -399,7 +411,7 @@ impl Binder<'_> {
         }
         let tests =
             items.into_iter().map(|item| self.compare_rows(value.clone(), Operator::Eq, item));
-        Ok(one_of(tests.collect::<Result<_>>()?))
+        any_of(Operator::Eq, tests)
     }
 
     /// `left op ANY (..)`, or `ALL`, which is the negation of `ANY` with the opposite operator.
@@ -460,14 +472,10 @@ impl Binder<'_> {
         }
         let not_an_array =
             || SqlState::WRONG_OBJECT_TYPE.error("op ANY/ALL (array) requires array on right side");
-        let element = array.sql_type.element().ok_or_else(not_an_array)?;
-        if let Some(elements) = literal_elements(&array)? {
-            return Ok(one_of(
-                elements
-                    .into_iter()
-                    .map(|item| self.compare(value.clone(), operator, item))
-                    .collect::<Result<_>>()?,
-            ));
+        let mut element = array.sql_type.element().ok_or_else(not_an_array)?;
+        if let Some(elements) = each_literal_element(&array)? {
+            let tests = elements.map(|item| self.compare(value.clone(), operator, item?));
+            return any_of(operator, tests);
         }
         self.compare(value.clone(), operator, Typed::null(element))?;
         let is_lifted =
@@ -475,7 +483,11 @@ impl Binder<'_> {
         if is_lifted && operator == Operator::Eq {
             return self.listed_in_parameter(value, array);
         }
-        super::query::refuse(&[(element == SqlType::Jsonb, "searching an array of such a type")])?;
+        if element == SqlType::Jsonb {
+            value = Typed::new(key(&self.coerce(value, element)?)?, SqlType::Bytea);
+            element = SqlType::Bytea;
+            array = Typed::new(key(&array)?, element.array());
+        }
         // As for single values, trailing blanks do not count on the other side of a `char`.
         match (value.sql_type, element) {
             (SqlType::Unknown | SqlType::Varchar(_), SqlType::Char(_)) => {
@@ -525,19 +537,25 @@ fn compared_as(other: SqlType) -> SqlType {
 }
 
 pub fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
+    let Some(elements) = each_literal_element(array)? else { return Ok(None) };
+    crate::reserve(elements.len() * size_of::<Typed>())?;
+    elements.collect::<Result<_>>().map(Some)
+}
+
+/// A null array has one null element.
+fn each_literal_element(
+    array: &Typed,
+) -> Result<Option<impl ExactSizeIterator<Item = Result<Typed>> + use<>>> {
     let (Some(ScalarValue::List(list)), Some(element)) =
         (array.expr.as_literal(), array.sql_type.element())
     else {
         return Ok(None);
     };
-    if list.is_null(0) {
-        return Ok(Some(vec![Typed::null(element)]));
-    }
-    let values = list.value(0);
-    crate::reserve(values.len() * size_of::<Typed>() + crate::held_bytes(&values))?;
-    let constant =
-        |index| Ok(Typed::constant(ScalarValue::try_from_array(&values, index)?, element));
-    (0..values.len()).map(constant).collect::<Result<_>>().map(Some)
+    let values = if list.is_null(0) { element.null().to_array()? } else { list.value(0) };
+    crate::reserve(crate::held_bytes(&values))?;
+    Ok(Some((0..values.len()).map(move |index| {
+        Ok(Typed::constant(ScalarValue::try_from_array(&values, index)?, element))
+    })))
 }
 
 /// Any of the tests. If each sets the same value equal to something, the constants among those make

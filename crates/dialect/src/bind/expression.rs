@@ -12,13 +12,23 @@ use crate::{Result, SqlError, SqlState, SqlType};
 /// Some forms repeat an operand, so nesting them doubles the tree at each level.
 const MAX_NODES: usize = 200_000;
 
+/// The constants of `IN` lists are counted apart, since one list alone may have as many.
+const MAX_LISTED_CONSTANTS: usize = 5 * crate::lists::MAX_LISTED_ITEMS;
+
 fn check_size(expr: &Expr) -> Result<()> {
-    let mut nodes = 0;
-    expr.apply(|_| {
+    let (mut nodes, mut listed) = (0, 0);
+    expr.apply(|part| {
         nodes += 1;
+        if let Expr::InList(it) = part {
+            listed += it.list.iter().filter(|item| item.as_literal().is_some()).count();
+        }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    if nodes <= MAX_NODES { Ok(()) } else { Err(crate::error::too_deep()) }
+    if nodes - listed <= MAX_NODES && listed <= MAX_LISTED_CONSTANTS {
+        Ok(())
+    } else {
+        Err(crate::error::too_deep())
+    }
 }
 
 /// Text has one order, which goes by these names.

@@ -55,8 +55,8 @@ pub fn representative(value: &Typed) -> Expr {
 /// Whether equal values can be shown differently, so that a group's key is not the value to show
 /// for it.
 fn has_many_forms(sql_type: SqlType) -> bool {
-    sql_type.element().unwrap_or(sql_type).is_float()
-        || (!sql_type.can_be_key() && sql_type.element().is_none())
+    let single = sql_type.element().unwrap_or(sql_type);
+    single.is_float() || !single.can_be_key()
 }
 
 /// The aggregate that gives the form to show for a key that has many.

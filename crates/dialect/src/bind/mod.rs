@@ -32,6 +32,7 @@ mod json;
 mod limits;
 mod literals;
 mod logic;
+mod long_lists;
 mod narrowing;
 mod nodes;
 mod overloads;

@@ -130,6 +130,11 @@ pub fn witness(sql_type: SqlType) -> Expr {
     lit(ScalarValue::new_default(&sql_type.arrow()).expect("every type has a default value"))
 }
 
+/// An array of type `result`, with what the `function` of that name gives for each element.
+pub fn of_each_element(function: &str, array: Expr, result: SqlType) -> Expr {
+    crate::functions::call("of_each_element", [array, text(function), witness(result)])
+}
+
 /// The same value, which the optimiser cannot take for a constant.
 pub fn varying(value: Expr) -> Expr {
     use crate::functions::call;

@@ -222,7 +222,7 @@ pub(super) fn declare(library: &mut Library) {
 }
 
 /// Makes equal floats identical, since Arrow compares them by their bits.
-fn canonical(values: &ArrayRef) -> ArrayRef {
+pub(super) fn canonical(values: &ArrayRef) -> ArrayRef {
     match values.data_type() {
         DataType::Float32 => {
             let plain = |value: f32| if value.is_nan() { f32::NAN } else { value + 0.0 };

@@ -46,6 +46,7 @@ pub struct Kernel {
     returns: Returns,
     signature: Signature,
     strict: bool,
+    expands_arrays: bool,
     run: fn(&Call) -> Result<ArrayRef>,
     simplify: fn(&[Expr]) -> Option<Expr>,
 }
@@ -56,12 +57,25 @@ impl Kernel {
             vec![TypeSignature::VariadicAny, TypeSignature::Nullary],
             Volatility::Immutable,
         );
-        Kernel { name, returns, signature, strict: false, run, simplify: |_| None }
+        Kernel {
+            name,
+            returns,
+            signature,
+            strict: false,
+            expands_arrays: true,
+            run,
+            simplify: |_| None,
+        }
     }
 
     /// Tells the optimiser that a null argument gives null.
     pub fn strict(self) -> Kernel {
         Kernel { strict: true, ..self }
+    }
+
+    /// For a function that neither goes through nor copies a constant array for each row.
+    pub fn searching(self) -> Kernel {
+        Kernel { expands_arrays: false, ..self }
     }
 
     /// Lets the optimizer replace a call by what `simplify` makes of its arguments, if anything.
@@ -89,6 +103,14 @@ impl Kernel {
         Ok(ScalarValue::try_from_array(&value, 0)?)
     }
 
+    /// Its result for each of the `values`, as its only argument.
+    pub fn map(&self, values: ArrayRef, result: &DataType) -> Result<ArrayRef> {
+        match values.len() {
+            0 => Ok(arrow::array::new_empty_array(result)),
+            length => self.run_on(vec![ColumnarValue::Array(values)], length, result),
+        }
+    }
+
     fn run_on(
         &self,
         values: Vec<ColumnarValue>,
@@ -105,7 +127,7 @@ impl Kernel {
         let arguments = values.into_iter().map(argument).collect::<Result<_>>()?;
         let call = Call { arguments, length, result };
         let rows = (MAX_EXPANDED_BYTES / call.bytes_per_row()).max(1);
-        if length <= rows {
+        if length <= rows || !self.expands_arrays {
             return self.run_checked(&call);
         }
         let part = |start: usize| self.run_checked(&call.slice(start, rows.min(length - start)));

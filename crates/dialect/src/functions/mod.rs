@@ -56,6 +56,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::ArrayRef;
 use datafusion::logical_expr::{Expr, ScalarUDF};
 
+pub(crate) use array_parts::sorted_array;
 pub(crate) use casts::ROW_TAG;
 use columns::{Input, Output};
 pub use distinct_count::{COUNT_TEXTS, CountTextsInSmallSets};

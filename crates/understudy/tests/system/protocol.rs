@@ -131,3 +131,31 @@ async fn any_number_of_inserted_rows_are_returned_in_the_order_of_their_array() 
         assert!(returned.iter().map(|row| row.get::<_, i32>(0)).eq(sent), "{sql}");
     }
 }
+
+/// Such a list is too long to have a node for each item.
+#[tokio::test]
+async fn a_value_is_compared_with_a_quarter_of_a_million_constants() {
+    let system = System::start(&["--workers", "2"]);
+    let client = crate::support::connect(&system.url()).await;
+    let table = "CREATE TABLE t AS SELECT generate_series(1, 1000) AS v UNION ALL SELECT NULL";
+    client.batch_execute(table).await.unwrap();
+    let even = Vec::from_iter((100..250_100).rev().map(|half| Some(2 * half)));
+    let with_null = [&even[..], &[None]].concat();
+    // How many rows give true, and how many give true or false.
+    let counts = |test: &str| {
+        format!("SELECT count(*) FILTER (WHERE r), count(r) FROM (SELECT v {test} AS r FROM t) s")
+    };
+    for (test, array, expected) in [
+        ("= ANY ($1)", &even, (401, 1000)),
+        ("= ANY ($1)", &with_null, (401, 401)),
+        ("<> ALL ($1)", &even, (599, 1000)),
+        ("> ANY ($1)", &even, (800, 1000)),
+        ("<= ALL ($1)", &with_null, (0, 800)),
+    ] {
+        let row = client.query_one(&counts(test), &[array as &Vec<Option<i32>>]).await.unwrap();
+        assert_eq!((row.get::<_, i64>(0), row.get::<_, i64>(1)), expected, "{test}");
+    }
+    let list = Vec::from_iter(even.iter().flatten().map(i32::to_string)).join(",");
+    let row = client.query_one(&counts(&format!("NOT IN ({list}, v / 2 * 2 + 1)")), &[]).await;
+    assert_eq!(row.unwrap().get::<_, i64>(0), 99);
+}
