@@ -22,5 +22,9 @@ and so may need its rows moved. Not measured.
 
 **In an outer join's `ON`,** a guard was dropped if a test of both sides came before it. A plain
 comparison now guards the subquery wherever it stands, also in one `AND` or `OR` with such a test.
-An operand that could fail is left out, or it would be computed for rows without a match. The cases
-are in `lateral_guards.slt`.
+An operand that computes could fail on a row without a match, so in the guard each of its calls
+gives null for the values that it refuses. A row with a match still fails in the condition itself. A
+batch with such a value is computed again row by row. The cases are in `lateral_guards.slt`.
+
+**Still open.** A test of both sides, or of the other side, protects nothing. The subquery is
+answered on its own side before the join, when it is not known which rows will have a match.

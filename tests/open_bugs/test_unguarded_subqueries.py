@@ -21,11 +21,11 @@ def test_a_condition_protects_a_subquery(query):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_computed_condition_protects_a_subquery_in_an_outer_join():
+def test_a_test_of_both_sides_protects_a_subquery_in_an_outer_join():
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("CREATE TABLE t AS SELECT generate_series(0, 1) n")
         query = (
-            "SELECT count(u.n) FROM t LEFT JOIN t u ON CASE WHEN t.n = u.n AND t.n % 5 <> 0"
+            "SELECT count(u.n) FROM t LEFT JOIN t u ON CASE WHEN t.n > u.n"
             " THEN EXISTS (SELECT FROM t v WHERE v.n = 1 / t.n) END"
         )
         assert lab.outcome(client, query) == [(1,)]

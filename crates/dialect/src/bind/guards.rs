@@ -19,7 +19,9 @@ use super::subquery::{as_marker, has_subquery};
 use super::volatility::once_per_row_value;
 use super::{Binder, nodes};
 use crate::Result;
+use crate::barrier::is_leakproof_node;
 use crate::failing_tests::can_fail;
+use crate::functions::is_built_in;
 use crate::lists::map_named;
 use crate::repeatability::is_volatile_call;
 use crate::shared::Shared;
@@ -161,6 +163,37 @@ pub fn guard(path: &[(&Expr, Needs)], answers: &[(Expr, Expr)]) -> Result<Option
         turns.push((turns_away, lit(false)));
     }
     Ok((!turns.is_empty()).then(|| lazy_case(turns, lit(true))))
+}
+
+/// The same test, in which a call that would refuse its arguments gives null. It can be made of
+/// rows that never reach it: one that does will fail the test as it is written. `None` if it has a
+/// part that cannot be made harmless.
+pub fn without_failures(test: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let is_wrapped = |part: &Expr| {
+        matches!(part, Expr::ScalarFunction(call) if is_built_in(call.name()))
+            && !is_leakproof_node(part, schema)
+    };
+    let is_obstacle = |part: &Expr| {
+        is_volatile_call(part)
+            || part.is_volatile_node()
+            || as_marker(part).is_some()
+            || once_per_row_value(part).is_some()
+            || !(is_wrapped(part)
+                || is_leakproof_node(part, schema)
+                || matches!(part, Expr::Case(_)))
+    };
+    if nodes::contains(test, is_obstacle) {
+        return Ok(None);
+    }
+    let wrap = |part: Expr| match &part {
+        Expr::ScalarFunction(call) if is_wrapped(&part) => {
+            let witness = lit(ScalarValue::new_default(&part.get_type(schema)?)?);
+            let arguments = [call.args.clone(), vec![nodes::text(call.name()), witness]].concat();
+            Ok(Transformed::yes(crate::functions::call("null_if_refused", arguments)))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    Ok(Some(test.clone().transform_up(wrap)?.data))
 }
 
 impl Binder<'_> {

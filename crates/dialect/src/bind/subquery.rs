@@ -25,13 +25,12 @@ use datafusion::logical_expr::{
 use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized, varying_with};
 use super::grouping::{not_grouped, representative};
-use super::guards::{guard, one_by_one, paths_to_subqueries};
+use super::guards::{guard, one_by_one, paths_to_subqueries, without_failures};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row_value};
 use super::{Binder, Typed};
-use crate::barrier::is_leakproof_node;
 use crate::failing_tests::can_fail;
 use crate::functions::{self, call};
 use crate::materialization::share;
@@ -409,13 +408,14 @@ impl Binder<'_> {
             let rest = one_by_one(rest);
             let is_safe = |test: &Expr| is_own(test) && !nodes::contains(test, can_fail);
             let (next, later) = rest.split_at(rest.iter().take_while(|it| is_safe(it.0)).count());
-            // Of those after any other, only the ones that need no protection themselves.
-            let is_plain = |test: &Expr| {
-                is_own(test) && !nodes::contains(test, |it| !is_leakproof_node(it, side.schema()))
-            };
-            let later = later.iter().filter(|(test, _)| is_plain(test));
+            // Those after any other may need protection themselves, which they cannot be given.
+            let mut harmless = Vec::new();
+            for &(test, needs) in later.iter().filter(|it| is_own(it.0)) {
+                harmless.extend(without_failures(test, side.schema())?.map(|test| (test, needs)));
+            }
+            let later = harmless.iter().map(|(test, needs)| (test, *needs));
             let guard =
-                guard(&Vec::from_iter(first.iter().chain(next).chain(later).copied()), &[])?;
+                guard(&Vec::from_iter(first.iter().chain(next).copied().chain(later)), &[])?;
             let is_guarded = guard.is_some();
             let mut answer = [match guard {
                 Some(guard) => nodes::case(vec![(guard, marked.clone())], lit(ScalarValue::Null)),

@@ -150,6 +150,27 @@ impl Kernel {
     }
 }
 
+/// Calls the function that the last argument but one names, with the arguments before that. A row
+/// whose values it refuses gets null.
+pub fn null_if_refused(call: &Call) -> Result<ArrayRef> {
+    let count = call.arguments.len() - 2;
+    let function = &super::named(call.argument::<&str>(count)?(0)).kernel;
+    let attempt = |start, length| {
+        let mut part = call.slice(start, length);
+        part.arguments.truncate(count);
+        match function.run_checked(&part) {
+            Err(error) if ["22", "54", "0A"].contains(&&error.state.code()[..2]) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    };
+    if let Some(all) = attempt(0, call.length)? {
+        return Ok(all);
+    }
+    let one = |row| Ok(attempt(row, 1)?.unwrap_or_else(|| new_null_array(call.result, 1)));
+    let rows = (0..call.length).map(one).collect::<Result<Vec<_>>>()?;
+    Ok(concat(&Vec::from_iter(rows.iter().map(AsRef::as_ref)))?)
+}
+
 impl PartialEq for Kernel {
     /// The binder and the optimizer compare and hash expressions in loops of their own, which this
     /// can stop.

@@ -110,6 +110,7 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     for marker in ["volatile_operand", "large_operand", "once_per_row"] {
         library.internal(marker, Returns::LikeLast, |call| call.column(1));
     }
+    library.internal("null_if_refused", Returns::LikeLast, kernel::null_if_refused);
     library.internal(PARAMETER, Returns::LikeLast, |call| call.column(1));
     let is_listed = Kernel::new(IS_LISTED.to_owned(), Returns::Always(SqlType::Bool), |_| {
         Err(crate::SqlError::internal("a list was tested before its items were known"))
