@@ -87,13 +87,11 @@ who had not written them. No test now passes a history that it failed at `e762e9
 | `b5700d2` | Stricter. It only adds inputs and assertions. The fuzzer's huge lengths draw from a copy of its generator, so its old inputs are unchanged. |
 | `a76a526` | Stricter. When the new assertion failed, the query was changed and the assertion kept. The old query still runs under both faults and both tunings. |
 
-Three of the new checks could be tighter:
+Three of the new checks could be tighter, and now are:
 
-- `--check-waits` allows 4 s when a machine is killed. The promise is 3 s even if the leader dies,
-  and the check of the promises holds it to that.
-- With two down, a refusal names `worker-1` even if it says only `worker-10`, since names are
-  searched for as text.
-- The test of a lost broadcast does not assert that its plan has one.
+- `--check-waits` allowed 4 s when a machine is killed. It allows the promised 3 s.
+- With two down, a refusal named `worker-1` even if it said only `worker-10`. Whole names count.
+- The test of a lost broadcast asserts that its plan has one.
 
 The changes from `2c87bf0` to `61df923` were read in the same way. None lets a lost commit or a
 wrong answer pass in a history that a promise covers.

@@ -22,6 +22,8 @@ async fn survives_midway(fault: Fault, tuning: Tuning, sql: &str) {
     shop::stock(&mut system, 400_000).await;
     let engine = system.engine.tuned(tuning);
     system.assert_shuffles(&engine, sql, usize::from(sql == SHUFFLED)).await;
+    let plan = system.explain(&engine, sql, false).await;
+    assert!(sql != JOINED || plan.contains("Broadcast"), "{plan}");
     let (mut rows, _transaction) = system.open(&engine, sql).await;
     let mut batches = vec![rows.next().await.unwrap().unwrap()];
     let _paused = match fault {

@@ -67,8 +67,6 @@ pub fn check_waits(history: &History, breaches: &mut Breaches) {
                 Duration::MAX
             }
             "kill-worker" | "restart-worker" | "kill-gateway" => AFTER_A_KILL,
-            // The council must have a leader before it can take a worker's copies away.
-            "kill-machine" => AFTER_SILENCE + AFTER_A_KILL,
             _ => AFTER_SILENCE,
         };
         let faults = history.faults.iter().filter(|fault| fault.overlaps(request));
@@ -82,6 +80,11 @@ pub fn check_waits(history: &History, breaches: &mut Breaches) {
 
 fn is_conflict(code: &str) -> bool {
     matches!(code, "40001" | "40P01")
+}
+
+/// A message about `worker-10` does not name `worker-1`.
+fn names(message: &str, node: &str) -> bool {
+    message.split(|letter: char| !letter.is_alphanumeric() && letter != '-').any(|it| it == node)
 }
 
 fn is_excused(
@@ -111,7 +114,7 @@ fn is_excused(
             // Its slices are not known, so a refusal must itself name a pair that is down. A slice
             // whose copies have both stopped also forgets its locks.
             None => {
-                let named = fault.nodes.iter().filter(|node| message.contains(*node)).count();
+                let named = fault.nodes.iter().filter(|node| names(message, node)).count();
                 code == "40001" || code == "58000" && named >= 2
             }
         },
@@ -164,7 +167,7 @@ fn improper_refusal(fault: &Fault, request: &Transaction, is_cut_off: bool) -> O
             Some(format!("waited {:.1?}", request.took()))
         }
         Ending::Failed { code, message, .. } if code == "58000" => {
-            let names_them = fault.nodes.iter().all(|worker| message.contains(worker));
+            let names_them = fault.nodes.iter().all(|worker| names(message, worker));
             let names_council = is_cut_off && message.contains("council");
             (!names_them && !names_council)
                 .then(|| format!("was not told of {:?}: {message}", fault.nodes))
