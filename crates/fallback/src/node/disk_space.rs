@@ -3,7 +3,8 @@
 //! `disk_reserve` marks two levels. Below twice the reserve, large writes are refused, so that a
 //! statement which is filling the disk fails before anybody else does. Below the reserve itself the
 //! disk is full, and takes no new writes at all. A disk is *short* if it has just refused a large
-//! write, or takes no new file although it has free bytes, as when it is out of inodes or quota.
+//! write or run out in the middle of one, or takes no new file although it has free bytes, as when
+//! it is out of inodes or quota.
 //!
 //! A disk that is full or short is one worker's failure. So a peer that has ample space leaves the
 //! worker behind, as it would a dead one, and the writes that the disk refused are sent again. If
@@ -43,7 +44,7 @@ pub struct DiskMeasurements {
 struct Found {
     space: DiskSpace,
     full_at: Option<Instant>,
-    /// The free bytes that the last large write to be refused would have needed, and when that was.
+    /// The free bytes that the last write to be refused would have needed, and when that was.
     refused: Option<(u64, Instant)>,
     /// The last trial file could not be written.
     refuses_files: bool,
@@ -150,6 +151,9 @@ impl Node {
             // Measured now, because the disk may have room again by the time that the error is
             // judged.
             if !self.measure_disk().space.refuses_writes() {
+                // The write has given its bytes back, but they were too few for it.
+                let needed = self.free_bytes().saturating_add(1).max(self.needed_for(0));
+                self.disk_space.found.lock().refused = Some((needed, Instant::now()));
                 self.try_a_file();
                 self.measure_disk();
             }

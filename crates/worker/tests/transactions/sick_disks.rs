@@ -90,3 +90,32 @@ fn a_last_copy_that_has_just_been_given_room_takes_writes() {
         add_and_commit(system.begin(0).await, vec![(1, 1)]).await.unwrap();
     });
 }
+
+#[test]
+fn a_disk_that_runs_out_in_the_middle_of_a_file_is_left_behind() {
+    const RESERVE: u64 = 2 << 10;
+    transcript(async |mut system| {
+        system.settings.fallback.disk_reserve = RESERVE;
+        system.restart_with_budget(SICK, system.settings.fallback.missed_change_budget).await;
+        // The file is larger than this. Once it is removed, the reserve is free again.
+        let disk = system.world.disk(SICK);
+        let used: usize = disk.image().0.values().map(Vec::len).sum();
+        let capacity_bytes = used as u64 + 2 * RESERVE - 1;
+        disk.set_faults(DiskFaults { capacity_bytes, ..DiskFaults::default() });
+
+        let mut loader = system.begin(0).await;
+        let worker = system.workers().remove(0);
+        let mut writer = worker.bulk_writer(loader.bulk_grant(&accounts()).await.unwrap(), 1 << 20);
+        let slice = (0..).map(|id| system.slice_of(id)).find(|it| it.primary == SICK).unwrap();
+        let ids = (0..).filter(|&id| system.slice_of(id).id == slice.id).take(1_000);
+        let rows =
+            Vec::from_iter(ids.map(|id| account(id, id.wrapping_mul(0x2545_f491_4f6c_dd1d))));
+        let writing = async move {
+            writer.write(BulkAction::Insert, batch_of(&accounts(), &rows).unwrap()).await?;
+            writer.finish().await
+        };
+        on(worker.host(), writing).join().await.unwrap();
+        loader.commit().await.unwrap();
+        disk.set_faults(DiskFaults::default());
+    });
+}
