@@ -44,8 +44,13 @@ use super::{Catalog, Coordinator, Transaction};
 use crate::protocol::{GatewayRequest, LockMode};
 use crate::{Result, TransactionError};
 
-/// A gateway that says nothing for this long is taken to have served a read of the targets.
-const INQUIRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway that neither answers nor takes a timestamp for this long is taken to have served a
+/// read of the targets.
+const GATEWAY_SILENCE: Duration = Duration::from_secs(10);
+/// So is one that never answers, although it goes on serving its clients.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// An answer that takes this long is late, and the fault may be in the link.
+const LATE_ANSWER: Duration = Duration::from_secs(1);
 const INQUIRY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Every gateway is sent each reservation, so a transaction with more targets is not backdated.
 const MAX_TARGETS: usize = 1_024;
@@ -316,15 +321,20 @@ impl Transaction {
             return Ok(false);
         }
         let id = self.ensure_id();
-        // A reader that has revoked the reservation may be waiting for this transaction to end, and
-        // must not wait for a slow gateway's answer too.
-        if !self.backdating.inquiries.is_empty()
-            && !self.coordinator.council().can_backdate(id, self.snapshot).await?
-        {
-            return Ok(false);
-        }
-        if try_join_all(std::mem::take(&mut self.backdating.inquiries)).await.is_err() {
-            return Ok(false);
+        if !self.backdating.inquiries.is_empty() {
+            let mut answers = try_join_all(std::mem::take(&mut self.backdating.inquiries));
+            loop {
+                // A reader that has revoked the reservation may be waiting for this transaction to
+                // end, and must not wait for a slow gateway's answer too.
+                if !self.coordinator.council().can_backdate(id, self.snapshot).await? {
+                    return Ok(false);
+                }
+                match timeout(LATE_ANSWER, &mut answers).await {
+                    Ok(Ok(_)) => break,
+                    Ok(Err(_)) => return Ok(false),
+                    Err(_) => {}
+                }
+            }
         }
         Ok(self.coordinator.council().can_backdate(id, self.snapshot).await?)
     }
@@ -355,22 +365,62 @@ impl Coordinator {
             if self.host().node == gateway.into() {
                 return unread(self.last_read_here(incarnation, &resources, except).await);
             }
-            loop {
-                let answer: Result<Option<Timestamp>, _> =
-                    self.host().call(gateway.into(), Service::Coordinator, &question).await;
-                match answer {
-                    Ok(answer) => return unread(answer),
-                    Err(NetworkError::Refused(_)) => {
-                        let again = self.council().ask_after_refusal(gateway, encode(&question));
-                        let Hearsay::Answer(answer) = again.await else { return Err(()) };
-                        return unread(decode(&answer).map_err(drop)?);
-                    }
-                    Err(_) => sleep(INQUIRY_RETRY_INTERVAL).await,
-                }
+            tokio::select! {
+                biased;
+                answer = self.inquire(gateway, &question) => unread(answer),
+                () = self.until_silent(gateway, incarnation) => Err(()),
             }
         };
         let Ok(gateways) = self.council().gateways_active_since(since).await else { return false };
         try_join_all(gateways.into_iter().map(ask)).await.is_ok()
+    }
+
+    /// The gateway's answer, by whichever way it comes first. `None` if the gateway is dead.
+    async fn inquire(&self, gateway: GatewayId, question: &GatewayRequest) -> Option<Timestamp> {
+        let directly = async {
+            loop {
+                match self.host().call(gateway.into(), Service::Coordinator, question).await {
+                    Ok(answer) => return answer,
+                    Err(NetworkError::Refused(_)) => {
+                        match self.council().ask_after_refusal(gateway, encode(question)).await {
+                            Hearsay::Answer(answer) => return decode(&answer).ok()?,
+                            Hearsay::Refused => return None,
+                            Hearsay::Nothing => {}
+                        }
+                    }
+                    Err(_) => {}
+                }
+                sleep(INQUIRY_RETRY_INTERVAL).await;
+            }
+        };
+        let through_others = async {
+            loop {
+                sleep(LATE_ANSWER).await;
+                let asking =
+                    self.council().ask_through_others(gateway, encode(question), LATE_ANSWER);
+                if let Some(answer) = asking.await {
+                    return decode(&answer).ok()?;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = directly => answer,
+            answer = through_others => answer,
+        }
+    }
+
+    /// A gateway that still takes timestamps is alive, however few of its answers get through.
+    async fn until_silent(&self, gateway: GatewayId, incarnation: Incarnation) {
+        loop {
+            sleep(LATE_ANSWER).await;
+            let Ok(since) = self.timestamp().await else { return };
+            sleep(GATEWAY_SILENCE - LATE_ANSWER).await;
+            let active = self.council().gateways_active_since(since).await;
+            if !active.is_ok_and(|active| active.contains(&(gateway, incarnation))) {
+                return;
+            }
+        }
     }
 
     /// `None` if the question is for another incarnation of this gateway, or the council is down.

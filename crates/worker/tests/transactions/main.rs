@@ -1,6 +1,7 @@
 //! Transcripts of transactions on a simulated system: a real council, real workers and two
 //! gateways.
 
+mod backdating;
 mod bulk;
 mod catalog;
 mod failures;
