@@ -83,3 +83,21 @@ nothing for over a minute. We found four causes.
 All four were changed together, so we cannot say which mattered. The same load, on fewer rows, then
 ran at about nine tenths of its rate, with waits of 10 s that did not shrink. So it no longer
 collapses, but eight workers to a core are still too many.
+
+## Trying again what had never worked
+
+These ran at `1c665601`, on one machine, with workers of 64 MiB and their files in memory. Other
+work kept the machine's remaining cores busy.
+
+**Overload.** 128 workers shared two cores with 31 clients for ten minutes, without the right to
+raise a priority. Eight clients updated single rows, 16 scanned, four joined and three ran
+`INSERT .. SELECT`. No worker was evicted and no request failed. All 31,820 updates and 9.6 million
+inserted rows were there afterwards. The slowest update took 4.5 s, and the slowest insert 136 s.
+
+**A long insert.** Its rows all cross the network. A few seconds into it, one worker of every
+cluster was killed. The copy was then counted, summed and joined with its source.
+
+| workers | cores | rows | killed | result |
+| --- | --- | --- | --- | --- |
+| 1,024 | 8 | 4 million | 256 | Right, after 87 s. There were 16 failovers more than the deaths explain. |
+| 3,200 | 8 | | | Given up. They took six minutes to start, and evicted each other 4,096 times. Idle, they need five cores. |

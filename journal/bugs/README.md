@@ -285,9 +285,12 @@ issues](../../README.md#known-issues).
 | [Without a majority of the council, a writer waited for ever behind a commit in doubt](wait-for-a-lock-without-a-council.md) |
 | [A read of wide rows by key ended in an internal error](wide-reads-by-key-go-unanswered.md) |
 | [A worker that could be called but could call nobody was never evicted](worker-that-can-call-nobody.md) |
+| [A fill got `40001` because another gateway was hard to reach](fill-gives-up-on-a-live-gateway.md) |
+| [A write got `53100` from one disk that ran out in the middle of its file](disk-runs-out-within-a-file.md) |
 
 ## Tests that could not fail
 
 | what happened |
 | --- |
 | [The benchmarks reported no failed request after refusals](benchmark-hides-refusals.md) |
+| [The query tests ran out of file descriptors now and then](query-tests-run-out-of-descriptors.md) |

@@ -24,6 +24,6 @@ test covers that. They also waited for the table of connections, whose holder wo
 higher priority, and that now lets go first. The next trace showed a third lock, the kernel's on the
 address space, for 0.5 s as their own heap grew. That heap is now mapped once. These two have no
 test but the trace. The first such mapping was not aligned as mimalloc needs, so the thread silently
-had no heap of its own, which the test caught. The overload has not been repeated since.
+had no heap of its own, which the test caught. The same overload then evicted nobody.
 
 **Cost.** A little memory for each small node.
