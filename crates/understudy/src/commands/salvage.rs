@@ -3,11 +3,12 @@
 //!
 //! This is the only command that can lose acknowledged commits. So it first says what would be
 //! lost, and acts only once that is confirmed. Each worker checks again that its copy is still as
-//! it was described.
+//! it was described. The copy of a worker that is running is never given up undescribed.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write, stdin, stdout};
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use indicatif::HumanCount;
@@ -19,24 +20,45 @@ use understudy_worker::SalvageOffer;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Context, Error, Result};
+use crate::polling::ANSWER_LIMIT;
 use crate::system::System;
+
+/// How long a worker that is running is given to describe its copy, or to bring its slice back.
+const DESCRIPTION_LIMIT: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// A slice that seems to have no current copy, and what its workers have said of it.
+struct Stranded {
+    slice: Slice,
+    offers: BTreeMap<WorkerId, SalvageOffer>,
+    /// A worker that answered but made no offer, and why. It may well have every commit.
+    undescribed: Option<(WorkerId, String)>,
+}
 
 pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Result<()> {
     let host = system.operator()?;
-    let map = Client::new(&host, system.council_config()?).refresh_map().await?;
-    let stranded = stranded_slices(&host, &map).await;
+    let stranded = survey(&host, &Client::new(&host, system.council_config()?)).await?;
     if stranded.is_empty() {
         println!("Every slice has a current copy. There is nothing to salvage.");
         return Ok(());
     }
 
     let mut plan = Vec::new();
-    for (slice, offers) in
-        stranded.iter().zip(join_all(stranded.iter().map(|slice| offers(&host, slice))).await)
-    {
-        let chosen = choose(&offers, preferred);
-        println!("{}", describe(slice, &offers, chosen));
-        plan.extend(chosen.map(|worker| (worker, offers[&worker].assessment)));
+    for Stranded { slice, offers, undescribed } in &stranded {
+        if let Some((worker, reason)) = undescribed {
+            println!(
+                "{} is left alone, since {worker} is running and has not described its copy:\n  \
+                 {reason}.\n  Run this again later, or stop {worker} to give its copy up.\n",
+                slice.id
+            );
+            continue;
+        }
+        let chosen = choose(offers, preferred);
+        println!("{}", describe(slice, offers, chosen));
+        plan.extend(chosen.map(|worker| {
+            let silent = Some(slice.peer_of(worker)).filter(|peer| !offers.contains_key(peer));
+            (worker, offers[&worker].assessment, silent)
+        }));
     }
     if plan.is_empty() {
         return Err(Error::NotSalvaged(stranded.len()));
@@ -50,9 +72,15 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
         return Err(Error::NotConfirmed);
     }
 
+    // The operator may have taken minutes to answer.
+    let returned = answering(&host, plan.iter().filter_map(|(.., silent)| *silent).collect()).await;
     let mut left = stranded.len();
-    for (worker, assessment) in plan {
+    for (worker, assessment, silent) in plan {
         let slice = assessment.slice;
+        if let Some(peer) = silent.filter(|peer| returned.contains(peer)) {
+            println!("{slice} was not salvaged: {peer} has come back.");
+            continue;
+        }
         match admin::ask_while_alive(&host, worker.into(), Request::Salvage(assessment)).await {
             Some(Reply::Done(Ok(()))) => {
                 println!("{slice} is served by {worker}.");
@@ -63,6 +91,26 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
         }
     }
     if left == 0 { Ok(()) } else { Err(Error::NotSalvaged(left)) }
+}
+
+async fn survey(host: &Host, council: &Client) -> Result<Vec<Stranded>> {
+    let mut deadline = None;
+    loop {
+        let slices = stranded_slices(host, &*council.refresh_map().await?).await;
+        let stranded = join_all(slices.into_iter().map(|slice| assess(host, slice))).await;
+        let deadline = *deadline.get_or_insert_with(|| Instant::now() + DESCRIPTION_LIMIT);
+        if stranded.iter().all(|it| it.undescribed.is_none()) || Instant::now() > deadline {
+            return Ok(stranded);
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+async fn answering(host: &Host, workers: BTreeSet<WorkerId>) -> BTreeSet<WorkerId> {
+    let ask = async |worker: WorkerId| {
+        admin::ask(host, worker.into(), Request::Nothing, ANSWER_LIMIT).await.map(|_| worker)
+    };
+    join_all(workers.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// The slices for which no worker that the council names says that it has a current copy.
@@ -80,18 +128,20 @@ async fn stranded_slices(host: &Host, map: &Map) -> Vec<Slice> {
     map.layout.slices().iter().filter(|slice| !served.contains(&slice.id)).copied().collect()
 }
 
-async fn offers(host: &Host, slice: &Slice) -> BTreeMap<WorkerId, SalvageOffer> {
-    let ask = async |worker: WorkerId| match admin::ask_while_alive(
-        host,
-        worker.into(),
-        Request::Assess(slice.id),
-    )
-    .await
-    {
-        Some(Reply::Assessed(Ok(offer))) => Some((worker, offer)),
-        _ => None,
+async fn assess(host: &Host, slice: Slice) -> Stranded {
+    let ask = async |worker: WorkerId| {
+        (worker, admin::ask_while_alive(host, worker.into(), Request::Assess(slice.id)).await)
     };
-    join_all([slice.primary, slice.fallback].map(ask)).await.into_iter().flatten().collect()
+    let (mut offers, mut undescribed) = (BTreeMap::new(), None);
+    for (worker, reply) in join_all([slice.primary, slice.fallback].map(ask)).await {
+        match reply {
+            Some(Reply::Assessed(Ok(offer))) => _ = offers.insert(worker, offer),
+            Some(Reply::Assessed(Err(reason))) => undescribed = Some((worker, reason)),
+            Some(_) => undescribed = Some((worker, "it is still starting".to_owned())),
+            None => {}
+        }
+    }
+    Stranded { slice, offers, undescribed }
 }
 
 /// The copy with the longer log comes first. One that lacks a file can still read its other tables.

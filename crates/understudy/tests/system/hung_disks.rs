@@ -59,6 +59,10 @@ struct Setup {
 
 impl Setup {
     async fn start() -> Setup {
+        Setup::with_workers("3").await
+    }
+
+    async fn with_workers(count: &str) -> Setup {
         let (folder, built) = (TempDir::new().unwrap(), TempDir::new().unwrap());
         let (source, library) = (built.path().join("hang.c"), built.path().join("hang.so"));
         fs::write(&source, LIBRARY).unwrap();
@@ -66,7 +70,7 @@ impl Setup {
         let path = folder.path().display().to_string();
         let locations = format!("file_locations={path}");
         let environment = [("LD_PRELOAD", library.display().to_string()), ("SWITCHES", path)];
-        let system = System::start_in(&environment, &["--workers", "3", "--set", &locations]);
+        let system = System::start_in(&environment, &["--workers", count, "--set", &locations]);
         let client = system.connect().await;
         load(&client).await;
         Setup { folder, system, client, _library: built }
@@ -165,4 +169,25 @@ async fn a_halt_for_a_failing_disk_is_not_noted_as_a_crash() {
         !now.is_null() && *now != pid
     });
     assert!(!setup.system.directory.path().join("run/worker-0.crashes").exists());
+}
+
+#[tokio::test]
+async fn salvage_does_not_give_up_the_copy_of_a_worker_that_is_still_reading_its_log() {
+    let setup = Setup::with_workers("2").await;
+    let system = &setup.system;
+    succeed(system.command("drain").arg("worker-1"));
+    eventually("it has stopped", || system.node("worker-1")["pid"].is_null());
+    fs::remove_dir_all(system.directory_of("worker-1")).unwrap();
+    setup.rows("UPDATE t SET v = 1").await;
+    setup.hang("reads");
+    system.signal("worker-0", nix::sys::signal::Signal::SIGKILL);
+    eventually("it is starting", || system.node("worker-0")["state"] == "catching_up");
+    system.launch("worker-1");
+    eventually("it has started", || system.node("worker-1")["log_bytes"] != 0);
+
+    let complaint = fail(system.command("salvage").arg("--yes"));
+    assert!(complaint.contains("worker-0 is running"), "{complaint}");
+    fs::remove_file(setup.folder.path().join("reads")).unwrap();
+    system.wait_until_serving();
+    assert_eq!(setup.rows(SUMMARY).await, all(1));
 }
