@@ -4,9 +4,13 @@
 //! does. It knows such remains by their `unfinished` directory and the absence of a manifest, and
 //! knows that nobody is still writing them because it can take their lock. A store has no
 //! lock that ends with its holder, so there the operator must remove them.
+//!
+//! An operator may also empty the directory and start again, while the first backup is still
+//! running or its gateway is paused. That removes the lock. So each backup writes its own number
+//! into the lock, and changes nothing more once that is gone.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use understudy_dialect::SqlState;
@@ -22,26 +26,53 @@ const LOCK: &str = "lock";
 
 /// The sole right to write a backup to a directory.
 pub struct Destination {
-    root: Location,
+    pub owner: Owner,
     lock: Option<Lock>,
+}
+
+/// Tells one backup from any other that is written to the same directory.
+#[derive(Clone)]
+pub struct Owner {
+    pub root: Location,
+    number: u64,
 }
 
 /// The locked file, or in a store nothing but the existence of an object.
 type Lock = Option<File>;
 
+impl Owner {
+    fn signature(&self) -> Vec<u8> {
+        format!("Backup {:016x} is being written here.\n", self.number).into_bytes()
+    }
+
+    /// Fails if the directory is no longer this backup's.
+    pub fn confirm(&self) -> Result<()> {
+        let (lock, mut found) = (self.root.join(UNFINISHED).join(LOCK), Vec::new());
+        match lock.open() {
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => {}
+            opened => _ = opened?.read_to_end(&mut found).at(&lock)?,
+        }
+        match found == self.signature() {
+            true => Ok(()),
+            false => Err(manifest::damaged(&self.root, "was emptied while it was being written")),
+        }
+    }
+}
+
 impl Destination {
     /// Takes a directory that is new, or empty, or holds only what a failed backup left.
-    pub fn claim(root: Location) -> Result<Destination> {
+    pub fn claim(root: Location, number: u64) -> Result<Destination> {
+        let owner = Owner { root: root.clone(), number };
         let lock = root.join(UNFINISHED).join(LOCK);
         if !root.is_local() {
-            return match lock.claim(b"A backup is being written here.\n") {
+            return match lock.claim(&owner.signature()) {
                 Err(error) if error.state == SqlState::DUPLICATE_FILE => {
                     Err(BackupError::InUse(root))
                 }
                 Err(error) => Err(error.into()),
                 Ok(()) => match root.contents().map(|all| all.iter().all(|it| it.location == lock))
                 {
-                    Ok(true) => Ok(Destination { root, lock: Some(None) }),
+                    Ok(true) => Ok(Destination { owner, lock: Some(None) }),
                     listed => {
                         lock.remove().and(listed)?;
                         Err(BackupError::Occupied(root))
@@ -52,7 +83,8 @@ impl Destination {
         root.create_folder()?;
         let was_empty = require_vacant(&root)?;
         lock.parent().create_folder()?;
-        let lock = File::create(lock.to_string()).at(&root)?;
+        let mut lock =
+            File::options().create(true).append(true).open(lock.to_string()).at(&root)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(BackupError::InUse(root)),
@@ -63,17 +95,25 @@ impl Destination {
         // Another backup may have finished just before the lock was taken.
         require_vacant(&root)?;
         remove_saved(&root).and_then(|()| root.join(TABLES).create_folder())?;
-        Ok(Destination { root, lock: Some(Some(lock)) })
+        if let Err(error) = lock.set_len(0).and_then(|()| lock.write_all(&owner.signature())) {
+            remove_saved(&root).and_then(|()| root.join(UNFINISHED).remove())?;
+            return Err(error).at(&root);
+        }
+        Ok(Destination { owner, lock: Some(Some(lock)) })
     }
 
     /// Removes the unfinished files, and everything else unless the manifest has been written.
     pub fn close(mut self) {
-        let _lock = self.lock.take();
-        let removed = (self.root.join(manifest::NAME).size())
-            .and_then(|manifest| manifest.map_or_else(|| remove_saved(&self.root), |_| Ok(())))
-            .and_then(|()| self.root.join(UNFINISHED).remove());
-        if let Err(error) = removed {
-            tracing::warn!(%error, path = %self.root, "unfinished files are left in a backup");
+        let (_lock, root) = (self.lock.take(), &self.owner.root);
+        let remove = || -> Result<()> {
+            self.owner.confirm()?;
+            if root.join(manifest::NAME).size()?.is_none() {
+                remove_saved(root)?;
+            }
+            Ok(root.join(UNFINISHED).remove()?)
+        };
+        if let Err(error) = remove() {
+            tracing::warn!(%error, path = %root, "unfinished files may be left in a backup");
         }
     }
 }
@@ -82,9 +122,9 @@ impl Drop for Destination {
     /// A backup that is abandoned is dropped on a thread that must not wait for a file system.
     fn drop(&mut self) {
         if let Some(lock) = self.lock.take() {
-            let root = self.root.clone();
+            let owner = self.owner.clone();
             _ = std::thread::Builder::new()
-                .spawn(|| Destination { root, lock: Some(lock) }.close());
+                .spawn(|| Destination { owner, lock: Some(lock) }.close());
         }
     }
 }
@@ -113,4 +153,28 @@ fn require_vacant(location: &Location) -> Result<bool> {
 
 fn remove_saved(root: &Location) -> understudy_dialect::Result<()> {
     root.join(manifest::TEMPORARY_NAME).remove().and_then(|()| root.join(TABLES).remove())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_leaves_alone_the_one_that_has_taken_its_place() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let path = folder.path().join("backup");
+        let claim = |n| Destination::claim(Location::parse(path.to_str().unwrap()).unwrap(), n);
+        let first = claim(1).unwrap();
+        assert!(matches!(claim(2), Err(BackupError::InUse(_))));
+        first.owner.confirm().unwrap();
+
+        fs::remove_dir_all(&path).unwrap();
+        let (second, saved) = (claim(3).unwrap(), path.join(TABLES).join("saved"));
+        fs::write(&saved, "").unwrap();
+        assert!(first.owner.confirm().is_err());
+        first.close();
+        assert!(saved.exists());
+        second.close();
+        assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+    }
 }

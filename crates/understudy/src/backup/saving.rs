@@ -5,6 +5,7 @@
 //! was given up on can finish late and disturb nothing. A store cannot move a large file, so
 //! there each keeps its own name, and only the manifest says which belong to the backup.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -17,9 +18,9 @@ use understudy_placement::SliceId;
 use understudy_sql::{Database, NamedTable, Tables};
 use understudy_transaction::ReadView;
 
-use super::destination::{Destination, TABLES, UNFINISHED};
+use super::destination::{Destination, Owner, TABLES, UNFINISHED};
 use super::files::{Columns, Direction};
-use super::manifest::{Manifest, SavedTable, Summary, within};
+use super::manifest::{Manifest, SavedTable, Summary, damaged, within};
 use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
 /// A slice is given up when each copy has been tried twice, and for as long as a statement waits
@@ -35,13 +36,16 @@ pub async fn run(
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
+    let (root, number) = (to.clone(), database.host().random());
+    let destination = aside(move || Destination::claim(root, number)).await?;
+    let saved = save_tables(database, &destination.owner, send_task, progress).await;
     let root = to.clone();
-    let destination = aside(move || Destination::claim(root)).await?;
-    let (saved, root) = (save_tables(database, to, send_task, progress).await, to.clone());
     aside(move || {
         let completed = saved.and_then(|manifest| {
             root.join(TABLES).sync_folder()?;
             root.parent().sync_folder()?;
+            require_files(&manifest, &root)?;
+            destination.owner.confirm()?;
             manifest.write(&root)
         });
         destination.close();
@@ -50,12 +54,26 @@ pub async fn run(
     .await
 }
 
+/// The first files may have been removed since they were written, which may be hours ago.
+fn require_files(manifest: &Manifest, root: &Location) -> Result<()> {
+    let found = root.join(TABLES).contents()?.into_iter();
+    let sizes = BTreeMap::from_iter(found.map(|file| (file.location.to_string(), file.bytes)));
+    for (name, summary) in manifest.tables.iter().flat_map(|table| &table.files) {
+        let path = within(root, name);
+        if sizes.get(&path.to_string()) != Some(&summary.bytes) {
+            return Err(damaged(&path, "was removed or changed after it was written"));
+        }
+    }
+    Ok(())
+}
+
 async fn save_tables(
     database: &Database,
-    to: &Location,
+    owner: &Owner,
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
 ) -> Result<Manifest> {
+    let to = &owner.root;
     // The transaction holds the snapshot until the backup ends.
     let (image, Tables { transaction: _transaction, tables }, view) =
         database.begin_backup().await.map_err(database_error)?;
@@ -77,9 +95,9 @@ async fn save_tables(
             Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
         };
         let saved = try_join_all(layout.slices().iter().map(|slice| save(slice.id))).await?;
-        let root = to.clone();
+        let owner = owner.clone();
         let files =
-            aside(move || move_into_place(&root, &directory, saved.into_iter().flatten())).await?;
+            aside(move || move_into_place(&owner, &directory, saved.into_iter().flatten())).await?;
         manifest.tables.push(SavedTable {
             schema: table.schema.clone(),
             name: table.name.clone(),
@@ -134,10 +152,12 @@ async fn save_slice(
 }
 
 fn move_into_place(
-    root: &Location,
+    owner: &Owner,
     directory: &Path,
     saved: impl Iterator<Item = (PathBuf, PathBuf, Summary)>,
 ) -> Result<Vec<(PathBuf, Summary)>> {
+    owner.confirm()?;
+    let root = &owner.root;
     let (directory, mut files) = (within(root, directory), Vec::new());
     directory.create_folder()?;
     for (written, name, summary) in saved {

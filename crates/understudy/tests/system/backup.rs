@@ -5,7 +5,8 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tempfile::TempDir;
 
 use crate::roles::url_for;
@@ -244,4 +245,33 @@ async fn a_restore_outlives_the_death_of_each_worker_in_turn() {
     }
     restoring.await.unwrap();
     assert_eq!(rows(&client, "SELECT count(*) FROM again").await, ["4000000"]);
+}
+
+#[tokio::test]
+async fn a_backup_fails_if_its_first_files_are_removed_while_it_runs() {
+    let (system, folder) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
+    let tables = String::from_iter((0..300).map(|n| format!("CREATE TABLE t{n} (k int);")));
+    rows(&system.connect().await, &tables).await;
+    let gateway = Pid::from_raw(system.node("gateway-0")["pid"].as_i64().unwrap() as i32);
+    // It is tried again if the backup could not be stopped halfway.
+    for attempt in 0.. {
+        let saved = folder.path().join(format!("backup-{attempt}"));
+        let tables = || {
+            let found = std::fs::read_dir(saved.join("tables")).into_iter().flatten().flatten();
+            Vec::from_iter(found.map(|entry| entry.path()))
+        };
+        let mut command = backup(&system, &saved).spawn().unwrap();
+        while tables().len() < 2 && command.try_wait().unwrap().is_none() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        kill(gateway, Signal::SIGSTOP).unwrap();
+        let (written, is_removed) = (tables(), |table| std::fs::remove_dir_all(table).is_ok());
+        let is_halfway = written.len() < 200 && written.iter().all(is_removed);
+        kill(gateway, Signal::SIGCONT).unwrap();
+        let has_succeeded = command.wait().unwrap().success();
+        if is_halfway {
+            assert!(!has_succeeded && !saved.join("manifest.json").exists());
+            return;
+        }
+    }
 }
