@@ -74,6 +74,7 @@ issues](../../README.md#known-issues).
 | [A suspended portal outlived a rollback, and showed half of the undone statement](portal-outlives-rollback.md) |
 | [A restored sequence gave values that the restored rows already had](restored-sequence-repeats.md) |
 | [A restored table showed the history of a dropped one](restored-table-inherits-history.md) |
+| [A restored role had the oid of another, made by a transaction that was open](restore-shares-oids.md) |
 | [Rows could exchange their unique values in one UPDATE](rows-exchange-unique-values.md) |
 | [A sequence gave a number twice after `setval` or `RESTART`](sequence-repeats-after-setval.md) |
 | [A temporary table outlived a session that was ended during its commit](temporary-table-outlives-its-session.md) |

@@ -12,6 +12,7 @@
 //! | `drawn/SEQUENCE/OID` | nothing: a default of the table names the sequence |
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
+//! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
 //! [`sequences`](crate::sequences).
@@ -51,9 +52,19 @@ pub use view_options::ViewOptions;
 
 pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 
+/// A restore keeps its objects' oids, which may be among those that open transactions have been
+/// given. So whoever takes a new oid relies on this entry, and a restore changes it.
+pub const RESTORED: &str = "restored";
+
 /// These exist without an entry, and cannot be dropped.
 pub const BUILT_IN_SCHEMAS: [&str; 4] =
     ["public", "pg_catalog", "information_schema", "understudy"];
+
+/// The oid of a new object, from a number that the council has just given out.
+pub fn take_oid(transaction: &Transaction, number: u64) -> Oid {
+    transaction.catalog().rely_on(RESTORED);
+    Oid::numbered(number)
+}
 
 pub fn schema_key(schema: &str) -> String {
     format!("schema/{}", quote_identifier(schema))

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use understudy_dialect::{RelationColumn, Result, SqlState};
+use understudy_host::codec;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 
 use super::Database;
-use crate::catalog::{self, Body, Oid, TEMPORARY_PREFIX, Table};
+use crate::catalog::{self, Body, Oid, RESTORED, TEMPORARY_PREFIX, Table};
 use crate::error::failed;
 use crate::sequences;
 use crate::statements::remove_within;
@@ -55,6 +56,7 @@ impl Database {
             let entries =
                 catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
             let mut entries = BTreeMap::from_iter(entries);
+            entries.remove(RESTORED);
             // A backup is a reader like any other: no commit may be backdated behind its back.
             entries.keys().for_each(|key| catalog.rely_on(key));
             catalog.note_listing("");
@@ -87,20 +89,22 @@ impl Database {
     /// A transaction that has made the image's objects, with no rows yet.
     pub async fn begin_restore(&self, image: Image) -> Result<Tables> {
         // First, so that nothing made from now on can have the oid of something in the image.
-        let mut wanted = 1;
+        let (mut wanted, mut next) = (1, 0);
         while wanted > 0 {
-            let next = self.council().allocate_ids(wanted).await.map_err(failed)?.end;
+            next = self.council().allocate_ids(wanted).await.map_err(failed)?.end;
             wanted = image.next_id.saturating_sub(next).try_into().unwrap_or(u32::MAX);
         }
         let mut transaction = self.0.services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         transaction.catalog().note_listing("");
         // Counters outlast their sequences.
-        if transaction.catalog().scan("").any(|(key, _)| !key.starts_with(sequences::COUNTERS)) {
+        let is_object = |key: &str| key != RESTORED && !key.starts_with(sequences::COUNTERS);
+        if transaction.catalog().scan("").any(|(key, _)| is_object(key)) {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }
-        for (key, value) in image.entries {
+        let restored = (RESTORED.to_owned(), codec::encode(&next));
+        for (key, value) in image.entries.into_iter().chain([restored]) {
             transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
         }
         for mut relation in catalog::relations(transaction.catalog())? {

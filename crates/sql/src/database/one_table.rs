@@ -67,7 +67,7 @@ impl Database {
         ensure_room(transaction.catalog(), &schema, &name)?;
         let mut table = old.table().expect("it is a table").clone();
         table.id = transaction.create_table().await.map_err(failed)?;
-        let oid = Oid::numbered(table.id.number());
+        let oid = catalog::take_oid(&transaction, table.id.number());
         (table.foreign_keys, table.referrers) = (Vec::new(), Vec::new());
         (table.query, table.is_populated) = (None, true);
 

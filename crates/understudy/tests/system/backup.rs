@@ -248,6 +248,27 @@ async fn a_restore_outlives_the_death_of_each_worker_in_turn() {
 }
 
 #[tokio::test]
+async fn a_transaction_that_outlasts_a_restore_shares_no_oid_with_it() {
+    let start = || System::start(&["--workers", "2"]);
+    let (old, new, saved) = (start(), start(), TempDir::new().unwrap());
+    let roles = "CREATE USER ann; CREATE USER eve; CREATE USER ida; CREATE USER may";
+    rows(&old.connect().await, roles).await;
+    succeed(&mut backup(&old, saved.path()));
+    let mut clients = Vec::new();
+    for made in ["USER bob", "SCHEMA shop", "TABLE t (k int)", "VIEW v AS SELECT 1"] {
+        let client = new.connect().await;
+        rows(&client, &format!("BEGIN; CREATE {made}")).await;
+        clients.push(client);
+    }
+    succeed(&mut restore(&new, saved.path()));
+    for client in &clients {
+        assert_eq!(refusal(client, "COMMIT").await.0, "40001");
+    }
+    rows(&clients[0], "CREATE USER bob; DROP USER ann, bob, eve, ida, may").await;
+    succeed(&mut restore(&new, saved.path()));
+}
+
+#[tokio::test]
 async fn a_backup_fails_if_its_first_files_are_removed_while_it_runs() {
     let (system, folder) = (System::start(&["--workers", "2"]), TempDir::new().unwrap());
     let tables = String::from_iter((0..300).map(|n| format!("CREATE TABLE t{n} (k int);")));

@@ -14,7 +14,7 @@ use super::{ensure_free, ensure_free_in, give_to_user, new_oid, new_table_id, st
 use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
 use crate::catalog::{
-    self, Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions,
+    self, Binding, Body, Relation, Table, TableDefinition, ViewDefinition, ViewOptions,
     oid_literals,
 };
 use crate::context::StatementContext;
@@ -77,7 +77,7 @@ pub(super) async fn create_table(
     let columns: Vec<_> = layout.columns.iter().cloned().chain(selected).collect();
 
     let mut definition = TableDefinition::empty(new_table_id(context, &schema).await?);
-    let oid = Oid::numbered(definition.id.number());
+    let oid = catalog::take_oid(context.transaction, definition.id.number());
     fill_in(&mut definition, &context.scope(), (&schema, &name), &columns, layout)?;
     if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
         copy_comments(context, like, oid, &definition)?;

@@ -105,7 +105,8 @@ async fn apply_definition(
 }
 
 pub async fn new_oid(context: &StatementContext<'_>) -> Result<Oid> {
-    Ok(Oid::numbered(context.services.council().allocate_ids(1).await.map_err(failed)?.start))
+    let number = context.services.council().allocate_ids(1).await.map_err(failed)?.start;
+    Ok(catalog::take_oid(context.transaction, number))
 }
 
 /// An id for the rows of a table in `schema`. A temporary table's says whose quota they count
