@@ -43,9 +43,5 @@ settlement too. Either would save some 30 ms of commits, ahead of a tail that is
 the loss ever unsaid: the council forgets an outcome only with a report of the positions at which it
 is logged, so a copy that lacks it is known to lack entries.
 
-**What is left.** That argument does not cover an evicted copy on its own disk. With three workers
-the third copy has the outcome. With two, a commit is acknowledged from both disks and without a
-`WARNING`, one worker stops, and the outcome is logged on the other's disk alone. If that disk is
-lost, so is the commit, even if nothing was written since. `test_salvage_of_an_evicted_copy.py` in
-the open cases shows it. Only the commits that were unsettled at the eviction are at risk, so the
-council could keep just their outcomes until the copy is back. That has not been tried.
+That argument does not cover an evicted copy on its own disk, which [now keeps such
+commits](outcome-on-one-disk.md).

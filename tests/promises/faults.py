@@ -619,8 +619,10 @@ class Director:
         """One worker's disk is old and its peer's is empty. Commits to the rows that they share are
         given up only since the old disk's time, and only if `salvage` says so."""
         workers, since = self.two_in_a_cluster(), now()
+        # Of two workers, one is evicted and keeps its own disk: no third has the latest commits.
+        is_old_disk = len(sum(self.system.clusters, [])) > 2
         with self.fault("lose both disks", workers, down=workers):
-            if len(sum(self.system.clusters, [])) == 2:  # No third worker has the latest commits.
+            if not is_old_disk:
                 self.system.kill(workers[0])
                 self.rest(3, 4)
                 self.expect("one-disk-unsaid", "a warning", bool(self._on_one_disk()), True)
@@ -637,7 +639,13 @@ class Director:
             is_refused = bool(self.system.command("status")[0])
             self.expect("salvaged-unasked", "rows being refused without --yes", is_refused, True)
             if "WOULD BE LOST" in warning:
-                self.note(given_up=workers, since=since, until=now(), warning=warning)
+                self.note(
+                    given_up=workers,
+                    since=since,
+                    until=now(),
+                    warning=warning,
+                    loses_unsettled=is_old_disk and "just before" in warning,
+                )
             self.run("salvage", "--yes")
 
     def intrude(self):

@@ -14,7 +14,7 @@ STOPPED_AFTER = (
     7  # Seconds after which a request that ends only with the fault counts as stopped by it.
 )
 IN_FLIGHT = 1  # Seconds for which an error may still be on its way after its cause has ended.
-SETTLING = 0.25  # Seconds after a commit in which a copy may not yet have logged its outcome.
+SETTLING = 0.25  # Seconds after a commit in which an image of a disk may lack its outcome.
 
 
 @dataclasses.dataclass
@@ -61,7 +61,7 @@ class Record:
         """A commit that `salvage` said it would give up counts as one in doubt."""
         is_given_up = t.outcome == "ok" and any(
             set(t.facts.get("workers", ())) == set(event["given_up"])
-            and event["since"] - SETTLING * ("just before" in event["warning"]) < t.t1
+            and event["since"] - SETTLING * event.get("loses_unsettled", False) < t.t1
             and t.t1 < event["until"]
             for event in self.events
             if "given_up" in event

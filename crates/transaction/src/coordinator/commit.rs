@@ -45,7 +45,7 @@ use super::Transaction;
 use super::backdating::as_target_used;
 use super::catalog::Extent;
 use super::registry::Phase;
-use super::settling::Completion;
+use super::settling::{Completion, SecondCopies};
 use super::transaction::SliceProgress;
 use crate::protocol::{Prepared, TableReads};
 use crate::{Result, TransactionError};
@@ -441,6 +441,7 @@ impl Transaction {
             is_urgent: self.is_contended || self.has_early_stamp || self.backdating.wrote_in_bulk,
             // The council keeps a reservation until it hears that its transaction is over.
             is_listed: self.has_early_stamp || !self.backdating.reserved.is_empty(),
+            second_copies: SecondCopies::default(),
         })
     }
 }

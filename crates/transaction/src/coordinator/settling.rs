@@ -12,6 +12,10 @@
 //! 2. It is reported to the council as settled only after each of its slices has acknowledged it.
 //!    The report names the positions of those log entries, so that an old disk cannot bring the
 //!    transaction back as open once the council has forgotten it.
+//! 3. A commit whose rows are on both copies of a slice is not reported until its outcome is too.
+//!    If one copy is evicted in between, the commit stays on the council's list until the slice has
+//!    two again. A salvage of the evicted copy then keeps it. Only the commits that were under way
+//!    at the eviction wait like this, so a long absence does not lengthen the list.
 //!
 //! A slice that is never told asks the council, once the gateway no longer knows the transaction.
 //! The commits of a gateway that has gone are adopted by another, so that they leave the list.
@@ -25,7 +29,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::{CouncilError, Positions, Settled};
 use understudy_host::{Bug, probe};
-use understudy_placement::{GatewayId, Outcome, SliceId, TransactionId};
+use understudy_placement::{GatewayId, Map, Outcome, SliceId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Phase;
@@ -35,6 +39,11 @@ use crate::protocol::{Answer, Request, Settlement};
 const BATCH_DELAY: Duration = Duration::from_millis(20);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const ADOPT_EVERY: Duration = Duration::from_secs(1);
+
+/// An adopter cannot tell which commits an evicted copy has, so it makes all of them wait for that
+/// copy. Every read carries the list, and each death of a gateway adds to it, so only this many of
+/// the oldest do.
+const MAX_ADOPTED_WAITING: usize = 4096;
 
 /// How rarely a settlement carries the list of all open transactions. A slice remembers about this
 /// many batches of finished ones for each gateway, however long another stays open.
@@ -48,6 +57,28 @@ pub struct Completion {
     pub is_urgent: bool,
     /// The council may have it listed, whatever its outcome.
     pub is_listed: bool,
+    pub second_copies: SecondCopies,
+}
+
+/// What a commit needs of the copies beside its participants' acting primaries.
+#[derive(Default)]
+pub struct SecondCopies {
+    /// The participants that had one copy when it was decided, and so need log it on only that one.
+    excused: Vec<SliceId>,
+    /// Each participant that is left has logged it on one copy, and must still do so on two.
+    are_awaited: bool,
+}
+
+fn has_two_copies(map: &Map, slice: SliceId) -> bool {
+    map.roles(slice).standby.is_some()
+}
+
+impl Completion {
+    /// Whether there is no use in telling its participants again until the map changes.
+    fn must_wait(&self, map: &Map) -> bool {
+        self.second_copies.are_awaited
+            && !self.participants.iter().any(|&slice| has_two_copies(map, slice))
+    }
 }
 
 type Batch = Vec<(Completion, Outcome)>;
@@ -65,6 +96,9 @@ impl Coordinator {
     pub(super) fn complete(&self, mut completion: Completion, outcome: Outcome) {
         self.registry().set_phase(completion.id, Phase::Ended(outcome));
         completion.is_listed |= outcome != Outcome::Aborted;
+        let (map, participants) = (self.council().map(), completion.participants.iter().copied());
+        completion.second_copies.excused =
+            participants.filter(|&slice| !has_two_copies(&map, slice)).collect();
         let Queue { waiting, wake } = &self.0.unsettled;
         let mut waiting = waiting.lock();
         completion.is_urgent |=
@@ -134,29 +168,52 @@ impl Coordinator {
     }
 
     pub(super) async fn adopt_commits(self, gateway: GatewayId) {
+        let mut left = BTreeMap::new();
         loop {
             sleep(ADOPT_EVERY).await;
-            let adopt = |(id, timestamp, participants)| {
-                let completion = Completion { id, participants, is_urgent: false, is_listed: true };
-                (completion, Outcome::Committed(timestamp))
-            };
-            let batch =
-                Vec::from_iter(self.council().commits_to_adopt(gateway).into_iter().map(adopt));
+            let mut listed = self.council().commits_to_adopt(gateway);
+            listed.sort_by_key(|(_, timestamp, _)| *timestamp);
+            let mut batch = Batch::new();
+            for (id, timestamp, participants) in listed {
+                let mut completion = left.remove(&id).unwrap_or(Completion {
+                    id,
+                    participants,
+                    is_urgent: false,
+                    is_listed: true,
+                    second_copies: SecondCopies::default(),
+                });
+                if batch.len() >= MAX_ADOPTED_WAITING {
+                    let excused = completion.participants.clone();
+                    completion.second_copies = SecondCopies { excused, are_awaited: false };
+                }
+                batch.push((completion, Outcome::Committed(timestamp)));
+            }
             if !batch.is_empty() {
                 probe!("transaction: a gateway adopts the commits of one that has gone");
-                self.settle_once(batch).await;
             }
+            let unsettled = self.settle_unless_waiting(batch).await;
+            left = unsettled.into_iter().map(|(it, _)| (it.id, it)).collect();
         }
     }
 
     async fn settle(self, mut batch: Batch) {
         loop {
-            batch = self.settle_once(batch).await;
+            batch = self.settle_unless_waiting(batch).await;
             if batch.is_empty() {
                 return;
             }
             sleep(TELL_AGAIN_AFTER).await;
         }
+    }
+
+    /// Gives the commits that are still unsettled.
+    async fn settle_unless_waiting(&self, mut batch: Batch) -> Batch {
+        let map = self.council().map();
+        let mut left = Vec::from_iter(batch.extract_if(.., |(it, _)| it.must_wait(&map)));
+        if !batch.is_empty() {
+            left.extend(self.settle_once(batch).await);
+        }
+        left
     }
 
     /// Gives the commits that must be sent again, each with the slices that are to get it.
@@ -202,9 +259,16 @@ impl Coordinator {
         }
         // A slice that has missed an abort finds the transaction orphaned, and aborts it.
         batch.retain(|(completion, _)| completion.is_listed);
-        let is_settled = |(completion, outcome): &(Completion, Outcome)| {
+        // A slice answers only in its request's epoch, so this map is as new as every answer. A
+        // standby that has been promoted since has every committed entry.
+        let map = self.council().map();
+        let is_done = |slice: &SliceId, second_copies: &SecondCopies| {
+            !failed.contains(slice)
+                && (has_two_copies(&map, *slice) || second_copies.excused.contains(slice))
+        };
+        let is_settled = |(it, outcome): &(Completion, Outcome)| {
             *outcome == Outcome::Aborted
-                || completion.participants.iter().all(|slice| !failed.contains(slice))
+                || it.participants.iter().all(|slice| is_done(slice, &it.second_copies))
         };
         let settled = batch.iter().filter(|it| is_settled(it)).map(|(it, _)| it.id).collect();
         if batch.is_empty() {
@@ -212,11 +276,16 @@ impl Coordinator {
         }
         if !report(settled, positions).await {
             probe!("transaction: a settlement is lost with a disk, and is made again");
+            batch.iter_mut().for_each(|(it, _)| it.second_copies.are_awaited = false);
             return batch;
         }
         batch.retain(|it| !is_settled(it));
-        for (completion, _) in &mut batch {
-            completion.participants.retain(|slice| failed.contains(slice));
+        for (Completion { participants, second_copies, .. }, _) in &mut batch {
+            participants.retain(|slice| !is_done(slice, second_copies));
+            second_copies.are_awaited = participants.iter().all(|slice| !failed.contains(slice));
+            if second_copies.are_awaited {
+                probe!("transaction: a commit stays listed for an evicted copy");
+            }
         }
         batch
     }

@@ -53,6 +53,11 @@ impl SliceRequest<'_> {
     pub async fn settle(&self, settlement: Settlement) -> Result<Answer> {
         let ticket = self.log_settlement(&mut self.primary()?, settlement);
         self.replicated(self.copy.committed_eventually(ticket)).await?;
+        // The gateway tells from its map whether the entry is on both copies, so it must first hear
+        // of any eviction that let the entry commit.
+        if self.primary()?.epoch() > self.epoch {
+            return Err(self.try_other_copy());
+        }
         Ok(Answer::Durable(ticket.position()))
     }
 

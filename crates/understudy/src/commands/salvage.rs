@@ -212,7 +212,7 @@ fn losses(assessment: Assessment) -> Vec<String> {
         0 => "No commit would be lost.".to_owned(),
         missing => format!(
             "WOULD BE LOST: any commits to these rows since then, in about {} log entries,\n  \
-             and those from just before whose outcome this copy has not logged.",
+             and, if its disk is old or damaged, those from just before that it has not settled.",
             HumanCount(missing)
         ),
     }];

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio_postgres::{AsyncMessage, NoTls};
 
 use crate::faults::{SUMMARY, all, key_on, load};
@@ -155,15 +156,33 @@ async fn in_a_system_of_two_a_commit_to_one_disk_comes_with_a_warning() {
 }
 
 #[tokio::test]
+async fn in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY)").await;
+    // Asking for it later would give the commit time to be settled.
+    let pid = Pid::from_raw(system.node("worker-0")["pid"].as_i64().unwrap() as i32);
+    rows(&client, "INSERT INTO t VALUES (1), (2), (3), (4)").await;
+    kill(pid, Signal::SIGKILL).unwrap();
+    // The survivor logs the outcome, and later commits carry the gateway's reports to the council.
+    for _ in 0..10 {
+        rows(&client, "INSERT INTO t SELECT max(k) + 1 FROM t").await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    system.destroy("worker-1");
+    system.launch("worker-0");
+    eventually("it has started", || system.node("worker-0")["current_copies"] == 0);
+    succeed(system.command("salvage").arg("--yes"));
+    assert_eq!(rows(&client, "SELECT k FROM t ORDER BY k").await, ["1", "2", "3", "4"]);
+}
+
+#[tokio::test]
 async fn no_gateway_keeps_in_its_cache_the_rows_that_a_salvage_gave_up() {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
     let tables = "CREATE TABLE store AS SELECT n AS id, 0 AS v FROM generate_series(1, 100) n;
         CREATE TABLE sale AS SELECT n % 100 + 1 AS id FROM generate_series(1, 100000) n; ANALYZE";
     rows(&client, tables).await;
-    // A salvage keeps only the commits whose outcome is durable, as it is once a later commit is.
-    eventually("it is settled", || system.total("open_transactions") == 0);
-    rows(&client, "INSERT INTO sale SELECT id FROM store").await;
     system.kill("worker-0");
     rows(&client, "UPDATE store SET v = 1").await;
     let join = "SELECT max(v) FROM sale JOIN store USING (id)";
@@ -182,7 +201,6 @@ async fn a_read_that_is_waiting_for_its_slice_is_answered_after_a_salvage() {
     let system = System::start(&["--workers", "2"]);
     let (client, earlier) = (system.connect().await, system.connect().await);
     rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)").await;
-    eventually("it is settled", || system.total("open_transactions") == 0);
     rows(&client, "INSERT INTO t SELECT generate_series(2, 100), 0").await;
     system.kill("worker-0");
     rows(&client, "UPDATE t SET v = 1").await;

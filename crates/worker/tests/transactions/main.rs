@@ -4,6 +4,7 @@
 mod backdating;
 mod bulk;
 mod catalog;
+mod evicted_copies;
 mod failures;
 mod isolation;
 mod limits;

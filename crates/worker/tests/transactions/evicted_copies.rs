@@ -1,0 +1,128 @@
+//! A copy is evicted with the rows of a commit but without its outcome, and every disk that has the
+//! outcome is then lost. The council must still have it.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use understudy_host::simulated::DiskImage;
+use understudy_placement::{CouncilId, GatewayId, Slice, Timestamp, WorkerId};
+
+use crate::system::*;
+
+/// Commits 105 to account 0. Returns before the commit is settled.
+async fn commit(system: &System) -> Slice {
+    system.open(0..10).await;
+    sleep(Duration::from_secs(2)).await;
+    add_and_commit(system.begin(0).await, vec![(0, 5)]).await.unwrap();
+    system.slice_of(0)
+}
+
+/// Destroys the survivor and its third worker, and salvages the evicted copy, which is running.
+async fn lose_the_others(system: &System, slice: Slice, evicted: WorkerId) {
+    let map = system.gateway(1).council().refresh_map().await.unwrap();
+    let (roles, world) = (map.roles(slice.id), &system.world);
+    let lost = [roles.acting.worker, roles.third_worker.unwrap().worker];
+    // Only this slice is to need a salvage, so the others' disks come back afterwards.
+    let images = lost.map(|worker| {
+        world.kill(worker);
+        let image = world.disk(worker).image();
+        world.disk(worker).restore(DiskImage::default());
+        image
+    });
+    world.resume(evicted);
+    if !world.is_running(evicted) {
+        system.start_worker(evicted).await;
+    }
+    sleep(Duration::from_secs(4)).await;
+    let worker = system.workers().remove(evicted.0 as usize);
+    let salvage = on(&worker.host().clone(), async move {
+        let offer = worker.assess(slice.id).await.unwrap();
+        worker.salvage(offer.assessment).await.unwrap();
+    });
+    salvage.join().await;
+    assert_eq!(system.balances(&[0]).await, [105]);
+    for (worker, image) in lost.into_iter().zip(images) {
+        world.disk(worker).restore(image);
+        system.start_worker(worker).await;
+    }
+    system.await_serving().await;
+    assert_eq!(system.balances(&[0]).await, [105]);
+}
+
+async fn listed(system: &System) -> usize {
+    let gateway = system.gateway(1);
+    gateway.council().timestamp().await.unwrap();
+    gateway.council().outcomes(None, Timestamp(u64::MAX)).iter().count()
+}
+
+#[test]
+fn a_salvage_keeps_a_commit_from_just_before_its_copy_stopped() {
+    for (is_primary, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+        transcript(async |system| {
+            let slice = commit(&system).await;
+            let evicted = if is_primary { slice.primary } else { slice.fallback };
+            if is_paused {
+                system.world.pause(evicted)
+            } else {
+                system.world.cut_power(evicted)
+            }
+            sleep(Duration::from_secs(20)).await;
+            lose_the_others(&system, slice, evicted).await;
+        });
+    }
+}
+
+#[test]
+fn the_outcome_outlives_its_gateway_and_the_councils_members() {
+    for milliseconds in [0, 5_000] {
+        transcript(async |system| {
+            let slice = commit(&system).await;
+            system.world.cut_power(slice.fallback);
+            sleep(Duration::from_millis(milliseconds)).await;
+            for _ in 0..2 {
+                system.world.kill(GatewayId(0));
+                system.start_gateway(0).await;
+                sleep(Duration::from_secs(5)).await;
+            }
+            for member in (0..3).map(CouncilId) {
+                system.world.cut_power(member);
+                let config = system.settings.council.clone();
+                understudy_council::serve(&system.world.boot(member), config);
+            }
+            sleep(Duration::from_secs(10)).await;
+            lose_the_others(&system, slice, slice.fallback).await;
+        });
+    }
+}
+
+#[test]
+fn the_commits_that_an_evicted_copy_misses_do_not_stay_listed() {
+    transcript(async |system| {
+        let slice = commit(&system).await;
+        system.world.cut_power(slice.fallback);
+        for _ in 0..50 {
+            add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(listed(&system).await, 1);
+        system.start_worker(slice.fallback).await;
+        system.await_serving().await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(listed(&system).await, 0);
+    });
+}
+
+/// The evicted copy has only the first statement, so it must not be told of the commit.
+#[test]
+fn a_salvage_keeps_no_part_of_a_commit_from_after_its_copy_stopped() {
+    transcript(async |system| {
+        let slice = commit(&system).await;
+        let mut writer = system.begin(0).await;
+        writer.add(&[(0, 1)]).await.unwrap();
+        assert_eq!(writer.total(&in_branch(0)).await, Ok(106));
+        system.world.cut_power(slice.fallback);
+        add_and_commit(writer, vec![(0, 1)]).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        lose_the_others(&system, slice, slice.fallback).await;
+    });
+}

@@ -1,0 +1,39 @@
+# A commit that was acknowledged from two disks was lost with one
+
+**How it showed.** In a system of two workers, one was killed just after a commit, which got no
+`WARNING`. The other's disk was then lost. After `salvage` the commit was gone, although its rows
+were on the disk that was left, and even if nothing had been written since. A larger system lost it
+in the same way if both the survivor and the third worker were destroyed.
+
+**Cause.** The survivor logged the outcome alone, the gateway reported the commit as settled, and
+the council forgot it. The evicted copy had the prepared rows, which look the same for a transaction
+that was aborted, and so it undid them.
+
+**Fix.** A commit is not reported as settled until its outcome is on both copies of every slice that
+had two when it was decided. Until then it stays on the council's list of unsettled commits, so
+reads see it from the first moment after a salvage, and the copy learns its outcome as for any
+orphan. The list is replicated, so the council's own failures change nothing.
+
+- The gateway judges by its map. A slice therefore answers a settlement only in the epoch of the
+  request. Otherwise it could commit the entry after an eviction that the gateway had not heard of.
+- A commit that is decided while the copy is away does not wait. The copy may have only some of its
+  statements, and must not take those for the whole. This also bounds the list: only the commits
+  that were under way at the eviction stay on it, however long the absence.
+- A gateway that adopts the commits of a dead one cannot tell the two kinds apart, and makes both
+  wait. Each such death can add to the list, so only the oldest 4,096 do.
+
+**Tests.** The transcripts in `evicted_copies.rs`, and on real processes
+`in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario
+`two-workers` of the check of the promises again excuses no commit from before the copy stopped.
+
+**Cost.** While a worker is away, reads carry the commits that were under way when it stopped, which
+are about as many as they carry anyway. A settlement that meets a change of roles is sent twice. No
+format changes.
+
+**Limits.** A disk that is put back to an old image [still loses](cache-keeps-salvaged-rows.md) the
+commits that were unsettled when the image was taken. A salvaged copy that has only the first
+statements of a listed commit keeps those. That was always so for a commit that was unsettled when
+the survivor was lost, and now is so too for one that was unsettled when its gateway died.
+
+**Not done.** The council could keep these outcomes apart from the list, which would spare the
+reads. That changes its stored state, and a salvaged copy would have to log them before it served.
