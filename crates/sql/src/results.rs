@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use crate::interrupt::Interrupt;
 
@@ -42,6 +42,23 @@ impl Rows {
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
         let batches = &mut self.batches;
         self.interrupt.guard(async { batches.next().await.transpose() }).await
+    }
+
+    /// Waits for the first rows, and keeps them. An error in their place is kept too, unless the
+    /// snapshot has been given up, since the statement may then be run again.
+    pub(crate) async fn await_first(&mut self) -> Result<()> {
+        let first = loop {
+            match self.batches.next().await {
+                Some(Ok(batch)) if batch.num_rows() == 0 => {}
+                Some(Err(error)) if error.state == SqlState::SNAPSHOT_TOO_OLD => return Err(error),
+                first => break first,
+            }
+        };
+        let rest = std::mem::replace(&mut self.batches, futures::stream::empty().boxed());
+        if let Some(first) = first {
+            self.batches = futures::stream::iter([first]).chain(rest).boxed();
+        }
+        Ok(())
     }
 
     /// The command tag, given how many rows the client was sent.

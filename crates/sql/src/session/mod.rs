@@ -6,9 +6,9 @@
 //! `statements` that runs it. A query's rows are a stream, which the caller reads afterwards.
 //!
 //! A statement that fails with a serialization error is retried here if the client cannot tell the
-//! difference, which is usually because it was the transaction's first. So is, once, a first
-//! statement whose snapshot has been given up. Any other retry is the client's to make. The wire
-//! protocol, including portals, belongs to the `gateway` crate.
+//! difference, which is usually because it was the transaction's first. So is a first statement
+//! whose snapshot has been given up before it has any rows. Any other retry is the client's to
+//! make. The wire protocol, including portals, belongs to the `gateway` crate.
 
 mod cursors;
 mod dispatch;
@@ -40,6 +40,9 @@ use crate::services::Services;
 use crate::statements::{CopyIn, Response, sweep_schemas};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
+
+/// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
+const MAX_SNAPSHOT_RESTARTS: usize = 2;
 
 /// The state of one connection. Dropping it, even in the middle of a call, rolls back its
 /// transaction.
@@ -316,7 +319,7 @@ impl Session {
         if let Command::Control(control) = &*parsed.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
-        let mut restarts = 0..MAX_RESTARTS;
+        let (mut restarts, mut snapshot_restarts) = (0..MAX_RESTARTS, 0..MAX_SNAPSHOT_RESTARTS);
         loop {
             let may_start_early = restarts.start == 0
                 && matches!(*parsed.command, Command::Change(_) | Command::Templated(_));
@@ -330,7 +333,7 @@ impl Session {
                 }
                 let answer = self.dispatch(parsed, plan, values).await;
                 self.confirm_snapshot().await?;
-                let answer = self.confirm_answer().await.and(answer)?;
+                let mut answer = self.confirm_answer().await.and(answer)?;
                 match *parsed.command {
                     Command::Define(_) if !locks_sources => {
                         let checked = Box::pin(self.check_creation()).await;
@@ -339,13 +342,15 @@ impl Session {
                     Command::Define(_) | Command::Select { .. } => {}
                     _ => self.check_draws().await?,
                 }
+                self.await_first_rows(&parsed.command, prepared, &mut answer).await?;
                 Ok::<_, SqlError>(answer)
             };
             let answer = interrupt.guard(answering).await;
             let failed_with = |state| answer.as_ref().is_err_and(|error| error.state == state);
             // A salvage ends the snapshots of those who were waiting for it.
             if failed_with(SqlState::SNAPSHOT_TOO_OLD)
-                && restarts.next() == Some(0)
+                && snapshot_restarts.next().is_some()
+                && restarts.next().is_some()
                 && self.restart_transaction()
             {
                 continue;
@@ -363,6 +368,30 @@ impl Session {
                 self.note_answer();
                 return self.warn_of_skew().and(answer);
             }
+        }
+    }
+
+    /// A streamed query reads nothing until its rows are asked for, so this asks while the
+    /// transaction can still be restarted. The caller would ask next in any case, unless the
+    /// columns are no longer those that were prepared.
+    async fn await_first_rows(
+        &mut self,
+        command: &Command,
+        prepared: Option<&Prepared>,
+        answer: &mut Response,
+    ) -> Result<()> {
+        let rows = match (command, answer) {
+            (Command::Select { .. } | Command::Execute { .. }, Response::Rows(rows))
+                if prepared.is_none_or(|it| it.columns() == Some(rows.columns())) =>
+            {
+                rows
+            }
+            (_, Response::CopyOut(copy)) => &mut copy.rows,
+            _ => return Ok(()),
+        };
+        match self.open.as_ref().is_some_and(|open| open.is_unseen()) {
+            true => rows.await_first().await,
+            false => Ok(()),
         }
     }
 

@@ -63,7 +63,7 @@ impl SessionTransaction {
         self.transaction.may_hold_locks()
     }
 
-    fn is_unseen(&self) -> bool {
+    pub fn is_unseen(&self) -> bool {
         !self.has_answered && self.savepoints.is_empty()
     }
 

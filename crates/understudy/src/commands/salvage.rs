@@ -75,13 +75,18 @@ pub async fn run(system: &System, confirmed: bool, preferred: &[NodeId]) -> Resu
     // The operator may have taken minutes to answer.
     let returned = answering(&host, plan.iter().filter_map(|(.., silent)| *silent).collect()).await;
     let mut left = stranded.len();
-    for (worker, assessment, silent) in plan {
-        let slice = assessment.slice;
-        if let Some(peer) = silent.filter(|peer| returned.contains(peer)) {
-            println!("{slice} was not salvaged: {peer} has come back.");
-            continue;
-        }
-        match admin::ask_while_alive(&host, worker.into(), Request::Salvage(assessment)).await {
+    // All at once, so that a query which starts again for one slice is not ended by the next.
+    let salvages = plan.into_iter().map(async |(worker, assessment, silent)| {
+        let reply = match silent.filter(|peer| returned.contains(peer)) {
+            Some(peer) => Some(Reply::Done(Err(format!("{peer} has come back")))),
+            None => {
+                admin::ask_while_alive(&host, worker.into(), Request::Salvage(assessment)).await
+            }
+        };
+        (worker, assessment.slice, reply)
+    });
+    for (worker, slice, reply) in join_all(salvages).await {
+        match reply {
             Some(Reply::Done(Ok(()))) => {
                 println!("{slice} is served by {worker}.");
                 left -= 1;

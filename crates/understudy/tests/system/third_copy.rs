@@ -222,3 +222,26 @@ async fn a_read_that_is_waiting_for_its_slice_is_answered_after_a_salvage() {
     let (state, message) = refusal(&earlier, read).await;
     assert!(state == "72000" && message.contains("salvaged"), "{message}");
 }
+
+#[tokio::test]
+async fn a_streamed_query_that_is_waiting_for_its_slices_is_answered_after_a_salvage() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t AS SELECT n AS k, 0 AS v FROM generate_series(1, 100000) n")
+        .await;
+    system.kill("worker-0");
+    rows(&client, "UPDATE t SET v = 1").await;
+    system.destroy("worker-1");
+    system.launch("worker-0");
+    eventually("it has started", || system.node("worker-0")["current_copies"] == 0);
+
+    let salvage = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        succeed(system.command("salvage").arg("--yes"));
+    };
+    match tokio::join!(client.query_one("SELECT count(*), max(v) FROM t", &[]), salvage).0 {
+        Ok(row) => assert_eq!((row.get::<_, i64>(0), row.get::<_, i32>(1)), (100_000, 0)),
+        // On a slow machine it gives up before the salvage.
+        Err(error) => assert_eq!(error.code().unwrap().code(), "58000", "{error:?}"),
+    }
+}

@@ -12,7 +12,7 @@ use crate::services::Services;
 /// The data of `COPY .. TO STDOUT`.
 pub struct CopyOut {
     services: Services,
-    rows: Rows,
+    pub(crate) rows: Rows,
     encoder: Arc<Encoder>,
     header: Option<Bytes>,
     trailer: Option<Bytes>,
