@@ -31,6 +31,7 @@ issues](../../README.md#known-issues).
 | [A salvage that was to lose no commit lost one](lossless-salvage-loses-a-commit.md) |
 | [`salvage` gave up the rows of a worker that was running](salvage-overwrites-a-running-worker.md) |
 | [A commit that was acknowledged from two disks was lost with one](outcome-on-one-disk.md) |
+| [A salvage kept half of a commit, or let a transaction commit without its writes](salvage-keeps-half-a-commit.md) |
 | [`salvage` preferred an empty disk to a copy that lacked one file](salvage-prefers-empty-disk.md) |
 | [The scrub started over at each restart, and never read logs, checkpoints or third copies](scrub-misses-logs-and-starts-over.md) |
 | [A lossy machine kept both the survivor and its third copy, and commits were lost with it](third-copy-on-the-survivors-machine.md) |

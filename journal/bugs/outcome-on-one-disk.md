@@ -16,9 +16,8 @@ orphan. The list is replicated, so the council's own failures change nothing.
 
 - The gateway judges by its map. A slice therefore answers a settlement only in the epoch of the
   request. Otherwise it could commit the entry after an eviction that the gateway had not heard of.
-- A commit that is decided while the copy is away does not wait. The copy may have only some of its
-  statements, and must not take those for the whole. This also bounds the list: only the commits
-  that were under way at the eviction stay on it, however long the absence.
+- A commit that is decided while the copy is away does not wait. That bounds the list: only the
+  commits that were under way at the eviction stay on it, however long the absence.
 - A gateway that adopts the commits of a dead one cannot tell the two kinds apart, and makes both
   wait. Each such death can add to the list, so only the oldest 4,096 do.
 
@@ -27,13 +26,17 @@ orphan. The list is replicated, so the council's own failures change nothing.
 `two-workers` of the check of the promises again excuses no commit from before the copy stopped.
 
 **Cost.** While a worker is away, reads carry the commits that were under way when it stopped, which
-are about as many as they carry anyway. A settlement that meets a change of roles is sent twice. No
-format changes.
+are about as many as they carry anyway. A settlement that meets a change of roles is sent twice.
+This fix changes no format.
 
 **Limits.** A disk that is put back to an old image [still loses](cache-keeps-salvaged-rows.md) the
-commits that were unsettled when the image was taken. A salvaged copy that has only the first
-statements of a listed commit keeps those. That was always so for a commit that was unsettled when
-the survivor was lost, and now is so too for one that was unsettled when its gateway died.
+commits that were unsettled when the image was taken.
+
+**Relatives.** An adopter can now keep a commit listed of which the evicted copy has only the first
+statements. That made [another bug](salvage-keeps-half-a-commit.md) likelier, which is fixed too.
+The test of a deposed primary that takes a forgotten commit for an abort had to change, since its
+commit was no longer forgotten. Its gateway now hears of the decision only after the eviction, and
+the planted bug is caught as before.
 
 **Not done.** The council could keep these outcomes apart from the list, which would spare the
 reads. That changes its stored state, and a salvaged copy would have to log them before it served.

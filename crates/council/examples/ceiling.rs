@@ -172,6 +172,7 @@ impl Gateway {
                 transaction,
                 participants,
                 positions: positions.clone(),
+                recorded: Default::default(),
                 used: Vec::new(),
                 when,
             })

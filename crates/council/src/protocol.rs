@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::PING_TIMEOUT;
 use understudy_placement::{
-    CouncilId, GatewayId, Incarnation, MapVersion, Member, SliceId, Timestamp, TransactionId,
-    WorkerId,
+    CouncilId, GatewayId, Incarnation, MapVersion, Member, Position, SliceId, Timestamp,
+    TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -101,6 +101,8 @@ pub(crate) enum Question {
     HistoryAccounts(BTreeSet<TableId>),
     /// Gives the council's time of day, as an `i64`.
     TimeOfDay,
+    /// Gives the id of each unsettled commit that has a write on the slice after this position.
+    CommitsBeyond(SliceId, Position),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -82,7 +82,7 @@ pub use files::compare::{Comparison, compare};
 pub use files::repair::repair;
 pub use files::sweep::unswept_files;
 pub use files::transfer::{room_for, ship};
-pub use last_copy::salvage::{Assessment, assess, salvage};
+pub use last_copy::salvage::{Assessment, Loss, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
 pub use service::Fallback;
 pub use service::status::{Progress, Status};

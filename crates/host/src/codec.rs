@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 /// Raised whenever any message or file changes its encoding. Nodes refuse peers and files of
 /// another version.
-pub const FORMAT_VERSION: u32 = 7;
+pub const FORMAT_VERSION: u32 = 8;
 
 const USUAL_MESSAGE_BYTES: usize = 256;
 

@@ -1,7 +1,7 @@
 //! A worker's part in salvaging a slice that has no current copy.
 
 use serde::{Deserialize, Serialize};
-use understudy_fallback::{Assessment, Role, SalvageError};
+use understudy_fallback::{Assessment, Loss, Role, SalvageError};
 use understudy_placement::SliceId;
 use understudy_storage::Change;
 use understudy_transaction::Entry;
@@ -34,12 +34,12 @@ impl Worker {
     }
 
     /// See [`understudy_fallback::salvage`]. Earlier snapshots may have shown what is lost, so the
-    /// slice's horizon is moved past them.
+    /// slice's horizon is moved past them. A commit that is lost in part is given up whole.
     pub async fn salvage(&self, agreed: Assessment) -> Result<(), SalvageError> {
         let copy = self.fallback.copy(agreed.slice).ok_or(SalvageError::NoCopy)?;
-        understudy_fallback::salvage(copy, agreed, |state, horizon| {
+        understudy_fallback::salvage(copy, agreed, |state, Loss { horizon, commits }| {
             let history_horizon = state.rows().history_horizon();
-            Some(Entry::housekeeping(Change::AdvanceHorizons { horizon, history_horizon }))
+            Some(Entry::salvage(commits, Change::AdvanceHorizons { horizon, history_horizon }))
         })
         .await
     }

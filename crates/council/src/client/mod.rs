@@ -299,6 +299,15 @@ impl Client {
         self.ask(Question::Recorded(slice)).await
     }
 
+    /// The unsettled commits of which a copy lacks some write, if its log ends at `last`.
+    pub async fn commits_beyond(
+        &self,
+        slice: SliceId,
+        last: Position,
+    ) -> Result<Vec<TransactionId>, CouncilError> {
+        self.ask(Question::CommitsBeyond(slice, last)).await
+    }
+
     /// Whether the gateway process that began this transaction has died, been replaced, or been
     /// silent for 10 seconds. That is a reason to resolve its transactions, but no proof that it
     /// will never speak again.

@@ -259,6 +259,10 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().slices.positions.of(slice)))
             }
+            Question::CommitsBeyond(slice, last) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().unsettled_writes.beyond(slice, last)))
+            }
             Question::Outcome(transaction) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().decisions.of(transaction)))

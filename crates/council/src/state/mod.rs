@@ -44,6 +44,7 @@ pub use self::lineage::Mark;
 pub(crate) use self::lineage::Witness;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
+use self::positions::UnsettledWrites;
 pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
     Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
@@ -148,6 +149,7 @@ pub(crate) struct State {
     pub catalog: Catalog,
     pub decisions: Decisions,
     pub unsettled: Unsettled,
+    pub unsettled_writes: UnsettledWrites,
     pub changes: Changes,
     pub usage: Usage,
     pub horizon: Timestamp,
@@ -168,6 +170,7 @@ impl State {
             catalog: Catalog::default(),
             decisions: Decisions::default(),
             unsettled: Unsettled::default(),
+            unsettled_writes: UnsettledWrites::default(),
             changes: Changes::default(),
             usage: Usage::default(),
             horizon: Timestamp::default(),
@@ -454,6 +457,7 @@ impl State {
         self.decisions.forget(*by, transactions, watermark);
         for &transaction in transactions {
             self.unsettled.remove(transaction);
+            self.unsettled_writes.remove(transaction);
             self.decisions.forget_if_replaced(transaction);
         }
         true
@@ -473,7 +477,7 @@ impl State {
 
     fn decide_commit(
         &mut self,
-        Proposal { transaction, participants, positions, used, when }: Proposal,
+        Proposal { transaction, participants, mut positions, recorded, used, when }: Proposal,
     ) -> CommitDecision {
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => {
@@ -482,7 +486,7 @@ impl State {
             Decision::Decided(Outcome::Aborted) => {
                 // The first answer may have been lost with its leader, so its reason is worked out
                 // again.
-                let reason = self.validate(transaction, &positions, &used, &when).err();
+                let reason = self.validate(transaction, &positions, &recorded, &used, &when).err();
                 return CommitDecision::Refused(
                     reason.unwrap_or(CouncilError::Aborted(transaction)),
                 );
@@ -490,7 +494,7 @@ impl State {
             Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
-        if let Err(error) = self.validate(transaction, &positions, &used, &when) {
+        if let Err(error) = self.validate(transaction, &positions, &recorded, &used, &when) {
             // Both refusals are for good, so a late copy of this proposal is refused too.
             let may_try_again = match (&error, &when) {
                 // It has not tried to validate its reads yet, and may do so now.
@@ -550,6 +554,8 @@ impl State {
         }
         self.decisions.decide(transaction, Some(timestamp));
         self.unsettled.insert(transaction, listed(timestamp, true));
+        positions.merge(&recorded);
+        self.unsettled_writes.insert(transaction, positions);
         CommitDecision::Committed(timestamp)
     }
 
@@ -557,10 +563,12 @@ impl State {
         &self,
         transaction: TransactionId,
         positions: &Positions,
+        recorded: &Positions,
         used: &[Resource],
         when: &When,
     ) -> Result<(), CouncilError> {
-        if let Some(slice) = self.slices.positions.first_lost(positions) {
+        let logs = &self.slices.positions;
+        if let Some(slice) = logs.first_lost(positions).or_else(|| logs.first_given_up(recorded)) {
             return Err(CouncilError::WritesLost(slice));
         }
         when.check_against(&self.catalog)?;

@@ -15,12 +15,14 @@
 //! show that: only one primary writes in each epoch, and it began with all that was recorded.
 //!
 //! Entries are lost only if a claimant's disk is old, or if it takes over from a survivor that had
-//! no third worker. No commit is ever among them.
+//! no third worker. No commit is ever among them, except in a salvage. That can also lose recorded
+//! entries of a transaction, which then must not commit, and some entries of an unsettled commit,
+//! whose others the salvaged copy must then undo.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Epoch, Position, SliceId};
+use understudy_placement::{Epoch, Position, SliceId, TransactionId};
 
 /// Older gaps are merged, which can only refuse a transaction that has outlived this many claims.
 const MAX_GAPS: usize = 8;
@@ -66,12 +68,34 @@ pub struct Claim {
 struct Gap {
     kept: Position,
     resumed: Epoch,
+    /// There may be recorded entries among them.
+    is_salvage: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct SliceLog {
     recorded: Position,
     gaps: Vec<Gap>,
+}
+
+/// Where the writes of each unsettled commit are.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct UnsettledWrites(BTreeMap<TransactionId, Positions>);
+
+impl UnsettledWrites {
+    pub fn insert(&mut self, commit: TransactionId, positions: Positions) {
+        self.0.insert(commit, positions);
+    }
+
+    pub fn remove(&mut self, commit: TransactionId) {
+        self.0.remove(&commit);
+    }
+
+    /// The commits of which a log that ends at `last` lacks some write.
+    pub fn beyond(&self, slice: SliceId, last: Position) -> Vec<TransactionId> {
+        let lacks = |writes: &Positions| writes.iter().any(|it| it.0 == slice && it.1 > last);
+        self.0.iter().filter(|(_, writes)| lacks(writes)).map(|(commit, _)| *commit).collect()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -84,9 +108,18 @@ impl RecordedPositions {
 
     /// A slice on which one of the positions has been lost, if there is any.
     pub fn first_lost(&self, positions: &Positions) -> Option<SliceId> {
+        self.first_in_gap(positions, |_| true)
+    }
+
+    /// The same for positions that have been recorded, which only a salvage can lose.
+    pub fn first_given_up(&self, recorded: &Positions) -> Option<SliceId> {
+        self.first_in_gap(recorded, |gap| gap.is_salvage)
+    }
+
+    fn first_in_gap(&self, positions: &Positions, counts: fn(&Gap) -> bool) -> Option<SliceId> {
         let is_lost = |&(slice, position): &(SliceId, Position)| {
             let mut gaps = self.0.get(&slice).into_iter().flat_map(|log| &log.gaps);
-            gaps.any(|gap| gap.kept < position && position.epoch < gap.resumed)
+            gaps.any(|gap| counts(gap) && gap.kept < position && position.epoch < gap.resumed)
         };
         positions.iter().find(is_lost).map(|(slice, _)| slice)
     }
@@ -113,10 +146,11 @@ impl RecordedPositions {
             // The disk that was given up must not bring its commits back, should it return.
             log.recorded = Position { epoch: resumed, index: 0 };
         }
-        log.gaps.push(Gap { kept: claim.last, resumed });
+        log.gaps.push(Gap { kept: claim.last, resumed, is_salvage: claim.is_salvage });
         if log.gaps.len() > MAX_GAPS {
             let oldest = log.gaps.remove(0);
             log.gaps[0].kept = log.gaps[0].kept.min(oldest.kept);
+            log.gaps[0].is_salvage |= oldest.is_salvage;
         }
     }
 }

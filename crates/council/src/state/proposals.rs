@@ -58,6 +58,8 @@ pub struct Proposal {
     pub participants: Vec<SliceId>,
     /// Where its writes are in their logs, unless that has been recorded already.
     pub positions: Positions,
+    /// Where its other writes are. It is refused if a salvage has given up one of them.
+    pub recorded: Positions,
     /// What it has read or written. No later commit to these may be backdated to before this one.
     pub used: Vec<Resource>,
     /// How its timestamp is chosen.

@@ -71,6 +71,7 @@ async fn propose(client: &Client, transaction: TransactionId, when: When) -> Com
             transaction,
             participants: vec![SliceId(1)],
             positions: Positions::default(),
+            recorded: Default::default(),
             used: Vec::new(),
             when,
         })

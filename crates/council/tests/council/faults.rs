@@ -201,6 +201,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             transaction: transaction(0),
             participants: Vec::new(),
             positions: Default::default(),
+            recorded: Default::default(),
             used: Vec::new(),
             when: When::Early { written: vec![TableId(1)] },
         };
@@ -221,6 +222,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
                 transaction,
                 participants: Vec::new(),
                 positions: Default::default(),
+                recorded: Default::default(),
                 used: Vec::new(),
                 when,
             })

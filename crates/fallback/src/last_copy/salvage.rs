@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 use understudy_council::Claim;
 use understudy_host::probe;
-use understudy_placement::{Epoch, Position, Roles, SliceId, Timestamp};
+use understudy_placement::{Epoch, Position, Roles, SliceId, Timestamp, TransactionId};
 
 use crate::copy::SliceCopy;
 use crate::error::SalvageError;
@@ -46,6 +46,14 @@ impl Assessment {
     }
 }
 
+/// What a salvaged copy must act on before it serves.
+pub struct Loss {
+    /// It is above every snapshot that can have shown the lost entries.
+    pub horizon: Timestamp,
+    /// The unsettled commits with writes among those entries. The copy may have their earlier ones.
+    pub commits: Vec<TransactionId>,
+}
+
 /// Finds out what salvaging this copy would lose. Call it only for a slice with no current copy
 /// running.
 pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, SalvageError> {
@@ -56,12 +64,12 @@ pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, Salva
 /// Makes this copy the only current one, whatever it lacks, provided that it is still as
 /// `agreed`. Once this has been polled it runs to its end, even if the future is dropped.
 ///
-/// If that loses entries, `after_loss` is given a timestamp above every snapshot that can have
-/// shown them. Its entry, which must name no file, is applied before anything is served.
+/// If that loses entries, `after_loss` is called. Its entry, which must name no file, is applied
+/// before anything is served.
 pub async fn salvage<M: Machine>(
     copy: &Arc<SliceCopy<M>>,
     agreed: Assessment,
-    after_loss: fn(&M, Timestamp) -> Option<M::Entry>,
+    after_loss: fn(&M, Loss) -> Option<M::Entry>,
 ) -> Result<(), SalvageError> {
     let ((sender, receiver), own) = (oneshot::channel(), copy.clone());
     let salvage = async move { _ = sender.send(salvage_in_place(&own, agreed, after_loss).await) };
@@ -72,7 +80,7 @@ pub async fn salvage<M: Machine>(
 async fn salvage_in_place<M: Machine>(
     copy: &SliceCopy<M>,
     agreed: Assessment,
-    after_loss: fn(&M, Timestamp) -> Option<M::Entry>,
+    after_loss: fn(&M, Loss) -> Option<M::Entry>,
 ) -> Result<(), SalvageError> {
     let _recovering = copy.recovering.lock().await;
     let (roles, found) = assess_in_place(copy).await?;
@@ -89,7 +97,7 @@ async fn salvage_in_place<M: Machine>(
     copy.state.lock().salvaging_in = claim.is_salvage.then_some(roles.epoch);
     claim::serve_alone(copy, roles, claim, found.last, None).await;
     if claim.is_salvage {
-        begin_after_loss(copy, after_loss).await;
+        begin_after_loss(copy, found.last, after_loss).await;
     }
     if *copy.role.borrow() != Role::Acting {
         return Err(SalvageError::Changed);
@@ -100,21 +108,27 @@ async fn salvage_in_place<M: Machine>(
 }
 
 /// Takes up the roles with which the council has answered. Until the grant, such a survivor or a
-/// gateway's cache could show the lost commits, so the timestamp must be taken after it.
+/// gateway's cache could show the lost commits, so the timestamp must be taken after it. It is
+/// taken last, so that no later snapshot lists a commit which was settled too early to be named.
 async fn begin_after_loss<M: Machine>(
     copy: &SliceCopy<M>,
-    after_loss: fn(&M, Timestamp) -> Option<M::Entry>,
+    last: Position,
+    after_loss: fn(&M, Loss) -> Option<M::Entry>,
 ) {
     let node = &copy.node;
-    let now = loop {
-        match node.council.timestamp().await {
-            Ok(issued) => break issued.timestamp,
+    let ask = async || {
+        let commits = node.council.commits_beyond(copy.slice.id, last).await?;
+        node.council.timestamp().await.map(|issued| Loss { horizon: issued.timestamp, commits })
+    };
+    let loss = loop {
+        match ask().await {
+            Ok(loss) => break loss,
             Err(_) => sleep(node.settings.tick()).await,
         }
     };
     let state = &mut *copy.state.lock();
     state.salvaging_in = None;
-    let first = after_loss(&state.machine, now);
+    let first = after_loss(&state.machine, loss);
     copy.adopt_roles_with(state, *node.council.map().roles(copy.slice.id), first);
 }
 

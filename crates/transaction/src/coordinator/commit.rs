@@ -423,7 +423,11 @@ impl Transaction {
         if self.coordinator.host().planted(Bug::CommitWithoutPositions) {
             positions = Positions::default();
         }
-        Proposal { transaction, participants, positions, used, when }
+        let recorded = self.recorded.clone();
+        if matches!(when, When::Early { .. }) {
+            self.recorded.merge(&positions);
+        }
+        Proposal { transaction, participants, positions, recorded, used, when }
     }
 
     /// Leaves in `created` only the tables that no catalog entry owns.

@@ -52,6 +52,8 @@ pub struct Transaction {
     /// Some of those are bulk writes. They are not numbered, so a slice that had lost one could not
     /// tell that from the transaction's next request.
     pub(super) has_unrecorded_batches: bool,
+    /// The positions of its other writes, which only a salvage can lose.
+    pub(super) recorded: Positions,
     /// What it read without a lock.
     pub(super) reads: Reads,
     pub(super) ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
@@ -136,6 +138,7 @@ impl Transaction {
             snapshot_is_behind: false,
             unrecorded: Positions::default(),
             has_unrecorded_batches: false,
+            recorded: Positions::default(),
             reads: Reads::default(),
             ranges: Vec::new(),
             escalated: BTreeSet::new(),

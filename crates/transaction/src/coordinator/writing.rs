@@ -141,6 +141,7 @@ impl Transaction {
     pub(super) async fn record_writes(&mut self) -> Result<()> {
         if !self.unrecorded.is_empty() {
             self.coordinator.council().record(self.unrecorded.clone()).await?;
+            self.recorded.merge(&self.unrecorded);
             (self.unrecorded, self.has_unrecorded_batches) = Default::default();
         }
         Ok(())

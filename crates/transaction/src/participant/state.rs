@@ -45,6 +45,7 @@ enum Body {
     Housekeeping(Change),
     Transaction(TransactionId, Step),
     Settlement(Settlement),
+    Salvage { lost: Vec<TransactionId>, change: Change },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,6 +108,11 @@ impl Entry {
     /// A change that belongs to no transaction, such as a flush.
     pub fn housekeeping(change: Change) -> Entry {
         Entry(Body::Housekeeping(change))
+    }
+
+    /// Undoes what the slice has of the `lost` commits, and makes a change that names no file.
+    pub fn salvage(lost: Vec<TransactionId>, change: Change) -> Entry {
+        Entry(Body::Salvage { lost, change })
     }
 
     pub(super) fn settlement(settlement: Settlement) -> Entry {
@@ -252,6 +258,10 @@ impl Machine for SliceState {
         match entry.0 {
             Body::Housekeeping(change) => self.rows.apply(&change),
             Body::Transaction(transaction, step) => self.take_step(transaction, step),
+            Body::Salvage { lost, change } => {
+                lost.into_iter().for_each(|commit| self.resolve(commit, Outcome::Aborted));
+                self.rows.apply(&change);
+            }
             Body::Settlement(Settlement { outcomes, watermark }) => {
                 for (transaction, outcome) in outcomes {
                     self.resolve(transaction, outcome);
@@ -268,7 +278,7 @@ impl Machine for SliceState {
             Body::Housekeeping(change) | Body::Transaction(_, Step::Bulk { change, .. }) => {
                 change.files()
             }
-            Body::Transaction(..) | Body::Settlement(..) => Vec::new(),
+            Body::Transaction(..) | Body::Settlement(..) | Body::Salvage { .. } => Vec::new(),
         }
     }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{CouncilId, GatewayId, Slice, Timestamp, WorkerId};
+use understudy_transaction::{Operation, Transaction};
 
+use crate::operations::{deposit, operate};
 use crate::system::*;
 
 /// Commits 105 to account 0. Returns before the commit is settled.
@@ -112,17 +114,52 @@ fn the_commits_that_an_evicted_copy_misses_do_not_stay_listed() {
     });
 }
 
-/// The evicted copy has only the first statement, so it must not be told of the commit.
+/// The evicted copy has this transaction's first statement, prepared, and misses its second.
+async fn span_an_eviction(system: &System, slice: Slice) -> Transaction {
+    sleep(Duration::from_secs(2)).await;
+    let mut writer = system.begin(0).await;
+    assert_eq!(deposit(&mut writer, &[(0, 1)]).await, Some(1));
+    system.world.cut_power(slice.fallback);
+    assert_eq!(deposit(&mut writer, &[(0, 1)]).await, Some(1));
+    writer
+}
+
 #[test]
-fn a_salvage_keeps_no_part_of_a_commit_from_after_its_copy_stopped() {
-    transcript(async |system| {
-        let slice = commit(&system).await;
-        let mut writer = system.begin(0).await;
-        writer.add(&[(0, 1)]).await.unwrap();
-        assert_eq!(writer.total(&in_branch(0)).await, Ok(106));
-        system.world.cut_power(slice.fallback);
-        add_and_commit(writer, vec![(0, 1)]).await.unwrap();
-        sleep(Duration::from_secs(5)).await;
-        lose_the_others(&system, slice, slice.fallback).await;
-    });
+fn a_salvage_keeps_no_part_of_a_commit_that_its_copy_has_only_in_part() {
+    // It is still listed if the survivor is lost at once, or if another gateway adopts it.
+    for (milliseconds, is_adopted) in [(5_000, false), (0, false), (5_000, true)] {
+        transcript(async |system| {
+            let slice = commit(&system).await;
+            span_an_eviction(&system, slice).await.commit().await.unwrap();
+            if is_adopted {
+                system.world.kill(GatewayId(0));
+                system.start_gateway(0).await;
+            }
+            sleep(Duration::from_millis(milliseconds)).await;
+            lose_the_others(&system, slice, slice.fallback).await;
+        });
+    }
+}
+
+/// A bulk statement has the positions of earlier writes recorded, which a salvage disregards.
+#[test]
+fn a_transaction_does_not_commit_after_a_salvage_has_lost_its_writes() {
+    for spans_the_eviction in [false, true] {
+        transcript(async |system| {
+            let slice = commit(&system).await;
+            let mut writer = if spans_the_eviction {
+                span_an_eviction(&system, slice).await
+            } else {
+                system.world.cut_power(slice.fallback);
+                sleep(Duration::from_secs(2)).await;
+                system.begin(0).await
+            };
+            let id = (10..).find(|&id| system.slice_of(id) == slice).unwrap();
+            operate(&mut writer, vec![Operation::Insert(account(id, 1))]).await.unwrap().unwrap();
+            writer.next_statement().await.unwrap();
+            writer.bulk_grant(&accounts()).await.unwrap();
+            lose_the_others(&system, slice, slice.fallback).await;
+            assert_eq!(sqlstate(writer.commit().await), "40001");
+        });
+    }
 }

@@ -30,11 +30,21 @@ async fn balance_of(system: &System, id: i64) -> Result<i64, &'static str> {
 fn a_deposed_primary_does_not_take_a_forgotten_commit_for_an_abort() {
     catches(Bug::AbortWithoutConfirming, (101, 100), async |system| {
         let deposed = NodeId::from(open_and_settle(&system).await.primary);
-        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        // Its gateway hears of the commit only after the eviction, or it would keep it listed.
+        let mut writer = system.begin(0).await;
+        deposit(&mut writer, &[(0, 1)]).await;
+        (0..3).for_each(|id| system.world.cut_one_way(CouncilId(id), GatewayId(0)));
+        let commit = on(system.gateway(0).host(), writer.commit());
+        sleep(Duration::from_millis(50)).await;
         system.world.isolate(deposed);
         let (mut reader, unaware) = (system.begin(1).await, NodeId::from(GatewayId(1)));
         system.world.isolate(unaware);
-        sleep(Duration::from_secs(15)).await;
+        system.world.isolate(GatewayId(0));
+        sleep(Duration::from_secs(4)).await;
+        system.world.heal();
+        [deposed, unaware].into_iter().for_each(|node| system.world.isolate(node));
+        commit.join().await.unwrap();
+        sleep(Duration::from_secs(11)).await;
 
         // It may ask what became of the transaction, and neither it nor the reader hears any more.
         system.world.heal();
