@@ -28,3 +28,14 @@ waiting for other users before each. One that is crowded out every time still ge
 
 **Afterwards.** The retries did not ask whether those who hold the memory are running, which was [a
 bug of its own](idle-cursors-are-waited-for.md).
+
+**What is left.** An unbroken stream of statements that each run for under 5 s can crowd a query out
+at every attempt. Three ways to end that were considered, and each is worse.
+
+- *Retrying without limit.* A query is refused when it is just over its share, so on a busy node one
+  that can never fit looks just like one that would. Every such query would then run for ever.
+- *Refusing the others in its place.* Those that have sent rows cannot always be run again, so the
+  error would pass to smaller queries, at the bidding of any user.
+- *Holding the others back.* That has to last until the query ends, or it is again the largest and
+  is refused first. One user's query could then stop every other user's large ones, which the [fair
+  queues](../../crates/query/src/gateway/fair_queue.rs) exist to prevent.

@@ -29,6 +29,7 @@ use understudy_dialect::{checkpoint, held_bytes};
 
 use super::loop_join::only_in_memory;
 use super::repetition::{limit_repetition, with_batch_rows};
+use super::sort_memory::run_within_share;
 use super::{Expression, Operation, Plan, Sink, with_like_inputs};
 use crate::batches::{Batches, MAX_EXPANDED_BYTES, gathered};
 
@@ -129,7 +130,7 @@ impl Operation for Checked {
             Some(rows) => with_batch_rows(&context, rows)?,
             None => context,
         };
-        let batches = inputs[0].execute(0, context)?;
+        let batches = run_within_share(&inputs[0], context)?;
         Ok(match self.gathered_rows {
             Some(rows) => gathered(batches, schema, rows),
             None => batches,

@@ -1,4 +1,4 @@
-//! Sizes the batches of DataFusion's sorts by bytes.
+//! Sizes the batches of DataFusion's sorts and groupings by bytes.
 //!
 //! A sort that has spilled holds several batches of each run that it merges, and takes as many runs
 //! as the pool allows. With wide rows that left nothing for the operators above it, or for the same
@@ -14,8 +14,9 @@ use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::execution::TaskContext;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -58,32 +59,57 @@ impl Operation for SizedSort {
         if limit.is_some() && !Budget::current().is_some_and(|budget| budget.is_frugal()) {
             return Ok(with_like_inputs(&self.0, vec![input])?.execute(0, context)?.boxed());
         }
-        let node = provided::<Node>(&context)?;
-        let batch_bytes = node.settings.memory_bytes / BATCH_SHARE;
-        let rows = input.execute(0, context.clone())?;
-        let mut rows = rows.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse();
-        let sorted = async move {
-            let first = rows.try_next().await?;
-            let row_bytes = first.as_ref().map_or(0, |batch| {
-                batch.columns().iter().map(|it| held_bytes(it)).sum::<usize>() / batch.num_rows()
-            });
-            let mut config = context.session_config().clone();
-            let batch_rows =
-                (batch_bytes / row_bytes.max(1)).max(MIN_BATCH_ROWS).min(config.batch_size());
-            // Below this the sort joins its batches into one, and so undoes the cutting.
-            let joined_bytes = &mut config.options_mut().execution.sort_in_place_threshold_bytes;
-            *joined_bytes = (2 * batch_bytes).min(*joined_bytes);
-            let rows = stream::iter(first.map(Ok)).chain(rows);
-            let pieces = rows.map_ok(move |batch| cut(batch, batch_rows)).try_flatten().boxed();
-            let given = Given::once(pieces).in_place_of(&input, Vec::new());
-            let context = node.context(config.with_batch_size(batch_rows));
+        in_sized_batches(input, context, move |given, context| {
             let sort = self.0.downcast_ref::<SortExec>().expect("it stands for a sort");
             let unlimited: Plan = Arc::new(sort.with_fetch(None));
             GlobalLimitExec::new(with_like_inputs(&unlimited, vec![given])?, 0, limit)
                 .execute(0, context)
-        };
-        Ok(stream::once(sorted).try_flatten().boxed())
+        })
     }
+}
+
+/// Runs a node. A grouping that spills merges its runs as a sort does, so in a frugal attempt its
+/// batches are sized too. Otherwise a few batches of wide keys would be more than it may hold.
+pub(super) fn run_within_share(plan: &Plan, context: Arc<TaskContext>) -> Result<Batches> {
+    let grouping = plan.downcast_ref::<AggregateExec>().filter(|it| {
+        !it.group_expr().is_empty()
+            && it.input().properties().partitioning.partition_count() == 1
+            && Budget::current().is_some_and(|budget| budget.is_frugal())
+    });
+    let Some(grouping) = grouping else { return Ok(plan.execute(0, context)?.boxed()) };
+    let plan = plan.clone();
+    in_sized_batches(grouping.input().clone(), context, move |given, context| {
+        with_like_inputs(&plan, vec![given])?.execute(0, context)
+    })
+}
+
+/// Gives `run` the rows of `input`, and a context, with batches of a size that suits their width.
+fn in_sized_batches(
+    input: Plan,
+    context: Arc<TaskContext>,
+    run: impl FnOnce(Plan, Arc<TaskContext>) -> Result<SendableRecordBatchStream> + Send + 'static,
+) -> Result<Batches> {
+    let node = provided::<Node>(&context)?;
+    let batch_bytes = node.settings.memory_bytes / BATCH_SHARE;
+    let rows = input.execute(0, context.clone())?;
+    let mut rows = rows.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse();
+    let running = async move {
+        let first = rows.try_next().await?;
+        let row_bytes = first.as_ref().map_or(0, |batch| {
+            batch.columns().iter().map(|it| held_bytes(it)).sum::<usize>() / batch.num_rows()
+        });
+        let mut config = context.session_config().clone();
+        let batch_rows =
+            (batch_bytes / row_bytes.max(1)).max(MIN_BATCH_ROWS).min(config.batch_size());
+        // Below this a sort joins its batches into one, and so undoes the cutting.
+        let joined_bytes = &mut config.options_mut().execution.sort_in_place_threshold_bytes;
+        *joined_bytes = (2 * batch_bytes).min(*joined_bytes);
+        let rows = stream::iter(first.map(Ok)).chain(rows);
+        let pieces = rows.map_ok(move |batch| cut(batch, batch_rows)).try_flatten().boxed();
+        let given = Given::once(pieces).in_place_of(&input, Vec::new());
+        run(given, node.context(config.with_batch_size(batch_rows)))
+    };
+    Ok(stream::once(running).try_flatten().boxed())
 }
 
 /// Pieces of at most `rows` that share no buffer. The sort would cut a larger batch itself, and

@@ -45,6 +45,10 @@ impl System {
     }
 
     pub fn assert_each_within_memory(&self, names: &[&str], after: &str) {
+        self.assert_each_within(SETTING_MIB, names, after);
+    }
+
+    pub fn assert_each_within(&self, setting_mebibytes: u64, names: &[&str], after: &str) {
         for name in names {
             let status =
                 std::fs::read_to_string(format!("/proc/{}/status", self.node(name)["pid"]));
@@ -54,7 +58,10 @@ impl System {
                 value.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
             };
             let most = mebibytes("VmHWM:").saturating_sub(mebibytes("RssFile:"));
-            assert!(most <= SETTING_MIB * 5 / 4, "{name} reached {most} MiB with {after:.200}");
+            assert!(
+                most <= setting_mebibytes * 5 / 4,
+                "{name} reached {most} MiB with {after:.200}"
+            );
         }
     }
 }
@@ -677,6 +684,17 @@ async fn a_sort_with_a_large_offset_or_limit_spills() {
     assert_eq!(rows(&client, &page).await, ["100000 512", "99999 512"]);
     let first = format!("SELECT count(note), min(id) FROM ({sorted} LIMIT 90000) s");
     assert_eq!(rows(&client, &first).await, ["90000 310001"]);
+}
+
+#[tokio::test]
+async fn a_grouping_by_wide_keys_spills() {
+    let (_system, client) = start_small_workers().await;
+    rows(&client, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
+    let notes = "SELECT i, repeat(md5((i % 300000)::text), 16) FROM generate_series(1, 400000) i";
+    rows(&client, &format!("INSERT INTO t {notes}")).await;
+    let groups = "SELECT note, count(*) AS n FROM t GROUP BY note";
+    let page = format!("SELECT n FROM ({groups} ORDER BY n DESC, note OFFSET 99999 LIMIT 2) s");
+    assert_eq!(rows(&client, &page).await, ["2", "1"]);
 }
 
 /// Sixteen at once, each of which needs over a third of every worker.
