@@ -14,6 +14,7 @@ running statements as queries do, and a load's next round has fewer tasks.
 **What failed.** Holding a restore strictly to its budget refused a row of 80 MB that a worker of
 the same size had accepted. So a file for which waiting does not help is still read without a
 budget, one at a time. That now takes a few copies of one row, and not a page of them.
+That was still [too much for very large rows](large-rows-outgrow-a-restore.md).
 
 **Test.** `a_backup_with_very_large_pages_is_read_in_small_ones` and
 `a_load_waits_for_the_memory_that_its_other_tasks_have`. Earlier tests restored only the current

@@ -41,7 +41,8 @@ pub fn rows_that_fit(columns: &[ArrayRef]) -> usize {
     (MAX_PART_BYTES / row_bytes.sum::<usize>().max(1)).max(1)
 }
 
-fn written_bytes(values: &dyn Array) -> usize {
+/// About what the values take once each is written out, however many of them share a buffer.
+pub fn written_bytes(values: &dyn Array) -> usize {
     match values.data_type() {
         DataType::FixedSizeBinary(width) => values.len() * *width as usize,
         DataType::List(_) => {

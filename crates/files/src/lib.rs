@@ -25,7 +25,7 @@ mod store;
 pub mod text;
 mod thread;
 
-pub use batches::{cut_by_size, rows_that_fit};
+pub use batches::{cut_by_size, rows_that_fit, written_bytes};
 pub use export::{Compression, Export, FileFormat, WrittenFile};
 pub use location::{Location, Locations};
 pub use store::{Parts, Readers, Source, StoredFile, Target};

@@ -11,7 +11,8 @@ use std::vec;
 use bytes::Buf;
 use parquet::basic::Encoding;
 use parquet::column::page::Page;
-use understudy_dialect::{Result, checkpoint, reserve};
+use understudy_budget::free_memory_bytes;
+use understudy_dialect::{Result, SqlState, checkpoint, reserve};
 
 use super::thrift::Input;
 use crate::Source;
@@ -20,8 +21,21 @@ use crate::text::malformed;
 /// A page that is larger than this is split.
 pub(super) const MAX_WHOLE_BYTES: u64 = 4 << 20;
 const PART_BYTES: usize = 1 << 20;
+/// A value is held so many times over while its page is put together.
+const COPIES: usize = 3;
 /// A dictionary passes its usual size only with its last values, so most lie within this.
 const KEPT_DICTIONARY_BYTES: usize = 2 << 20;
+
+/// As [`reserve`], but it also stops a restore's last resort, which has no budget.
+pub(super) fn require_room(bytes: usize) -> Result<()> {
+    reserve(bytes)?;
+    if bytes > free_memory_bytes() {
+        let message =
+            format!("a page needs {bytes} bytes, more than are free; raise worker_memory");
+        return Err(SqlState::OUT_OF_MEMORY.error(message));
+    }
+    Ok(())
+}
 
 /// Where a compressed page lies.
 #[derive(Clone)]
@@ -48,8 +62,11 @@ impl Stream {
 
     /// Levels and plain values alike come after their length.
     fn item(&mut self) -> Result<Vec<u8>> {
-        let length = (&self.bytes(4)?[..]).get_u32_le();
-        self.bytes(length as usize)
+        let length = (&self.bytes(4)?[..]).get_u32_le() as usize;
+        if length > PART_BYTES {
+            require_room(COPIES * length)?;
+        }
+        self.bytes(length)
     }
 
     fn rest(&mut self) -> Result<Vec<u8>> {

@@ -20,7 +20,7 @@ use parquet::schema::types::ColumnDescriptor;
 use understudy_budget::{Budget, Charge};
 use understudy_dialect::{Result, checkpoint, reserve};
 
-use super::long_pages::{Body, LongDictionary, MAX_WHOLE_BYTES, SplitPage};
+use super::long_pages::{Body, LongDictionary, MAX_WHOLE_BYTES, SplitPage, require_room};
 use super::thrift::Input;
 use super::thrift::Shape::{self, Bool, Int, Struct};
 use crate::Source;
@@ -85,11 +85,12 @@ impl RowGroups for CheckedRowGroup<'_> {
             && (leaf.max_rep_level(), leaf.max_def_level()) == (0, 1);
         let staged = Arc::new(StagedPage::default());
         let endless = chunk.clone().into_builder().set_total_compressed_size(i64::MAX).build()?;
+        // This fails for a kind of compression that cannot be read.
+        SerializedPageReader::new(staged.clone(), &endless, 0, None)?;
         Ok(Box::new(OneChunk(Some(Box::new(CheckedPages {
-            decoder: SerializedPageReader::new(staged.clone(), &endless, self.num_rows(), None)?,
             staged,
             source: self.source.clone(),
-            chunk: chunk.clone(),
+            chunk: endless,
             position: start,
             end,
             batch_rows: self.batch_rows,
@@ -146,7 +147,6 @@ impl ChunkReader for StagedPage {
 }
 
 struct CheckedPages {
-    decoder: SerializedPageReader<StagedPage>,
     staged: Arc<StagedPage>,
     source: Source,
     chunk: ColumnChunkMetaData,
@@ -258,12 +258,18 @@ impl CheckedPages {
                 break header;
             }
         };
+        if header.plain_bytes > MAX_WHOLE_BYTES {
+            require_room(header.plain_bytes as usize)?;
+        }
         let body = self.source.bytes_at(header.body_start, header.stored_bytes)?;
         if let Some(start) = header.compressed_from {
             reserve_to_decompress(self.chunk.compression(), &body[start as usize..], &header)?;
         }
         *self.staged.0.lock() = (header.encoded, body);
-        let page = self.decoder.get_next_page().map_err(|error| malformed(error.to_string()))?;
+        // A decoder that was kept for each column would hold memory that no budget counts.
+        let decoder = SerializedPageReader::new(self.staged.clone(), &self.chunk, 0, None);
+        let page = decoder.and_then(|mut decoder| decoder.get_next_page());
+        let page = page.map_err(|error| malformed(error.to_string()))?;
         if let Some(page) = &page {
             self.has_dictionary |= page.is_dictionary_page();
             if matches!(page.encoding(), Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)

@@ -11,6 +11,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
+use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
@@ -18,11 +19,11 @@ use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader, RowGroupMe
 use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use understudy_budget::free_memory_bytes;
 use understudy_dialect::SqlState;
 use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
-use understudy_files::{Location, Readers, aside_with_budget, cut_by_size};
+use understudy_files::{Location, Readers, aside_with_budget, cut_by_size, written_bytes};
 use understudy_placement::{Epoch, SliceId};
 use understudy_query::Setbacks;
 use understudy_rows::{ColumnType, Filter, TableShape};
@@ -39,6 +40,13 @@ const BUFFER_BYTES: usize = 64 << 20;
 /// A restore buffers at most this fraction of the free memory, because a slice holds each row
 /// several times over while it sorts and encodes it.
 const BUFFER_SHARE: usize = 32;
+/// A backup buffers at most this fraction of it for each file. Smaller row groups would make the
+/// footer large, which a restore must hold whole.
+const SAVING_SHARE: usize = 4;
+/// About what Zstandard keeps for each column, outside the heap that is counted.
+const CODEC_BYTES: usize = 512 << 10;
+/// A row is large if it takes this fraction of the most that a restore accepts.
+const LARGE_ROW_SHARE: usize = 8;
 const BATCH_ROWS: usize = 8192;
 /// Wide rows are read in shorter batches.
 const BATCH_BYTES: usize = 4 << 20;
@@ -52,8 +60,31 @@ pub struct FileTask {
 
 #[derive(Serialize, Deserialize)]
 pub enum Direction {
-    Write { slice: SliceId, epoch: Epoch, view: ReadView, even_if_empty: bool },
-    Read { expected: Summary, grant: BulkGrant },
+    Write {
+        slice: SliceId,
+        epoch: Epoch,
+        view: ReadView,
+        even_if_empty: bool,
+    },
+    /// `alone_from` is how many rows are stored already, if the file has a turn of its own.
+    Read {
+        expected: Summary,
+        grant: BulkGrant,
+        alone_from: Option<u64>,
+    },
+}
+
+/// Rows to store. Their reader may wait for the second part to be dropped, once they are stored.
+type Delivery = (RecordBatch, Option<oneshot::Sender<()>>);
+
+/// Where the rows of a file go. Clones share the count.
+#[derive(Clone)]
+struct Outlet {
+    deliveries: mpsc::Sender<Delivery>,
+    /// How many of the file's rows have been sent, by any attempt.
+    sent: Arc<AtomicU64>,
+    large_row_bytes: usize,
+    is_alone: bool,
 }
 
 /// The positions and names of the columns that a table's files hold.
@@ -67,19 +98,23 @@ pub struct FileWork {
     worker: Worker,
     turns: Semaphore,
     overdraft: tokio::sync::Mutex<()>,
+    /// Held while a backup encodes a large row, which the library copies several times.
+    encoding: Arc<Mutex<()>>,
 }
 
 impl FileWork {
     pub fn new(worker: Worker) -> FileWork {
-        FileWork { worker, turns: Semaphore::new(FILES_AT_ONCE), overdraft: Default::default() }
+        let (overdraft, encoding) = Default::default();
+        FileWork { worker, turns: Semaphore::new(FILES_AT_ONCE), overdraft, encoding }
     }
 
     /// Calls `read_rest` until it has the memory to finish, waiting for running statements as a
-    /// query would. A file that matches its checksum may be the last copy of its rows, so it is
-    /// never refused. As a last resort one file at a time is read without a budget, which takes a
-    /// few copies of one batch, or of one row if that is larger.
+    /// query would. A file that matches its checksum may be the last copy of its rows, so as a last
+    /// resort one that `is_alone` is read without a budget. That takes a few copies of one batch or
+    /// of one row, and fails only at a value for which the whole worker has no room.
     async fn within_memory(
         &self,
+        is_alone: bool,
         read_rest: impl FnOnce() -> Result<()> + Clone + Send + 'static,
     ) -> Result<()> {
         let mut setbacks = Setbacks::default();
@@ -89,6 +124,9 @@ impl FileWork {
                 outcome => return outcome,
             };
             let Some(more) = setbacks.after(&error) else {
+                if !is_alone {
+                    return Err(error.into());
+                }
                 let _alone = self.overdraft.lock().await;
                 tracing::warn!(%error, "a restore goes on beyond its budget");
                 return aside(read_rest).await;
@@ -109,7 +147,7 @@ impl FileWork {
             Direction::Write { slice, epoch, view, even_if_empty } => {
                 let all = Filter::default();
                 let view = worker.open_view(slice, epoch, view, columns.table.clone(), &all).await;
-                let view = view.map_err(unreadable)?;
+                let (view, encoding) = (view.map_err(unreadable)?, self.encoding.clone());
                 aside(move || {
                     let positions: Vec<_> =
                         columns.saved.iter().map(|(position, _)| *position).collect();
@@ -120,26 +158,30 @@ impl FileWork {
                         })
                         .peekable();
                     (even_if_empty || batches.peek().is_some())
-                        .then(|| write(&path, &columns, batches))
+                        .then(|| write(&path, &columns, batches, &encoding))
                         .transpose()
                 })
                 .await
             }
-            Direction::Read { expected, grant } => {
-                let (sender, mut batches) = mpsc::channel(2);
-                let summary = expected.clone();
-                let sent = Arc::new(AtomicU64::new(0));
+            Direction::Read { expected, grant, alone_from } => {
+                let (deliveries, mut batches) = mpsc::channel(2);
+                let (is_alone, earlier) = (alone_from.is_some(), alone_from.unwrap_or(0));
+                let (summary, sent) = (expected.clone(), Arc::new(AtomicU64::new(earlier)));
+                let large_row_bytes = grant.max_row_bytes / LARGE_ROW_SHARE;
+                let outlet = Outlet { deliveries, sent, large_row_bytes, is_alone };
                 let buffer_bytes =
                     (free_memory_bytes() / BUFFER_SHARE).clamp(BATCH_BYTES, BUFFER_BYTES);
-                let read_rest =
-                    move || read(&path, &columns, &summary, buffer_bytes, &sender, &sent);
-                let reading = self.within_memory(read_rest);
+                let read_rest = move || read(&path, &columns, &summary, buffer_bytes, &outlet);
+                let reading = self.within_memory(is_alone, read_rest);
                 let (host, council) = (worker.host().clone(), worker.council().clone());
                 let mut writer = BulkWriter::new(host, council, grant, buffer_bytes);
                 let revoked = writer.until_revoked();
                 let writing = async move {
-                    while let Some(batch) = batches.recv().await {
+                    while let Some((batch, stored)) = batches.recv().await {
                         writer.write(BulkAction::Insert, batch).await?;
+                        if stored.is_some() {
+                            writer.flush().await?;
+                        }
                     }
                     writer.finish().await
                 };
@@ -148,9 +190,16 @@ impl FileWork {
                     both = futures::future::join(reading, writing) => both,
                     reason = revoked => return Err(unwritten(reason)),
                 };
-                match (written.map_err(unwritten)?, read?) {
-                    (rows, ()) if rows == expected.rows => Ok(Some(expected)),
-                    (rows, ()) => Err(database_error(format!(
+                let rows = earlier + written.map_err(unwritten)?;
+                match read {
+                    Err(BackupError::Store(error))
+                        if error.state == SqlState::OUT_OF_MEMORY && !is_alone =>
+                    {
+                        Err(BackupError::NeedsTurn(rows))
+                    }
+                    Err(error) => Err(error),
+                    Ok(()) if rows == expected.rows => Ok(Some(expected)),
+                    Ok(()) => Err(database_error(format!(
                         "{rows} of a file's {} rows arrived",
                         expected.rows
                     ))),
@@ -179,9 +228,13 @@ fn write(
     path: &Location,
     columns: &Columns,
     batches: impl Iterator<Item = Result<RecordBatch>>,
+    encoding: &Mutex<()>,
 ) -> Result<Summary> {
-    let properties =
-        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    let compression = match columns.saved.len() * CODEC_BYTES > free_memory_bytes() {
+        true => Compression::LZ4_RAW,
+        false => Compression::ZSTD(ZstdLevel::default()),
+    };
+    let properties = WriterProperties::builder().set_compression(compression);
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
@@ -197,15 +250,17 @@ fn write(
             RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?).at(path)?;
         // The library may put all that it is given in one page, which a restore must hold whole.
         for part in cut_by_size(stored.columns(), 0..stored.num_rows()) {
-            let part = part?;
-            writer.write(&stored.slice(part.start, part.len())).at(path)?;
-        }
-        if writer.memory_size() > BUFFER_BYTES {
-            writer.flush().at(path)?;
-            // A backup that has ended or failed takes its unfinished files away, which is the word
-            // to stop.
-            if path.is_local() {
-                path.open()?;
+            let part = part.map(|part| stored.slice(part.start, part.len()))?;
+            let _turn = (size_of_rows(&part) > BATCH_BYTES).then(|| encoding.lock());
+            writer.write(&part).at(path)?;
+            let room = (free_memory_bytes() / SAVING_SHARE).clamp(2 * BATCH_BYTES, BUFFER_BYTES);
+            if writer.memory_size() > room {
+                writer.flush().at(path)?;
+                // A backup that has ended or failed takes its unfinished files away, which is the
+                // word to stop.
+                if path.is_local() {
+                    path.open()?;
+                }
             }
         }
         rows += batch.num_rows() as u64;
@@ -214,15 +269,17 @@ fn write(
     Summary::of(path.open()?, rows)
 }
 
-/// Nothing is decoded until the whole file has matched its checksum. `sent` counts the rows that
-/// this and any earlier call have sent.
+fn size_of_rows(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(|column| written_bytes(column)).sum()
+}
+
+/// Nothing is decoded until the whole file has matched its checksum.
 fn read(
     path: &Location,
     columns: &Columns,
     expected: &Summary,
     buffer_bytes: usize,
-    rows: &mpsc::Sender<RecordBatch>,
-    sent: &AtomicU64,
+    outlet: &Outlet,
 ) -> Result<()> {
     let file = path.open()?;
     if Summary::of(file.clone(), expected.rows)? != *expected {
@@ -237,13 +294,9 @@ fn read(
         batch_rows(group, index.map_or(&[], Vec::as_slice))
     };
     reader.max_batch_rows = indexed.row_groups().iter().enumerate().map(limit).collect();
+    drop(indexed);
     reader.read(&all, 0..u64::MAX, buffer_bytes / 2, |batch| {
-        let count = batch.columns[0].len();
-        let earlier = sent.fetch_max(batch.rows_before + count as u64, Ordering::Relaxed);
-        let repeated = count.min((earlier - batch.rows_before) as usize);
-        let whole = columns.whole_rows(&batch.columns).at(path)?.slice(repeated, count - repeated);
-        // The writer stops listening only when it has failed, and its own error is then reported.
-        rows.blocking_send(whole).map_err(|_| database_error("the restore has stopped"))
+        outlet.send(columns.whole_rows(&batch.columns).at(path)?, batch.rows_before)
     })?;
     // Otherwise what was decoded may not be what matched the checksum.
     Ok(file.ensure_unchanged()?)
@@ -268,6 +321,32 @@ fn batch_rows(group: &RowGroupMetaData, index: &[OffsetIndexMetaData]) -> usize 
     let limit = BATCH_BYTES + widths.iter().max().unwrap_or(&0);
     let fits = |rows: &usize| widths.chunks(*rows).all(|it| it.iter().sum::<usize>() <= limit);
     (0..=BATCH_ROWS.ilog2()).map(|halvings| BATCH_ROWS >> halvings).find(fits).unwrap_or(1)
+}
+
+impl Outlet {
+    /// Leaves out the rows that have been sent before.
+    fn send(&self, rows: RecordBatch, rows_before: u64) -> Result<()> {
+        let (count, sent) = (rows.num_rows(), self.sent.load(Ordering::Relaxed));
+        let repeated = count.min((sent - rows_before) as usize);
+        if repeated == count {
+            return Ok(());
+        }
+        // The reader gives a row of over a few megabytes by itself.
+        let is_large = count == 1 && size_of_rows(&rows) > self.large_row_bytes;
+        if is_large && !self.is_alone {
+            return Err(SqlState::OUT_OF_MEMORY.error("a large row needs a turn").into());
+        }
+        self.sent.store(rows_before + count as u64, Ordering::Relaxed);
+        let (stored, until_stored) = oneshot::channel();
+        let delivery = (rows.slice(repeated, count - repeated), is_large.then_some(stored));
+        // The writer stops listening only when it has failed, and its own error is then reported.
+        let delivered = self.deliveries.blocking_send(delivery);
+        delivered.map_err(|_| database_error("the restore has stopped"))?;
+        if is_large {
+            _ = until_stored.blocking_recv();
+        }
+        Ok(())
+    }
 }
 
 impl Columns {
@@ -347,12 +426,13 @@ mod tests {
         let path = Location::parse(name.to_str().unwrap()).unwrap();
         let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(0..100_000));
         let rows = RecordBatch::try_from_iter([("k", keys)]).unwrap();
-        let summary = write(&path, &columns, [Ok(rows)].into_iter()).unwrap();
+        let summary = write(&path, &columns, [Ok(rows)].into_iter(), &Mutex::new(())).unwrap();
 
-        let (sender, mut batches) = mpsc::channel(1);
-        let reading = std::thread::spawn(move || {
-            read(&path, &columns, &summary, BATCH_BYTES, &sender, &AtomicU64::new(0))
-        });
+        let (deliveries, mut batches) = mpsc::channel(1);
+        let (sent, large_row_bytes) = (Arc::default(), usize::MAX);
+        let outlet = Outlet { deliveries, sent, large_row_bytes, is_alone: false };
+        let reading =
+            std::thread::spawn(move || read(&path, &columns, &summary, BATCH_BYTES, &outlet));
         batches.blocking_recv().unwrap();
         std::fs::File::options().append(true).open(name).unwrap().write_all(b"more").unwrap();
         while batches.blocking_recv().is_some() {}

@@ -53,6 +53,9 @@ pub enum BackupError {
     Unavailable(String),
     #[error("{0}")]
     Database(String),
+    /// Not a failure: so many rows are stored, and the rest need a turn of their own.
+    #[error("the rows after the first {0} of a file must be restored alone")]
+    NeedsTurn(u64),
     #[error("this gateway is already running a backup or a restore")]
     Busy,
     #[error("the command stopped asking for progress")]

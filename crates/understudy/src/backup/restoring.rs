@@ -1,7 +1,8 @@
 //! A restore, as its gateway runs it.
 //!
 //! The files are dealt out in [`Rounds`] to the workers, which send each row to the slice where it
-//! now belongs.
+//! now belongs. A worker cannot refuse rows that it is sent, and large ones from many files might
+//! all go to one. So files that prove to have large rows take turns, and send them one by one.
 
 use parking_lot::Mutex;
 use understudy_files::Location;
@@ -10,6 +11,10 @@ use understudy_sql::{Database, Rounds, TableChoice, Tables, TaskFailure};
 use super::files::{Columns, Direction};
 use super::manifest::{Manifest, damaged, within};
 use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
+
+/// A backup's rows may be this many times the largest that can be written. One that was allowed may
+/// have grown by a column's default, and there is room while no other is in flight.
+const ROW_ALLOWANCE: usize = 2;
 
 pub async fn run(
     database: &Database,
@@ -32,6 +37,7 @@ pub async fn run(
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
     let (host, council) = (database.host(), database.council());
+    let turn = &tokio::sync::Mutex::new(());
     for table in &tables {
         let saved = manifest
             .tables
@@ -44,15 +50,23 @@ pub async fn run(
         while !rounds.is_finished() {
             let (before, progress_before) = (transaction.savepoint(), *progress.lock());
             let mut grant = transaction.bulk_grant(&table.shape).await.map_err(database_error)?;
-            // The backup may be the last copy of a row that a larger worker took.
-            grant.max_row_bytes = usize::MAX;
+            grant.max_row_bytes = grant.max_row_bytes.saturating_mul(ROW_ALLOWANCE);
+            let grant = &grant;
             let read = |number: usize, worker| {
                 let (file, summary) = &saved.files[number];
-                let direction = Direction::Read { expected: summary.clone(), grant: grant.clone() };
-                let task =
-                    FileTask { path: within(from, file), columns: Columns::of(table), direction };
+                let send = move |alone_from| {
+                    let (expected, grant) = (summary.clone(), grant.clone());
+                    let direction = Direction::Read { expected, grant, alone_from };
+                    let (path, columns) = (within(from, file), Columns::of(table));
+                    send_task(database, worker, FileTask { path, columns, direction })
+                };
                 async move {
-                    match send_task(database, worker, task).await {
+                    let mut outcome = send(None).await;
+                    if let Err(BackupError::NeedsTurn(stored)) = outcome {
+                        let _turn = turn.lock().await;
+                        outcome = send(Some(stored)).await;
+                    }
+                    match outcome {
                         Ok(file) => progress.lock().count(file.as_ref()),
                         Err(BackupError::Unavailable(_)) => return Err(TaskFailure::Lost),
                         Err(error) => return Err(TaskFailure::Final(error)),

@@ -3,7 +3,7 @@
 use tempfile::TempDir;
 
 use crate::memory::{list, start};
-use crate::support::{eventually, rows, succeed};
+use crate::support::{System, eventually, rows, succeed};
 
 #[tokio::test]
 async fn wide_rows_are_scanned_saved_and_restored_a_few_at_a_time() {
@@ -31,6 +31,93 @@ async fn wide_rows_are_scanned_saved_and_restored_a_few_at_a_time() {
     succeed(system.command("restore").arg("--from").arg(saved.path()));
     system.assert_within_memory("a restore");
     assert_eq!(rows(&client, total).await, ["3200 3200"]);
+}
+
+#[tokio::test]
+async fn the_rows_of_larger_workers_are_restored_in_turns_or_refused() {
+    let (system, saved) = (
+        System::start(&["--workers", "4", "--set", "worker_memory=2GiB"]),
+        TempDir::new().unwrap(),
+    );
+    let client = system.connect().await;
+    for (table, count, mebibytes) in [("large", 12, 30), ("huge", 1, 100)] {
+        let small = "SELECT generate_series(100, 1099), 'x'";
+        let create = format!("CREATE TABLE {table} (k int PRIMARY KEY, v text)");
+        rows(&client, &format!("{create}; INSERT INTO {table} {small}")).await;
+        for k in 0..count {
+            let row = format!("({k} * 200 - 1, repeat(chr(65 + {k}), {mebibytes} << 20))");
+            rows(
+                &client,
+                &format!(
+                    "INSERT INTO {table} VALUES {row} ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+                ),
+            )
+            .await;
+        }
+    }
+    succeed(system.command("backup").arg("--to").arg(saved.path()));
+    drop(system);
+
+    let (system, client) = start().await;
+    let restore = |table| {
+        let mut command = system.command("restore");
+        command.arg("--from").arg(saved.path()).args(["--table", table, "--as", table]);
+        command
+    };
+    let refused = restore("huge").output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&refused.stderr).contains("raise worker_memory"),
+        "{refused:?}"
+    );
+    succeed(&mut restore("large"));
+    system.assert_within_memory("a restore");
+    assert_eq!(rows(&client, "SELECT count(*) FROM large").await, ["1007"]);
+}
+
+#[tokio::test]
+async fn a_backup_of_the_largest_rows_fits_small_workers() {
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=128MiB"]);
+    let (client, saved) = (system.connect().await, TempDir::new().unwrap());
+    rows(&client, "CREATE TABLE big (k int PRIMARY KEY, v bytea)").await;
+    // Bytes that cannot be compressed.
+    let mut state = 1_u64;
+    let mut noise = Vec::from_iter((0..8_000_000).map(|_| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 56) as u8
+    }));
+    for k in 0..40 {
+        noise.rotate_left(1);
+        client.execute("INSERT INTO big VALUES ($1, $2)", &[&k, &noise]).await.unwrap();
+    }
+    succeed(system.command("backup").arg("--to").arg(saved.path()));
+    system.assert_each_within(128, &["worker-0", "worker-1"], "a backup");
+}
+
+#[tokio::test]
+async fn a_thousand_columns_are_saved_and_restored_on_small_workers() {
+    let start = |mebibytes: u64| {
+        System::start(&["--workers", "2", "--set", &format!("worker_memory={mebibytes}MiB")])
+    };
+    // The larger workers compress their files in another way.
+    for mebibytes in [128, 2048] {
+        let (system, saved) = (start(mebibytes), TempDir::new().unwrap());
+        let (client, columns) = (system.connect().await, list(1000, |n| format!("c{n} text")));
+        rows(&client, &format!("CREATE TABLE wide (k int PRIMARY KEY, {columns})")).await;
+        let values = list(1000, |_| "v".to_owned());
+        for first in (0..4000).step_by(200) {
+            let source =
+                format!("SELECT k, md5(k::text) v FROM generate_series({first}, {first} + 199) k");
+            rows(&client, &format!("INSERT INTO wide SELECT k, {values} FROM ({source}) s")).await;
+        }
+        succeed(system.command("backup").arg("--to").arg(saved.path()));
+        system.assert_each_within(mebibytes, &["worker-0", "worker-1"], "a backup");
+        drop(system);
+
+        let system = start(128);
+        succeed(system.command("restore").arg("--from").arg(saved.path()));
+        system.assert_each_within(128, &["worker-0", "worker-1"], "a restore");
+        assert_eq!(rows(&system.connect().await, "SELECT count(c999) FROM wide").await, ["4000"]);
+    }
 }
 
 #[tokio::test]
