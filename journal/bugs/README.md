@@ -66,6 +66,7 @@ issues](../../README.md#known-issues).
 | [A cascade could hide a duplicate that another part of `WITH` had inserted](cascade-hides-a-duplicate.md) |
 | [A foreign key between char(n) and other text compared wrongly](foreign-key-mixes-padding.md) |
 | [One lease could exhaust a sequence](lease-exhausts-a-sequence.md) |
+| [A listing whose order or nulls had changed was taken to hold](changed-listing-looks-the-same.md) |
 | [A query of the catalog conflicted with all DDL](listing-conflicts-with-unrelated-ddl.md) |
 | [A backup's sequence could be behind its rows](backup-reads-counters-too-early.md) |
 | [A short sequence that cycles asked the council for every number](cycling-sequence-leases-one-number.md) |
@@ -215,6 +216,7 @@ issues](../../README.md#known-issues).
 | [A range lock fetched at once all the rows that others had locked](range-lock-fetches-all-locked-rows.md) |
 | [A reader could redirect names in a view and in its functions](reader-redirects-names-in-a-view.md) |
 | [Thousands of reads by key at once killed workers](reads-by-key-pile-up.md) |
+| [Very large rows took workers past their memory in a restore, and in a backup](large-rows-outgrow-a-restore.md) |
 | [A restore of wide rows outgrew its worker, and a load did not wait for memory](restore-outgrows-its-budget.md) |
 | [A runtime filter made false rows, which leaked through a security barrier](runtime-filter-makes-false-rows.md) |
 | [A scan gathered 4,096 rows whatever their size](scan-gathers-wide-rows-without-limit.md) |
@@ -278,6 +280,7 @@ issues](../../README.md#known-issues).
 | [A restarted gateway's first transactions were aborted for its predecessor's silence](restarted-gateway-pays-for-its-predecessor.md) |
 | [Requests were refused in the middle of a takeover, when the third worker had just restarted](restarted-third-worker-ends-a-takeover.md) |
 | [A join of rows with an array ran out of memory](small-batches-keep-large-buffers.md) |
+| [A grouping by wide keys got `53200`, alone on the system](grouping-by-wide-keys-does-not-spill.md) |
 | [A sort with `LIMIT` got `53200`, where the same sort without one spilled](sort-with-a-limit-does-not-spill.md) |
 | [A window over small partitions got `53200`, above all with a worker down](sort-leaves-no-memory-for-a-window.md) |
 | [A query failed because it could not spill on one worker](spill-to-one-bad-disk.md) |

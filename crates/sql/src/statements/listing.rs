@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::LogicalPlan;
@@ -34,6 +35,7 @@ struct CatalogQuery {
     command: Arc<Command>,
     types: Vec<Option<SqlType>>,
     values: Vec<ScalarValue>,
+    is_ordered: bool,
     hashers: [RandomState; 2],
     /// `None` if the query fails.
     answer: OnceCell<Option<Digest>>,
@@ -56,16 +58,26 @@ pub fn explain_listing(
     }
     let (query, bytes) = understudy_budget::measured(|| query.clone());
     let bytes = bytes + values.iter().map(ScalarValue::size).sum::<usize>() + OVERHEAD_BYTES;
+    let is_ordered = query.order_by.is_some() || sorts(planned.logical());
     let listing = CatalogQuery {
         scope: Scope { catalog: catalog.detached(), ..context.scope() },
         engine: context.engine(),
         command: Arc::new(Command::Select { query, lock: None, never_waits: false }),
         types: plan.parameter_types.iter().copied().map(Some).collect(),
         values: values.to_vec(),
+        is_ordered,
         hashers: Default::default(),
         answer: OnceCell::new(),
     };
     context.transaction.explain_listing(Arc::new(listing), bytes);
+}
+
+/// The `ORDER BY` may be in parentheses, or in a view or a subquery whose order is passed on.
+fn sorts(plan: &LogicalPlan) -> bool {
+    let has_sort = |plan: &LogicalPlan| {
+        plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_)))).unwrap_or(true)
+    };
+    has_sort(plan) || Materialization::all_in(plan).iter().any(|it| has_sort(it.plan()))
 }
 
 fn is_volatile(plan: &LogicalPlan) -> bool {
@@ -105,21 +117,21 @@ impl CatalogQuery {
         };
         let query = (query.filter(|query| query.reads().is_empty()))
             .ok_or_else(|| SqlError::internal("a listing now reads a table"))?;
-        let is_ordered =
-            matches!(&*self.command, Command::Select { query, .. } if query.order_by.is_some());
         let view =
             ReadView { snapshot: Default::default(), own: None, outcomes: Default::default() };
         let (mut batches, mut digest) = (self.engine.run(query, view), Digest::default());
         while let Some(batch) = batches.try_next().await? {
-            let hashers = self.hashers.clone();
+            let (hashers, is_ordered) = (self.hashers.clone(), self.is_ordered);
             let hashing = move || {
+                // The library's hashes of values would not tell an empty array from a null one.
+                let fields =
+                    batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
+                let rows = RowConverter::new(fields.collect())?.convert_columns(batch.columns())?;
                 for row in 0..batch.num_rows() {
-                    let values = batch.columns().iter();
-                    let values = values.map(|column| ScalarValue::try_from_array(column, row));
-                    let values = values.collect::<Result<Vec<_>, _>>()?;
+                    let values = (batch.num_columns() > 0).then(|| rows.row(row).data());
                     for (sum, hasher) in digest.iter_mut().zip(&hashers) {
-                        *sum = sum
-                            .wrapping_add(hasher.hash_one((is_ordered.then_some(*sum), &values)));
+                        *sum =
+                            sum.wrapping_add(hasher.hash_one((is_ordered.then_some(*sum), values)));
                     }
                 }
                 Ok(digest)

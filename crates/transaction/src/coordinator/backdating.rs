@@ -331,7 +331,11 @@ impl Transaction {
                 }
                 match timeout(LATE_ANSWER, &mut answers).await {
                     Ok(Ok(_)) => break,
-                    Ok(Err(_)) => return Ok(false),
+                    Ok(Err(_)) => {
+                        // A second call would find no inquiry left to fail.
+                        self.backdating.is_ruled_out = true;
+                        return Ok(false);
+                    }
                     Err(_) => {}
                 }
             }

@@ -19,6 +19,9 @@
 //!   abort it if anybody is about to change those rows (forward validation), so the council can
 //!   again assign the timestamp and decide in one step.
 //! - If its reads have been overwritten, it may still commit at its snapshot: see `backdating`.
+//! - If it has listed the catalog, which others change faster than it can check its listings, it
+//!   fixes its timestamp first and checks them there. That is an early stamp if it changes only
+//!   rows. Otherwise it is backdated, to as late a snapshot as it can move to.
 //!
 //! The invariants are these:
 //!
@@ -54,6 +57,8 @@ use crate::{Result, TransactionError};
 const MAX_UNCANCELLABLE_WAIT: Duration = Duration::from_secs(1);
 /// How long such a commit goes on checking its listings while others keep changing the catalog.
 const MAX_LISTING_CHECKS: Duration = Duration::from_secs(10);
+/// After so many checks of its listings have been overtaken by DDL, a commit fixes its timestamp.
+const MAX_OVERTAKEN_CHECKS: usize = 3;
 
 fn unknown(error: impl Into<TransactionError>) -> TransactionError {
     TransactionError::OutcomeUnknown(Box::new(error.into()))
@@ -81,6 +86,14 @@ enum Decision {
     Backdated,
     AtEarlyStamp { may_backdate: bool },
     AtOnce { is_costly: bool, validates_forward: bool, may_backdate: bool },
+}
+
+/// Where in the serial order a transaction's listings of the catalog put it.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Anywhere,
+    AtEarlyStamp,
+    AtSnapshot,
 }
 
 impl PreparedTransaction {
@@ -173,10 +186,13 @@ impl Transaction {
         let must_validate = self.is_noticeable() && !self.reads.is_empty();
         let has_unprepared_rows = |it: &SliceProgress| it.written_upto.is_some() && !it.is_prepared;
         let is_costly = changes_catalog || self.slices.values().any(has_unprepared_rows);
-        // A listing that is out of date is still true at the snapshot.
-        let mut backdates =
-            self.must_check_listings() && Box::pin(self.ready_to_backdate_listing()).await?;
-        let takes_early_stamp = must_validate && !changes_catalog && !backdates;
+        let place = match self.must_check_listings() {
+            true => Box::pin(self.place_by_listings()).await?,
+            false => Place::Anywhere,
+        };
+        let mut backdates = place == Place::AtSnapshot;
+        let takes_early_stamp =
+            (must_validate || place == Place::AtEarlyStamp) && !changes_catalog && !backdates;
         let mut edits = self.buffered_edits()?;
         // Every slice has to know that readers may wait for an early stamp.
         for (&slice, _) in self.slices.iter().filter(|(_, it)| !it.is_prepared || takes_early_stamp)
@@ -242,17 +258,31 @@ impl Transaction {
         timeout_at(deadline, Box::pin(confirming)).await.unwrap_or(Err(too_slow.into()))
     }
 
-    /// False if the listing still holds. Fails if it does not, and the transaction cannot be
-    /// backdated either.
-    async fn ready_to_backdate_listing(&mut self) -> Result<bool> {
-        let now = self.coordinator.timestamp().await?;
-        let Err(outdated) = self.check_listings(Extent::Definitions, now).await else {
-            return Ok(false);
-        };
-        match !self.backdating.snapshot_is_shared && self.ready_to_backdate().await? {
-            true => Ok(true),
-            false => Err(outdated),
+    /// Fails if a listing no longer holds, and the transaction cannot be backdated either.
+    async fn place_by_listings(&mut self) -> Result<Place> {
+        let mut check_time = Duration::ZERO;
+        for _ in 0..MAX_OVERTAKEN_CHECKS {
+            let (now, began) = (self.coordinator.timestamp().await?, Instant::now());
+            if self.listings_are_checked(now) {
+                return Ok(Place::Anywhere);
+            }
+            if let Err(outdated) = self.check_listings(Extent::Definitions, now).await {
+                // A listing that is out of date is still true at the snapshot.
+                return self.place_at_snapshot().await?.ok_or(outdated);
+            }
+            check_time = began.elapsed();
         }
+        if !self.catalog.own.is_empty() {
+            return Ok(self.place_at_snapshot().await?.unwrap_or(Place::Anywhere));
+        }
+        // Readers will wait for the check at an early stamp, so it is given little time.
+        let is_quick = check_time < MAX_UNCANCELLABLE_WAIT;
+        Ok(if is_quick { Place::AtEarlyStamp } else { Place::Anywhere })
+    }
+
+    async fn place_at_snapshot(&mut self) -> Result<Option<Place>> {
+        let is_ready = !self.backdating.snapshot_is_shared && self.ready_to_backdate().await?;
+        Ok(is_ready.then_some(Place::AtSnapshot))
     }
 
     /// For one whose target was used at the last moment, and whose reads may well still hold.

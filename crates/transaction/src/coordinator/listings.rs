@@ -80,6 +80,13 @@ impl Transaction {
         self.listings.is_opaque
     }
 
+    /// Whether the listings are known to hold at `upto`, without running them again.
+    pub(super) fn listings_are_checked(&mut self, upto: Timestamp) -> bool {
+        self.has_opaque_listing();
+        let (council, held_at) = (self.coordinator.council(), self.listings.held_at);
+        self.catalog.check_listed(council, Extent::Definitions, held_at, upto).is_ok()
+    }
+
     /// Fails unless the listings show the same at `upto`.
     pub(super) async fn check_listings(&mut self, extent: Extent, upto: Timestamp) -> Result<()> {
         let (is_opaque, council) = (self.has_opaque_listing(), self.coordinator.council());

@@ -72,6 +72,57 @@ async fn a_tool_is_failed_only_by_ddl_that_changes_what_it_was_told() {
 }
 
 #[tokio::test]
+async fn an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed() {
+    let (_system, [tool, other]) = start().await;
+    let names = "SELECT relname FROM pg_class WHERE relname IN ('source', 'theirs')
+        ORDER BY relnatts, relname";
+    for look in [
+        format!("({names})"),
+        format!("SELECT * FROM ({names}) s"),
+        "SELECT CASE relnatts WHEN 2 THEN '{}'::int[] END FROM pg_class WHERE relname = 'source'"
+            .to_owned(),
+        "SELECT FROM pg_class WHERE relname = 'source' AND relnatts = 2".to_owned(),
+    ] {
+        rows(&other, &format!("{TABLES}; CREATE TABLE theirs (k int, v int)")).await;
+        rows(&tool, &format!("BEGIN; {look}")).await;
+        rows(&other, "SELECT count(*) FROM theirs; ALTER TABLE source ADD more int").await;
+        assert_eq!(
+            outcome(&tool, "INSERT INTO theirs VALUES (1); COMMIT").await,
+            "40001",
+            "{look}"
+        );
+        rows(&tool, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn tools_commit_although_ddl_overtakes_every_check_of_their_listings() {
+    let (_system, [tool, other, rival]) = start().await;
+    rows(&other, TABLES).await;
+    let look = |name| {
+        format!(
+            "BEGIN; SELECT to_regclass('{name}'), count(DISTINCT md5(n::text))
+                FROM generate_series(1, 100000) n"
+        )
+    };
+    let defining = async {
+        loop {
+            rows(&other, "CREATE VIEW unrelated AS SELECT 1").await;
+            rows(&other, "DROP VIEW unrelated").await;
+        }
+    };
+    let migrating = async {
+        rows(&tool, &format!("{}; CREATE TABLE fresh (k int); COMMIT", look("fresh"))).await;
+        // Each of these has looked for the other's table.
+        rows(&tool, &format!("{}; CREATE TABLE mine (k int)", look("theirs"))).await;
+        rows(&rival, &format!("{}; CREATE TABLE theirs (k int)", look("mine"))).await;
+        let told = join_all([&tool, &rival].map(|client| outcome(client, "COMMIT"))).await;
+        assert_ne!(told, ["ok", "ok"]);
+    };
+    tokio::select! { () = defining => {}, () = migrating => {} }
+}
+
+#[tokio::test]
 async fn a_listing_that_cannot_be_run_again_conflicts_with_any_ddl() {
     let (_system, [tool, other]) = start().await;
     rows(&other, "CREATE SEQUENCE s").await;

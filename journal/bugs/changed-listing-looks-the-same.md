@@ -1,0 +1,20 @@
+# A listing whose order or nulls had changed was taken to hold
+
+**How it showed.** One transaction ran `(SELECT relname FROM pg_class .. ORDER BY relnatts)`, in
+parentheses, and inserted into a table. Another counted that table, and added a column that changed
+the order. Both committed, although neither could have come first. The same happened if the change
+turned an empty array into a null one. It was found by trying such pairs for 70 ways of looking at
+the catalog.
+
+**Cause.** A listing is [run again](listing-conflicts-with-unrelated-ddl.md), and hashes of its rows
+are compared. The order counted only if the outermost query had the `ORDER BY`. The values were
+hashed by DataFusion, which may give unequal arrays the same hash, as a hash table allows.
+
+**Fix.** The order counts if the plan sorts anywhere. Rows are hashed in Arrow's row format, in
+which unequal rows have unequal bytes.
+
+**Test.** `an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed`. Earlier tests changed
+which rows there were.
+
+**Cost.** A listing that sorts only in a subquery can conflict with DDL that merely reorders its
+rows.
