@@ -13,3 +13,9 @@ are](sort-leaves-no-memory-for-a-window.md).
 **Test.** `a_grouping_by_wide_keys_spills`. The groupings in earlier tests had short keys.
 
 **Cost.** A frugal grouping works in smaller batches. Other attempts are unchanged.
+
+**What is left.** `array_agg` with an `ORDER BY` of its own still gets `53200` on such workers if
+there are 300,000 groups, as it did before. DataFusion gives each group an accumulator, which
+probably holds more than it reports, but that has not been confirmed. Such queries are also the
+slowest in `differential --little-memory`. One took 61 s on three busy cores, so they can reach that
+command's limit of 120 s without any hang.
