@@ -128,6 +128,7 @@ issues](../../README.md#known-issues).
 | [CASE did not protect its later conditions when it was compared with a constant](case-compared-with-a-constant-is-eager.md) |
 | [CASE did not protect a subquery, or a function that reads a table](case-does-not-protect-a-subquery.md) |
 | [A `"char"` was cast to and from any type by way of its text](char-is-cast-as-a-string.md) |
+| [A `"char"` beyond ASCII sorted as a backslash](char-sorts-as-its-text.md) |
 | [A condition on two sorted columns was believed sorted](condition-believed-sorted.md) |
 | [`dst`, two weekdays and huge averages differed from PostgreSQL](corners-of-dates-and-averages.md) |
 | [A correlated LIMIT took arbitrary elements of an array](correlated-limit-takes-any-element.md) |

@@ -129,6 +129,10 @@ impl Gathering {
     fn array(&self, value: &Typed) -> Result<Expr> {
         let order = match self.order.as_slice() {
             order if !self.distinct => order.to_vec(),
+            _ if value.sql_type == SqlType::Letter => {
+                let ranks = self.array(&Typed::new(sort_key(value)?, SqlType::Text))?;
+                return Ok(call("letters_of_ranks_text", [ranks]));
+            }
             _ if !value.sql_type.can_be_key() => {
                 return Err(SqlError::unsupported(format!(
                     "gathering the distinct values of type {}",
@@ -479,8 +483,15 @@ impl Binder<'_> {
                 if delimiter.any_column_refs() {
                     return Err(SqlError::unsupported("string_agg with a delimiter that varies"));
                 }
+                let mut present = gathering.clone();
+                // In PostgreSQL, a key that repeats the argument is converted to text with it.
+                if sql_type == SqlType::Letter {
+                    let rank = sort_key(&value)?;
+                    let keys = present.order.iter_mut().filter(|key| key.expr == rank);
+                    keys.for_each(|key| key.expr = value.expr.clone());
+                }
                 let value = self.coerce(value, SqlType::Text)?;
-                let texts = gathering.without_nulls(&value.expr).array(&value)?;
+                let texts = present.without_nulls(&value.expr).array(&value)?;
                 Typed::new(call("array_joined", [texts, delimiter]), SqlType::Text)
             }
             ("stddev" | "stddev_samp" | "stddev_pop" | "variance" | "var_samp" | "var_pop", [])

@@ -277,9 +277,9 @@ impl Binder<'_> {
             (_, Oid) if from.is_integer() => via(Text, expr)?,
             (Oid, _) if to.is_integer() => via(Int8, expr)?,
             (Char(Some(width)), Char(None)) => call("rpad_text_int4", [expr, lit(width as i32)]),
-            (Char(Some(_)), SqlType::Bytea) => via(Char(None), expr)?,
+            (Char(Some(_)), SqlType::Bytea | SqlType::Letter) => via(Char(None), expr)?,
             (Char(None), Text) => call("rtrim_text", [expr]),
-            (Char(None), _) if to.is_text() => via(Text, expr)?,
+            (Char(None), _) if to.is_text() && to != SqlType::Letter => via(Text, expr)?,
             (_, Varchar(Some(_)) | Char(Some(_)) | SqlType::Name | SqlType::Letter)
                 if from.is_text() =>
             {
@@ -305,7 +305,7 @@ impl Binder<'_> {
             _ if let (Some(element @ (Char(_) | Bool)), Some(wanted)) =
                 (from.element(), to.element())
                 && wanted.is_text()
-                && (element == Bool || wanted != Char(None)) =>
+                && (element == Bool || !matches!(wanted, Char(None) | SqlType::Letter)) =>
             {
                 let texts = match element {
                     Bool => {

@@ -69,10 +69,15 @@ pub fn key(value: &Typed) -> Result<Expr> {
 }
 
 /// As [`key`], for sorting. Arrow would put a float's two zeros apart, and an array's null elements
-/// wherever null arrays go, when they are greater than any other.
+/// wherever null arrays go, when they are greater than any other. A `"char"` beyond ASCII is held
+/// as a text that begins with a backslash.
 pub fn sort_key(value: &Typed) -> Result<Expr> {
     Ok(match value.sql_type {
         float if float.is_float() => call(&format!("key_{}", float.name()), [value.expr.clone()]),
+        SqlType::Letter => call("letter_rank_text", [value.expr.clone()]),
+        array if array.element() == Some(SqlType::Letter) => {
+            call("array_order", [call("letter_ranks_text", [value.expr.clone()])])
+        }
         SqlType::Array(_) => call("array_order", [key(value)?]),
         _ => key(value)?,
     })
@@ -337,11 +342,8 @@ impl Binder<'_> {
                 _ => theirs.unconstrained(),
             },
         };
-        let key = if common.element().is_some() && neighbour(operator) != "equal" {
-            sort_key
-        } else {
-            key
-        };
+        let has_own_order = common.element().is_some() || common == SqlType::Letter;
+        let key = if has_own_order && neighbour(operator) != "equal" { sort_key } else { key };
         Ok((key(&self.coerce(left, common)?)?, key(&self.coerce(right, common)?)?))
     }
 
@@ -497,6 +499,10 @@ impl Binder<'_> {
                 array = self.coerce(array, SqlType::Char(None).array())?;
             }
             _ => {}
+        }
+        if element == SqlType::Letter && [element, SqlType::Unknown].contains(&value.sql_type) {
+            value = Typed::new(sort_key(&self.coerce(value, element)?)?, SqlType::Text);
+            array = Typed::new(call("letter_ranks_text", [array.expr]), SqlType::TEXT_ARRAY);
         }
         let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
         let common = match common {

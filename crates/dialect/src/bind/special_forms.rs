@@ -321,7 +321,7 @@ impl Binder<'_> {
         let values = self.each_repeated(values);
         let (values, sql_type) = self.unify(values, name)?;
         let greatest = name == "GREATEST";
-        if sql_type.can_be_key() {
+        if sql_type.sorts_as_stored() {
             let function = if greatest {
                 datafusion::functions::core::greatest()
             } else {

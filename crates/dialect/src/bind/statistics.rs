@@ -17,7 +17,7 @@ pub fn statistic(name: &str, moments: Expr) -> Typed {
 }
 
 fn sorts_by_bytes(sql_type: SqlType) -> bool {
-    sql_type.can_be_key() || sql_type == SqlType::Numeric
+    sql_type.sorts_as_stored() || sql_type == SqlType::Numeric
 }
 
 impl Binder<'_> {
@@ -133,7 +133,11 @@ impl Binder<'_> {
         };
         let finished = match (name, arguments) {
             ("mode", []) if value.sql_type.can_be_key() => {
-                of_histogram(OrderStatistic::Mode, order.expr.clone(), lit(0.0))
+                let key = of_histogram(OrderStatistic::Mode, order.expr.clone(), lit(0.0));
+                match value.sql_type {
+                    SqlType::Letter => call("letter_of_rank_text", [key]),
+                    _ => key,
+                }
             }
             ("mode", []) => {
                 return Err(SqlError::unsupported(format!(

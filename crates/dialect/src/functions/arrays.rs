@@ -17,7 +17,7 @@ use super::text::joined;
 use super::{Call, Input, Library, Output, Returns};
 use crate::values::decimal::Shape;
 use crate::values::interval::Interval;
-use crate::values::primitive::fit_text;
+use crate::values::primitive::{fit_text, letter_of_rank, letter_rank};
 use crate::{Numeric, Result, SqlState, SqlType};
 
 /// What an element of [`Texts`] takes, however short it is.
@@ -141,6 +141,12 @@ pub(super) fn declare(library: &mut Library) {
         "trimmed_elements"(texts: Texts) -> Texts {
             let trimmed = |text: String| text.trim_end_matches(' ').to_owned();
             Texts(texts.0.into_iter().map(|text| text.map(trimmed)).collect())
+        }
+        "letter_ranks"(letters: Texts) -> Texts {
+            Texts(letters.0.iter().map(|letter| letter.as_deref().map(letter_rank)).collect())
+        }
+        "letters_of_ranks"(ranks: Texts) -> Texts {
+            Texts(ranks.0.iter().map(|rank| rank.as_deref().map(letter_of_rank)).collect())
         }
         "spelled_booleans"(letters: Texts) -> Texts {
             let spelled = |letter: String| (letter == "t").to_string();

@@ -12,7 +12,7 @@ use super::numbers::{check_float, narrow};
 use super::{Call, Kernel, Library, Returns};
 use crate::values::calendar::{Date, Instant, Time, Timestamp};
 use crate::values::interval::Interval;
-use crate::values::primitive::{fit_text, parse_float};
+use crate::values::primitive::{fit_text, letter_of_rank, letter_rank, parse_float};
 use crate::{
     ColumnDecoder, ColumnEncoder, Context, Format, Numeric, Result, SqlError, SqlType, TimeZone,
 };
@@ -26,6 +26,8 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(value: i32) -> i16 { narrow::<i16>(value.into(), SqlType::Int2)? }
         "cast"(value: i64) -> i16 { narrow::<i16>(value.into(), SqlType::Int2)? }
         "cast"(value: i64) -> i32 { narrow::<i32>(value.into(), SqlType::Int4)? }
+        "letter_rank"(letter: &str) -> String { letter_rank(letter) }
+        "letter_of_rank"(rank: &str) -> String { letter_of_rank(rank) }
         "cast"(value: i32) -> bool { value != 0 }
         "cast"(value: bool) -> i32 { i32::from(value) }
         "cast"(value: bool) -> &str { if value { "true" } else { "false" } }

@@ -332,6 +332,11 @@ impl SqlType {
         )
     }
 
+    /// Whether values are also in the same order in SQL as they are when stored.
+    pub fn sorts_as_stored(self) -> bool {
+        self.can_be_key() && self != SqlType::Letter
+    }
+
     pub fn is_integer(self) -> bool {
         matches!(self, SqlType::Int2 | SqlType::Int4 | SqlType::Int8)
     }

@@ -155,6 +155,10 @@ pub fn fit_text(text: &str, sql_type: SqlType, explicit: bool) -> Result<&str> {
 
 /// A `"char"` is one byte. Beyond ASCII it is written, and held, as a backslash and octal digits.
 fn letter(text: &str) -> &'static str {
+    letter_of_byte(byte_of_letter(text))
+}
+
+pub fn letter_of_byte(byte: u8) -> &'static str {
     static SPELLINGS: LazyLock<[String; 256]> = LazyLock::new(|| {
         std::array::from_fn(|byte| match byte {
             0 => String::new(),
@@ -162,13 +166,25 @@ fn letter(text: &str) -> &'static str {
             _ => format!("\\{byte:o}"),
         })
     });
-    let byte = match text.as_bytes() {
+    &SPELLINGS[usize::from(byte)]
+}
+
+pub fn byte_of_letter(text: &str) -> u8 {
+    match text.as_bytes() {
         [b'\\', digits @ ..] if matches!(digits, [b'0'..=b'7', b'0'..=b'7', b'0'..=b'7']) => {
             digits.iter().fold(0, |byte, digit| byte << 3 | (digit - b'0'))
         }
         bytes => bytes.first().copied().unwrap_or(0),
-    };
-    &SPELLINGS[usize::from(byte)]
+    }
+}
+
+/// A text that sorts as the `"char"` does: the character whose code is its byte.
+pub fn letter_rank(letter: &str) -> String {
+    char::from(byte_of_letter(letter)).into()
+}
+
+pub fn letter_of_rank(rank: &str) -> String {
+    letter_of_byte(rank.chars().next().map_or(0, |code| code as u8)).to_owned()
 }
 
 pub fn hex(bytes: &[u8]) -> String {

@@ -26,7 +26,7 @@ use crate::values::decimal::Shape;
 use crate::values::interval::Interval;
 use crate::values::interval_input::Fields;
 use crate::values::primitive::{
-    fit_text, parse_bool, parse_bytea, parse_float, parse_integer, utf8,
+    fit_text, letter_of_byte, parse_bool, parse_bytea, parse_float, parse_integer, utf8,
 };
 use crate::values::{json, uuid};
 use crate::{Context, Numeric, Result, SqlState, SqlType};
@@ -252,6 +252,9 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         (SqlType::Bytea, Text) => each_bytes(|bytes| parse_bytea(utf8(bytes)?)),
         (SqlType::Uuid, Text) => each_bytes(|bytes| uuid::parse(utf8(bytes)?)),
         (SqlType::Uuid, Binary) => each_bytes(|bytes| exactly::<16>(bytes).map(Vec::from)),
+        (SqlType::Letter, Binary) => {
+            each_text(|bytes| exactly(bytes).map(|[byte]| letter_of_byte(byte).to_owned()))
+        }
         (SqlType::Bytea, Binary) => each_bytes(|bytes| Ok(bytes.to_vec())),
         (
             SqlType::Text

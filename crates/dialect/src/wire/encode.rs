@@ -183,6 +183,10 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
                 out.put_slice(values.value(row).as_bytes());
             })
         }
+        (SqlType::Letter, Binary) => {
+            let values = array.as_string_view().clone();
+            Box::new(move |row, out| out.put_u8(primitive::byte_of_letter(values.value(row))))
+        }
         (SqlType::Char(Some(width)), _) => {
             let values = array.as_string_view().clone();
             Box::new(move |row, out| {

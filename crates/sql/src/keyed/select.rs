@@ -104,7 +104,7 @@ impl SortKey {
             .iter()
             .zip(&list.expressions)
             .filter(|(result, _)| result.name == column.name);
-        let is_simple = column.sql_type.can_be_key()
+        let is_simple = column.sql_type.sorts_as_stored()
             && key.options.nulls_first.is_none_or(|nulls_first| nulls_first == descending)
             && same_name.all(|(_, compiled)| compiled.as_column() == Some(position));
         is_simple.then_some(SortKey { position, descending })

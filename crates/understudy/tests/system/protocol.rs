@@ -159,3 +159,13 @@ async fn a_value_is_compared_with_a_quarter_of_a_million_constants() {
     let row = client.query_one(&counts(&format!("NOT IN ({list}, v / 2 * 2 + 1)")), &[]).await;
     assert_eq!(row.unwrap().get::<_, i64>(0), 99);
 }
+
+#[tokio::test]
+async fn a_char_is_one_byte_in_the_binary_format() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    for (byte, text) in [(0, ""), (65, "A"), (-61i8, "\\303")] {
+        let row = client.query_one(r#"SELECT $1::"char", $1::text"#, &[&byte]).await.unwrap();
+        assert_eq!((row.get::<_, i8>(0), row.get::<_, &str>(1)), (byte, text));
+    }
+}
