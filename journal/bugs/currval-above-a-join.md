@@ -21,14 +21,19 @@ some correlated subqueries are. Such rows now keep a column for each `currval` o
 
 That gave each row its own number even after another mention of a `WITH` query had read it to the
 end. None is now carried past such a mention on the other side of a join, or in an earlier branch of
-a union. Where both mentions stand in one select list or `WHERE`, the answer depends on an order of
-evaluation that PostgreSQL does not define, and can differ from the one that it gives.
+a union. Where the call and the other mention stand in one `WHERE`, or both mentions in one join,
+the answer depends on a plan that PostgreSQL does not promise, and can differ from its own.
 
 Nor was a number carried out of a series or a list whose rows met `unnest` and then a correlated
 subquery. The numbering that keeps their order was taken for a sort of the query's own. It is now
 known by its column's name.
 
-**Still open.** That choice is made when the query is planned. So a mention that no row reaches, as
-under `CASE`, also counts as read to the end, and `currval` gives the last number where it used to
-give the row's own. Only the rows can tell which is right. The change was kept, since without it
-every plain join, `IN` or aggregate over a second mention is wrong.
+**A mention that may not be read.** That choice is made when the query is planned. So a mention that
+no row reached, as under `CASE`, also counted as read to the end, and one under `LIMIT 2` as not
+read at all. Mentions are now of three kinds (`other_mentions.rs`). One that is certain to be read
+to the end gives the last number, and one that is certain not to read ahead leaves each row its own.
+For any other, the right number depends on which row first reaches it in PostgreSQL's plan, which
+ours does not follow. There the two numbers are compared for each row, and the statement gets
+`0A000` only if they differ. So a query of one row, or `currval` of another sequence, is still
+answered. Some statements that used to get the right number by chance are now refused. The test of
+the refusals is `tests/sql/understudy_drawn_numbers.slt`.

@@ -4,7 +4,7 @@
 //! Here a join or a write may take in all its rows first. So the value is read just after the row
 //! has drawn it, and is carried up to the call as one more column. A sort or a grouping ends the
 //! calls beneath it in PostgreSQL too, so nothing is carried through those. Nor is it out of a
-//! `WITH` query that another of its mentions has read to the end.
+//! `WITH` query that [another of its mentions](crate::other_mentions) has read to the end.
 //!
 //! That early reading is a *probe*: the same call with one more argument, which names the sequence
 //! that was drawn from. It never fails, and is null unless the call reads that sequence.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::{get_field, r#struct};
 use datafusion::logical_expr::expr::{Case, ScalarFunction};
 use datafusion::logical_expr::{
@@ -23,11 +23,12 @@ use datafusion::logical_expr::{
 
 use crate::functions::call;
 use crate::lists::map_named;
+use crate::other_mentions::{Mention, OtherMentions};
 use crate::shared::Shared;
 
 /// How the name begins of the first key of a sort that the query does not ask for, and of a
 /// numbering that only records the order which rows have.
-pub(crate) const KEPT_ORDER: &str = "kept order";
+pub const KEPT_ORDER: &str = "kept order";
 
 fn as_call<'e>(part: &'e Expr, names: [&str; 2]) -> Option<&'e ScalarFunction> {
     let Expr::ScalarFunction(call) = part else { return None };
@@ -147,7 +148,8 @@ pub(crate) fn with_own_numbers(plan: &LogicalPlan) -> Result<Option<LogicalPlan>
     })?;
     let mut reads = calls_in(&exprs, as_read);
     reads.retain(|read| read.args.iter().all(is_fixed));
-    let mut carrier = Carrier { reads: &reads, ..Carrier::default() };
+    let mentions = OtherMentions::in_statement(plan)?;
+    let mut carrier = Carrier { reads: &reads, mentions, ..Carrier::default() };
     let plan = carrier.supply_all(plan.clone())?.data;
     Ok(Some(plan.transform_up(listed_row_by_row)?.data))
 }
@@ -164,21 +166,6 @@ fn last_column(plan: &LogicalPlan) -> Expr {
     columns_of(plan).pop().expect("a number was carried")
 }
 
-/// Adds the shared subplans of which `plan` takes all rows, if it is itself `read_through`. A copy
-/// of the `outer` rows that serves as a domain does not count, since the query has no such reader.
-#[recursive::recursive]
-fn note_exhausted(plan: &LogicalPlan, outer: &DFSchema, read_through: bool, ids: &mut Vec<u64>) {
-    let is_outer = |key: &Expr| key.try_as_col().is_some_and(|it| outer.has_column(it));
-    let read_through = match plan {
-        LogicalPlan::Aggregate(domain) if domain.group_expr.iter().any(is_outer) => return,
-        LogicalPlan::Aggregate(_) | LogicalPlan::Sort(_) => true,
-        LogicalPlan::Limit(_) => false,
-        _ => read_through,
-    };
-    ids.extend(Shared::of(plan).filter(|_| read_through).map(|shared| shared.id));
-    plan.inputs().into_iter().for_each(|input| note_exhausted(input, outer, read_through, ids));
-}
-
 #[derive(Default)]
 struct Carrier<'p> {
     names_made: usize,
@@ -186,8 +173,9 @@ struct Carrier<'p> {
     reads: &'p [&'p ScalarFunction],
     /// Which column of each shared subplan has the number for each of those.
     shared: HashMap<(u64, ScalarFunction), usize>,
-    /// The shared subplans that have drawn all their numbers before the rows in hand are read.
-    exhausted: Vec<u64>,
+    mentions: OtherMentions,
+    /// The mentions of shared subplans that draw numbers before the rows in hand are read.
+    earlier: Vec<Mention>,
 }
 
 impl Carrier<'_> {
@@ -206,23 +194,23 @@ impl Carrier<'_> {
     /// Supplies each node of the plan, from the bottom up.
     #[recursive::recursive]
     fn supply_all(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-        let (before, is_union) = (self.exhausted.clone(), matches!(plan, LogicalPlan::Union(_)));
+        let (before, is_union) = (self.earlier.clone(), matches!(plan, LogicalPlan::Union(_)));
         // Its copies must stay alike, wherever they stand.
         if Shared::of(&plan).is_some() {
-            self.exhausted.clear();
+            self.earlier.clear();
         }
         let inputs = plan.map_children(|input| {
             let input = self.supply_all(input)?;
             if is_union {
-                note_exhausted(&input.data, &DFSchema::empty(), true, &mut self.exhausted);
+                self.earlier.extend(self.mentions.in_branch(&input.data));
             }
             Ok(input)
         });
         let supplied = inputs?.transform_data(|node| {
-            self.exhausted.retain(|id| before.contains(id));
+            self.earlier.retain(|mention| before.contains(mention));
             self.supply(node)
         });
-        self.exhausted = before;
+        self.earlier = before;
         supplied
     }
 
@@ -284,11 +272,16 @@ impl Carrier<'_> {
             LogicalPlan::Aggregate(_) | LogicalPlan::RecursiveQuery(_) => 0,
             _ if let Some(shared) = Shared::of(plan) => {
                 let at = self.shared.get(&(shared.id, read.clone()));
-                let Some(&at) = at.filter(|_| !self.exhausted.contains(&shared.id)) else {
-                    return Ok(None);
+                let has_earlier = |is_exhaustive| {
+                    self.earlier.contains(&Mention { id: shared.id, is_exhaustive })
                 };
+                let Some(&at) = at.filter(|_| !has_earlier(true)) else { return Ok(None) };
                 let mut columns = columns_of(plan);
-                columns.push(columns[at].clone().alias(self.name()));
+                let mut number = columns[at].clone();
+                if has_earlier(false) {
+                    number = call("undisputed_number_int8_int8", [number, probe(read, None)]);
+                }
+                columns.push(number.alias(self.name()));
                 return project(plan.clone(), columns).map(Some);
             }
             _ => 1,
@@ -296,8 +289,7 @@ impl Carrier<'_> {
         let (mut inputs, mut carried) = (Vec::new(), Vec::new());
         let all = plan.inputs();
         for (nth, input) in all.iter().enumerate().take(passes_on) {
-            let other_side = all.get(1 - nth).map(std::slice::from_ref).unwrap_or_default();
-            let extended = self.carry_after(other_side, input, read)?;
+            let extended = self.carry_after(self.mentions.opposite(plan, nth), input, read)?;
             carried.extend(extended.iter().map(last_column));
             inputs.push(extended);
         }
@@ -332,17 +324,17 @@ impl Carrier<'_> {
         Ok(Some(LogicalPlan::Filter(Filter::try_new(always_true, Arc::new(node))?)))
     }
 
-    /// Likewise for rows that come only once the `earlier` plans have given all theirs.
+    /// Likewise for rows that come only once the `earlier` mentions have been read.
     fn carry_after(
         &mut self,
-        earlier: &[&LogicalPlan],
+        earlier: Vec<Mention>,
         plan: &LogicalPlan,
         read: &ScalarFunction,
     ) -> Result<Option<LogicalPlan>> {
-        let count = self.exhausted.len();
-        earlier.iter().for_each(|it| note_exhausted(it, plan.schema(), true, &mut self.exhausted));
+        let count = self.earlier.len();
+        self.earlier.extend(earlier);
         let extended = self.carry(plan, read);
-        self.exhausted.truncate(count);
+        self.earlier.truncate(count);
         extended
     }
 
@@ -369,7 +361,8 @@ impl Carrier<'_> {
         let (name, mut branches, mut has_any) = (self.name(), Vec::new(), false);
         let inputs = union.inputs();
         for (nth, &input) in inputs.iter().enumerate() {
-            let extended = self.carry_after(&inputs[..nth], input, read)?;
+            let earlier = inputs[..nth].iter().flat_map(|it| self.mentions.in_branch(it));
+            let extended = self.carry_after(earlier.collect(), input, read)?;
             has_any |= extended.is_some();
             let number = first_present(extended.iter().map(last_column).collect()).alias(&name);
             let columns = [columns_of(input), vec![number]].concat();

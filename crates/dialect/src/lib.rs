@@ -20,6 +20,7 @@ mod lists;
 mod materialization;
 mod optimizer;
 mod orderings;
+mod other_mentions;
 mod packing;
 mod parameters;
 mod parse;
@@ -42,7 +43,7 @@ pub use bind::{
     subquery_result, with_built_ins_qualified, with_effects_kept, without_table,
 };
 pub use datafusion::sql::sqlparser::ast;
-pub use drawn_numbers::numbers_to_carry;
+pub use drawn_numbers::{KEPT_ORDER, numbers_to_carry};
 pub use error::{Result, SqlError, SqlState, blame, checkpoint, reserve};
 pub use failing_tests::with_lazy_logic;
 pub use functions::{

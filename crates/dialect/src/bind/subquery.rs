@@ -34,6 +34,7 @@ use super::{Binder, Typed};
 use crate::failing_tests::can_fail;
 use crate::functions::{self, call};
 use crate::materialization::share;
+use crate::other_mentions::ANSWER;
 use crate::repeatability::is_volatile_call;
 use crate::shared::Shared;
 use crate::{Result, SqlError, SqlType, ast, is_repeatable_expression};
@@ -537,7 +538,7 @@ impl Binder<'_> {
         let used = nodes::find_all(exprs.iter(), |part| {
             part.try_as_col().is_some_and(|column| plan.schema().has_column(column))
         });
-        let fresh: Vec<_> = used.iter().map(|_| self.fresh("subquery")).collect();
+        let fresh: Vec<_> = used.iter().map(|_| self.fresh(ANSWER)).collect();
         let pairs: Vec<(Expr, Expr)> =
             used.iter().cloned().zip(fresh.iter().cloned().map(Expr::Column)).collect();
         nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))?;
