@@ -62,6 +62,7 @@ issues](../../README.md#known-issues).
 | [A deferred foreign key with `SET DEFAULT` was checked at once](deferred-set-default-checked-early.md) |
 | [A foreign key's pending check lost its constraint or its rows, and an orphan committed](foreign-key-check-loses-its-rows.md) |
 | [`ON CONFLICT` did not see what its own statement had done to a key](upsert-misses-its-own-changes.md) |
+| [After a change in `WITH`, a row that a join matched twice was counted twice](with-counts-a-row-twice.md) |
 | [`CREATE TABLE AS` could not go on to other DDL after another session's listing](copy-fails-after-a-listing-and-more-ddl.md) |
 | [A cascade could hide a duplicate that another part of `WITH` had inserted](cascade-hides-a-duplicate.md) |
 | [A foreign key between char(n) and other text compared wrongly](foreign-key-mixes-padding.md) |

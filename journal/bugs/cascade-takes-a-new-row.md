@@ -18,6 +18,19 @@ PostgreSQL runs the action first, it too takes the new row.
 carries the old value along. `WITH d AS (DELETE ..) INSERT ..` of the same key now gets `23505`
 unless the insert reads `d`.
 
-**What is left.** A statement can still end otherwise than in PostgreSQL if a cascade reaches a new
-row in several steps, or if `MERGE` both inserts and deletes. `23503` can then be needless or
-missing. The cases are in `tests/open_bugs/test_order_within_a_statement.py`.
+**Deeper cascades, and `MERGE`.** That fix checked early only if a later part changed the parent
+itself, and only keys that have an action. A cascade of several steps still hid a broken reference,
+and so did a `MERGE` or an upsert whose action reached its own table. And since rows were found by
+their references alone, an old row could be blamed for a new one that had gone.
+
+PostgreSQL keeps one queue of checks and actions, and what an action calls for joins its end. So all
+of a change's new references are now checked before any action that is still queued, and their rows
+are found by their keys. A `MERGE` or an upsert with an action on its own table first checks the
+rows that come before the one which takes their parent. Where its rows have no order, a `MERGE` that
+deletes checks them all, and any other change none. Checking them all in every bulk change was
+tried, and refused an upsert that renumbers parents and then adds their children.
+
+The test is `tests/sql/checks_before_actions.slt`. A statement that both writes references and has
+an action pays up to two more queries for each foreign key, and a bulk update of any foreign key
+carries its old value along. Neither was measured. `NO ACTION`, and the references that an action
+itself writes, are still checked only [at the end](../../docs/sql.md#where-an-answer-can-differ).

@@ -15,7 +15,15 @@ gave `MERGE` a false `23505` under `NULLS NOT DISTINCT`. It now leaves new rows 
 
 **Test.** `tests/sql/upsert_after_own_changes.slt`.
 
+**Later.** A row whose key an earlier one had moved a row to got `23505` for `21000`, and `SET`
+could fail or draw a number for a row that was then inserted. One more window now finds the first
+kind. Without `WHERE`, only the first row with each key can update, so `SET` is computed for no
+other.
+
 **Cost.** A bulk upsert that assigns a column of its arbiter, other than by `c = excluded.c`, takes
-up to two more windows. Not measured. `SET` and `WHERE` are still computed for a row that is then
-inserted, so they can fail or draw a number there. `DO UPDATE` of a key that the statement has moved
-a row to, or that another part has inserted, fails with `23505` where PostgreSQL gives `21000`.
+up to five more windows. Not measured.
+
+**What is left.** With `WHERE`, the row that updates is known only after the join, so the condition
+and `SET` are still computed for a row that is then inserted. `DO UPDATE` of a key that another part
+of `WITH` has inserted fails with `23505` where PostgreSQL gives `21000`. The cases are in
+`tests/open_bugs/test_order_within_a_statement.py`.

@@ -114,11 +114,9 @@ impl Arbiter {
                 (columns, predicate.is_none() && keys.iter().all(|key| key.column().is_some()))
             }
         };
-        assignments.iter().any(|Assignment { column, value }| {
-            let is_proposed = matches!(build::unnested(value), ast::Expr::CompoundIdentifier(parts)
-                if parts.iter().map(identifier).eq(["excluded", column]));
-            columns.iter().any(|&id| table.definition.name_of(id) == column)
-                && !(is_plain && is_proposed)
+        assignments.iter().any(|assignment| {
+            columns.iter().any(|&id| table.definition.name_of(id) == assignment.column)
+                && !(is_plain && assignment.keeps_proposed_value())
         })
     }
 
@@ -134,6 +132,14 @@ impl Arbiter {
             (build::case([(predicate.clone(), key)]), nulls_are_distinct)
         };
         Ok(keys.chain([(build::number(1), true)]).map(guarded).collect())
+    }
+}
+
+impl Assignment {
+    /// Whether it is `c = excluded.c`.
+    pub fn keeps_proposed_value(&self) -> bool {
+        matches!(build::unnested(&self.value), ast::Expr::CompoundIdentifier(parts)
+            if parts.iter().map(identifier).eq(["excluded", &self.column]))
     }
 }
 

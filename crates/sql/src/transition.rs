@@ -4,6 +4,9 @@
 //! other actions concern each key that was taken away, even if another row has taken its place, as
 //! in `SET id = id + 1`. That cannot be learned from the table afterwards, so the statement keeps a
 //! *transition table*, as a trigger would have. A bulk statement's lies among its staged rows.
+//!
+//! A table of the same form finds the rows to which a statement has given a reference. It has the
+//! columns that refer and those that identify a row, and it has the inserted rows too.
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
@@ -25,14 +28,14 @@ pub struct Transition {
 }
 
 impl Transition {
-    /// From the rows of a keyed statement, of which at least one was there before it.
-    pub fn of_rows(
+    /// From one or more rows of a keyed statement.
+    pub fn of_rows<'c>(
         table: &Table,
-        changes: &[(Option<Row>, Option<Row>)],
+        changes: impl IntoIterator<Item = &'c (Option<Row>, Option<Row>)>,
         columns: &[ColumnId],
     ) -> Result<Transition> {
         let mut rows = Vec::new();
-        for (old, new) in changes.iter().filter(|(old, _)| old.is_some()) {
+        for (old, new) in changes {
             let mut values = vec![lit(new.is_none())];
             for position in columns.iter().map(|&id| table.definition.position_of(id)) {
                 let pair =
@@ -48,6 +51,13 @@ impl Transition {
             rows: LogicalPlanBuilder::values(rows)?.build()?,
             columns: columns.to_vec(),
         })
+    }
+
+    /// Without the rows that are marked as deleted.
+    pub fn unmarked(self) -> Result<Transition> {
+        let is_marked = Expr::Column(self.rows.schema().qualified_field(0).into());
+        let rows = LogicalPlanBuilder::new(self.rows).filter(is_marked.is_not_true())?.build()?;
+        Ok(Transition { rows, ..self })
     }
 
     /// Lets statements that are planned in `scope` read it. `table` is the one that was changed.

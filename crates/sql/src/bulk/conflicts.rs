@@ -3,14 +3,15 @@
 //! PostgreSQL inserts one row at a time, so a later row conflicts with an earlier one as with any
 //! other. A query has to find such rows by window functions, partitioned by each arbiter's key.
 
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Expr, ExprFuncBuilder, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Operator, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, binary_expr, ident, lit, when,
+    WindowFrameBound, WindowFrameUnits, binary_expr, cast, ident, lit, when,
 };
-use understudy_dialect::{BoundQuery, Result, SqlError, Typed, sort_key};
+use understudy_dialect::{BoundQuery, KEPT_ORDER, Result, SqlError, Typed, sort_key};
 use understudy_query::{new_row_id, require};
 
 use super::layout::{columns_of, project};
@@ -52,9 +53,52 @@ pub fn numbered(state: &SessionState, rows: LogicalPlan, are_ordered: bool) -> R
     }
     let number =
         Expr::from(WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new()));
-    columns
-        .push(datafusion::logical_expr::cast(ident("ordinal"), arrow::datatypes::DataType::Int64));
+    columns.push(cast(ident("ordinal"), DataType::Int64));
     project(LogicalPlanBuilder::new(rows).window([number.alias("ordinal")])?.build()?, columns)
+}
+
+/// Appends to [`numbered`] rows whether each is the first with its keys under all the arbiters.
+pub fn with_firsts_marked(
+    compiler: &mut Compiler,
+    table: &Table,
+    arbiters: &[Arbiter],
+    (rows, are_ordered): (LogicalPlan, bool),
+) -> Result<LogicalPlan> {
+    let (mut columns, mut keys) = (columns_of(&rows), Vec::new());
+    for arbiter in arbiters {
+        keys.extend(key_of(compiler, table, arbiter, &columns)?);
+    }
+    let scope = compiler.scope;
+    let row_number = scope.services.engine().state().window_functions()["row_number"].clone();
+    let ordinal = columns.len() - 1;
+    let order = vec![columns[ordinal].clone().sort(true, false)];
+    let place =
+        || Expr::from(WindowFunction::new(row_number.clone(), Vec::new())).order_by(order.clone());
+    let [by_key, overall] = ["by key", "overall"].map(|it| format!("{KEPT_ORDER} {it}"));
+    let mut plan = LogicalPlanBuilder::new(rows)
+        .window([place().partition_by(keys).build()?.alias(&by_key)])?;
+    // Numbering them anew puts them back in their order, which a sequence in `SET` can show.
+    if are_ordered {
+        plan = plan.window([place().build()?.alias(&overall)])?;
+        columns[ordinal] = cast(ident(overall), DataType::Int64);
+    }
+    columns.push(ident(by_key).eq(lit(1)));
+    project(plan.build()?, columns)
+}
+
+/// The key of a row of the table, in a form in which equal keys are identical.
+pub fn key_of(
+    compiler: &mut Compiler,
+    table: &Table,
+    arbiter: &Arbiter,
+    row: &[Expr],
+) -> Result<Vec<Expr>> {
+    let tables = [table.called(&table.name)];
+    let of_row = |(part, _)| {
+        let part = sort_key(&compiler.binder.expression(&part, &tables, None)?)?;
+        by_position(part, &tables, |at| row[at].clone())
+    };
+    arbiter.key(table, &table.name)?.into_iter().map(of_row).collect()
 }
 
 impl Conflicts {
@@ -107,22 +151,17 @@ impl Conflicts {
         Ok(plan.filter(is_kept)?.project(columns)?.build()?)
     }
 
-    /// Whether a proposed row updates the one that it meets to `new_row`, which then conflicts with
-    /// it no more. `None` if that cannot be. `arm` is the column with the number of its arm.
+    /// Whether a proposed row gives the one that it meets `new_keys`, so that they conflict no
+    /// more. `None` if that cannot be. `arm` is the column with the number of its arm.
     pub fn vacates(
         &self,
-        compiler: &mut Compiler,
-        table: &Table,
         (columns, arm): (&[Expr], usize),
-        new_row: &[Expr],
+        new_keys: &[Vec<Expr>],
     ) -> Result<Option<Expr>> {
-        let (tables, mut leaves) = ([table.called(&table.name)], Vec::new());
-        for (arbiter, proposed) in self.vacated.iter().zip(&self.arbiters) {
+        let mut leaves = Vec::new();
+        for (new, proposed) in new_keys.iter().zip(&self.arbiters) {
             let mut differs = is_exempt(proposed, columns);
-            let parts = arbiter.key(table, &table.name)?.into_iter();
-            for ((part, _), proposed) in parts.zip(values_of(proposed, columns)) {
-                let part = sort_key(&compiler.binder.expression(&part, &tables, None)?)?;
-                let new = by_position(part, &tables, |at| new_row[at].clone())?;
+            for (new, proposed) in new.iter().cloned().zip(values_of(proposed, columns)) {
                 differs = differs.or(binary_expr(new, Operator::IsDistinctFrom, proposed));
             }
             leaves.push(differs);
@@ -145,9 +184,10 @@ impl Conflicts {
         let met =
             table.shape.key.iter().map(|&at| KeyColumn { position: at, ..self.arbiters[0][0] });
         let partition = Vec::from_iter(self.arbiters[0].iter().copied().chain(met));
+        let partition = values_of(&partition, &columns);
         let plan = LogicalPlanBuilder::new(rows)
             .project(columns.iter().cloned().chain([vacates.alias("vacates")]))?
-            .window([self.count_earlier(state, "vacates", &partition, &columns)?.alias("gone")])?;
+            .window([self.count_earlier(state, "vacates", partition, &columns)?.alias("gone")])?;
         let is_there = ident("gone").eq(lit(0));
         let names = Vec::from_iter(columns.iter().map(|it| it.schema_name().to_string()));
         for old in &mut columns[..table.columns.len()] {
@@ -172,7 +212,7 @@ impl Conflicts {
             .project(columns.iter().cloned().chain([acts.alias("acts")]))?;
         let mut is_first = lit(true);
         for (nth, key) in self.arbiters.iter().enumerate() {
-            let earlier = self.count_earlier(state, "acts", key, &columns)?;
+            let earlier = self.count_earlier(state, "acts", values_of(key, &columns), &columns)?;
             plan = plan.window([earlier.alias(format!("earlier {nth}"))])?;
             is_first = is_first
                 .and(is_exempt(key, &columns).or(ident(format!("earlier {nth}")).eq(lit(0))));
@@ -180,12 +220,39 @@ impl Conflicts {
         Ok(plan.filter(or_fail(is_first, affected_twice(UPSERT)))?.project(columns)?.build()?)
     }
 
+    /// Fails if a row would be inserted under a key to which an earlier one has moved a row. All
+    /// the `rows` are inserted or updated, and so get the `new_keys`.
+    pub fn refuse_moved_keys(
+        &self,
+        state: &SessionState,
+        (rows, arm): (LogicalPlan, usize),
+        new_keys: &[Vec<Expr>],
+    ) -> Result<LogicalPlan> {
+        let (columns, mut plan) = (columns_of(&rows), LogicalPlanBuilder::new(rows));
+        let updates = columns[arm].clone().eq(lit(UPDATE_ARM));
+        for (new, proposed) in new_keys.iter().zip(&self.arbiters) {
+            let names = (0..new.len()).map(|nth| format!("new key {nth}"));
+            let parts = new.iter().zip(names.clone()).map(|(part, name)| part.clone().alias(name));
+            let added = parts.chain([updates.clone().alias("updates")]);
+            let key = names.map(ident).collect();
+            let earlier = self.count_earlier(state, "updates", key, &columns)?;
+            let is_free =
+                ident("updates").or(is_exempt(proposed, &columns)).or(ident("moved").eq(lit(0)));
+            plan = plan
+                .project(columns.iter().cloned().chain(added))?
+                .window([earlier.alias("moved")])?
+                .filter(or_fail(is_free, affected_twice(UPSERT)))?
+                .project(columns.clone())?;
+        }
+        Ok(plan.build()?)
+    }
+
     /// How many of the earlier rows with a row's key have true in the column called `flag`.
     fn count_earlier(
         &self,
         state: &SessionState,
         flag: &str,
-        key: &[KeyColumn],
+        key: Vec<Expr>,
         columns: &[Expr],
     ) -> Result<Expr> {
         let [start, end] =
@@ -199,9 +266,9 @@ impl Conflicts {
     }
 
     /// A window over the rows with one key, in the order in which they were proposed.
-    fn over(&self, call: WindowFunction, key: &[KeyColumn], columns: &[Expr]) -> ExprFuncBuilder {
+    fn over(&self, call: WindowFunction, key: Vec<Expr>, columns: &[Expr]) -> ExprFuncBuilder {
         let order = columns[self.ordinal].clone().sort(true, false);
-        Expr::from(call).partition_by(values_of(key, columns)).order_by(vec![order])
+        Expr::from(call).partition_by(key).order_by(vec![order])
     }
 
     /// Also returns the condition that no earlier row conflicts with a row.
@@ -215,7 +282,7 @@ impl Conflicts {
         for (nth, key) in self.arbiters.iter().enumerate() {
             let number =
                 WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new());
-            let place = self.over(number, key, &columns);
+            let place = self.over(number, values_of(key, &columns), &columns);
             plan = plan.window([place.build()?.alias(format!("place {nth}"))])?;
             is_first =
                 is_first.and(is_exempt(key, &columns).or(ident(format!("place {nth}")).eq(lit(1))));

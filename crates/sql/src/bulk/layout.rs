@@ -11,14 +11,14 @@ use std::sync::Arc;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{Case, WindowFunction};
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit, when,
+    Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, ident, lit, when,
 };
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlType, packed, unpacked};
 use understudy_query::{Output, new_row_id, require};
 use understudy_rows::ColumnId;
 use understudy_transaction::BulkAction;
 
-use super::conflicts::{Conflicts, numbered};
+use super::conflicts::{Conflicts, key_of, numbered};
 use super::returning::{Returning, by_position};
 use crate::catalog::Table;
 use crate::error::UPSERT;
@@ -39,6 +39,8 @@ pub struct Lowered {
     pub repeated_key: RepeatedKey,
     /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
+    /// Whether it has an arm that deletes rows.
+    pub deletes: bool,
     /// Whether `ON CONFLICT` leaves it to the slices to notice two rows with one primary key.
     pub is_arbitrated_by_key: bool,
     pub returning: Option<Returning>,
@@ -47,9 +49,12 @@ pub struct Lowered {
     /// Present if a foreign key has an action to take on the rows that refer to the changed ones.
     pub transition: Option<TransitionLayout>,
     pub updated_keys: Vec<UpdatedKey>,
-    /// The columns of the foreign keys that it sets, and that have an action. Each comes with the
-    /// column of the plan that holds its old value, unless all the rows are new.
+    /// The columns of the foreign keys that it sets. Each comes with the column of the plan that
+    /// holds its old value, unless all the rows are new.
     pub references: Vec<(ColumnId, Option<usize>)>,
+    /// The column with each row's place among those proposed, if they have an order and there is a
+    /// `transition`.
+    pub place: Option<usize>,
 }
 
 /// A unique key that a change updates. The expressions are of the staged rows.
@@ -70,6 +75,21 @@ pub struct TransitionLayout {
 }
 
 impl TransitionLayout {
+    /// Whether a staged row has taken away a key, and so may call for an action.
+    pub fn takes_key(&self) -> Expr {
+        let differs = |pair: &[usize]| {
+            let (old, new) = (column_at(pair[0]), column_at(pair[1]));
+            old.clone().is_not_null().and(binary_expr(old, Operator::IsDistinctFrom, new))
+        };
+        self.positions[1..].chunks(2).map(differs).fold(column_at(self.positions[0]), Expr::or)
+    }
+
+    /// The old values of these columns in a staged row, if it has them.
+    pub fn old_values(&self, columns: &[ColumnId]) -> Option<Vec<Expr>> {
+        let old = |id| Some(self.positions[1 + 2 * self.columns.iter().position(|it| it == id)?]);
+        columns.iter().map(|id| old(id).map(column_at)).collect()
+    }
+
     /// `staged` scans the table in which the plan's rows were staged.
     pub fn over(&self, staged: LogicalPlan) -> Result<Transition> {
         let rows = project(staged, self.positions.iter().copied().map(column_at).collect())?;
@@ -131,8 +151,10 @@ impl Lowered {
             outputs: vec![Output { action: BulkAction::Insert, columns: row, when: None }],
             repeated_key: RepeatedKey::Duplicate,
             moves_keys: false,
+            deletes: false,
             is_arbitrated_by_key: false,
             transition: None,
+            place: None,
             updated_keys: Vec::new(),
             returning,
             ordinal,
@@ -228,6 +250,10 @@ impl Lowered {
             references.push((id, append(&mut columns, [before]).pop()));
         }
 
+        let ordered =
+            selected.conflicts.as_ref().filter(|it| it.are_ordered && transition.is_some());
+        let place = ordered.map(|it| append(&mut columns, [old[it.ordinal].clone()])[0]);
+
         let scope = compiler.scope;
         let (mut plan, state) = (selected.plan.clone(), scope.services.engine().state());
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
@@ -241,7 +267,10 @@ impl Lowered {
                         (acts.clone(), selected.arm_number.expect("two arms"));
                     let mut new_row = columns[..width].to_vec();
                     round(&table, &mut new_row);
-                    if let Some(it) = conflicts.vacates(compiler, &table, (&old, arm), &new_row)? {
+                    let new_key = |arbiter| key_of(compiler, &table, arbiter, &new_row);
+                    let new_keys: Vec<_> =
+                        conflicts.vacated.iter().map(new_key).collect::<Result<_>>()?;
+                    if let Some(it) = conflicts.vacates((&old, arm), &new_keys)? {
                         plan = conflicts.insert_where_vacated(
                             state,
                             &table,
@@ -250,7 +279,8 @@ impl Lowered {
                         )?;
                         takes_key = takes_key.and(!it);
                     }
-                    acting(conflicts.refuse_repeats(state, plan, takes_key)?)?
+                    let plan = acting(conflicts.refuse_repeats(state, plan, takes_key)?)?;
+                    conflicts.refuse_moved_keys(state, (plan, arm), &new_keys)?
                 }
                 None => acting(plan)?,
             };
@@ -270,11 +300,13 @@ impl Lowered {
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
+            deletes: selected.arms.iter().any(|arm| matches!(arm, SelectedArm::Delete)),
             is_arbitrated_by_key: repeated_key == RepeatedKey::Fail(UPSERT)
                 && selected.conflicts.is_none(),
             transition,
             updated_keys,
             references,
+            place,
             table,
             outputs,
             repeated_key,
@@ -284,13 +316,11 @@ impl Lowered {
     }
 }
 
-/// The columns of the foreign keys that have an action, and a column among `assigned`.
+/// The columns of the foreign keys that are checked at once, and have a column among `assigned`.
 fn referring(table: &Table, assigned: &[usize]) -> BTreeSet<ColumnId> {
     let is_assigned = |&id: &ColumnId| assigned.contains(&table.definition.position_of(id));
-    let keys = table.definition.foreign_keys.iter().filter(|key| {
-        [key.on_delete, key.on_update] != [ReferentialAction::NoAction; 2]
-            && key.columns.iter().any(is_assigned)
-    });
+    let keys = table.definition.foreign_keys.iter();
+    let keys = keys.filter(|key| !key.is_deferred && key.columns.iter().any(is_assigned));
     keys.flat_map(|key| key.columns.iter().copied()).collect()
 }
 

@@ -16,14 +16,14 @@ use understudy_dialect::{
     without_table,
 };
 
-use super::conflicts::{Conflicts, KeyColumn, numbered};
+use super::conflicts::{Conflicts, KeyColumn, numbered, with_firsts_marked};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
 use super::modifying_with::inserted_earlier;
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::UPSERT;
 use crate::expression::Compiler;
-use crate::syntax::{Action, Arm, Change, Effect, build};
+use crate::syntax::{Action, Arm, Assignment, Change, Effect, ReferentialAction, build};
 use crate::targets::{self, Arbiter, RowPattern};
 
 /// What `RETURNING` calls the columns that it takes from other tables than the target.
@@ -32,6 +32,8 @@ const CARRIED: &str = "carried columns";
 const EXCLUDED: &str = "excluded";
 /// The hidden column of `excluded` that gives the order of the proposed rows.
 const ORDINAL: &str = "ordinal";
+/// The one that says whether a row is the first with its key, where [that matters](sets_once).
+const IS_FIRST: &str = "is first";
 
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     // An upsert is bound in two parts, which must see the same rows in each `WITH` query.
@@ -88,16 +90,15 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
             let compares_rows = does_nothing
                 || may_vacate(&table, arm, &arbiters)
                 || !matches!(arbiters[..], [Arbiter::PrimaryKey])
-                || (arm.condition.is_some() && is_source_ordered);
+                || (is_source_ordered && (arm.condition.is_some() || acts_on_itself(&table, arm)));
             if compares_rows || (returns_rows && is_source_ordered) {
                 rows = numbered(compiler.scope.services.engine().state(), rows, is_source_ordered)?;
                 let sql_type = if is_source_ordered { SqlType::Int8 } else { SqlType::Bytea };
-                columns.push(RelationColumn {
-                    name: ORDINAL.to_owned(),
-                    sql_type,
-                    hidden: true,
-                    precision: None,
-                });
+                columns.push(hidden(ORDINAL.to_owned(), sql_type));
+            }
+            if sets_once(&table, arm, &arbiters) {
+                rows = with_firsts_marked(compiler, &table, &arbiters, (rows, is_source_ordered))?;
+                columns.push(hidden(IS_FIRST.to_owned(), SqlType::Bool));
             }
             compiler.scope.provide(EXCLUDED, rows, columns);
 
@@ -195,6 +196,30 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
 fn may_vacate(table: &Table, arm: &Arm, arbiters: &[Arbiter]) -> bool {
     matches!(&arm.effect, Effect::Update(assignments)
         if arbiters.iter().any(|arbiter| arbiter.may_be_vacated(table, assignments)))
+}
+
+/// Whether `DO UPDATE` may call for an action on its own table, which makes the order of the rows
+/// matter.
+fn acts_on_itself(table: &Table, arm: &Arm) -> bool {
+    let Effect::Update(assignments) = &arm.effect else { return false };
+    let keys = table.keys_to_itself().filter(|key| key.on_update != ReferentialAction::NoAction);
+    let mut referenced = keys.flat_map(|key| &key.referenced);
+    referenced.any(|&id| assignments.iter().any(|it| it.column == table.definition.name_of(id)))
+}
+
+/// Whether `SET` must be computed only for the first row with each key. Without `WHERE`, a later
+/// one is either inserted in the place that the first has vacated, or is an error.
+fn sets_once(table: &Table, arm: &Arm, arbiters: &[Arbiter]) -> bool {
+    let computes = |it: &Assignment| {
+        !it.keeps_proposed_value() && !matches!(build::unnested(&it.value), Expr::Value(_))
+    };
+    arm.condition.is_none()
+        && may_vacate(table, arm, arbiters)
+        && matches!(&arm.effect, Effect::Update(assignments) if assignments.iter().any(computes))
+}
+
+fn hidden(name: String, sql_type: SqlType) -> RelationColumn {
+    RelationColumn { name, sql_type, hidden: true, precision: None }
 }
 
 /// Whether a query lists its rows, or sorts them.
@@ -316,14 +341,8 @@ impl Lowering<'_> {
         let query = build::select(list.items, self.from, self.condition);
         let planned = compiler.binder.assignments(self.change.verb(), &query, &list.targets)?;
         let carried = planned.columns[first_carried..].iter().enumerate();
-        let carried: Vec<_> = carried
-            .map(|(index, column)| RelationColumn {
-                name: index.to_string(),
-                sql_type: column.sql_type,
-                hidden: true,
-                precision: None,
-            })
-            .collect();
+        let carried: Vec<_> =
+            carried.map(|(index, column)| hidden(index.to_string(), column.sql_type)).collect();
         let tables = [table.called(alias), RowTable::aliased(CARRIED, &carried)];
         let returning = Returning::bind(compiler, &returning, &tables)?;
         let plan = match &conflicts {
@@ -411,6 +430,8 @@ impl Lowering<'_> {
         list: &mut List,
     ) -> Result<SelectedArm> {
         let table = &self.table;
+        let is_first =
+            sets_once(table, arm, &self.arbiters).then(|| build::hidden_column(EXCLUDED, IS_FIRST));
         let mut select = |(position, value): (usize, Expr)| {
             // Each value gets a copy of all the arms' conditions.
             understudy_dialect::checkpoint()?;
@@ -419,10 +440,12 @@ impl Lowering<'_> {
             let is_proposed = !arm.matched && matches!(self.change.action, Action::Insert { .. });
             let is_bare = is_proposed || matches!(build::unnested(&value), Expr::Value(_));
             let guarded = match number.filter(|_| !is_bare) {
-                Some((chosen, number)) => build::case([(
-                    build::binary(chosen.clone(), BinaryOperator::Eq, build::number(number)),
-                    self.as_seen_by(arm, value),
-                )]),
+                Some((chosen, number)) => {
+                    let is_chosen =
+                        build::binary(chosen.clone(), BinaryOperator::Eq, build::number(number));
+                    let applies = build::all([is_chosen].into_iter().chain(is_first.clone()));
+                    build::case([(applies.expect("there is a test"), self.as_seen_by(arm, value))])
+                }
                 None => value,
             };
             Ok((position, list.push(guarded, Some(table.target(position)))))

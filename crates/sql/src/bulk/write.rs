@@ -1,10 +1,13 @@
 //! A change that has been lowered and optimized, and is ready to run.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, lit};
+use datafusion::logical_expr::{
+    Expr, JoinType, LogicalPlan, LogicalPlanBuilder, ident, lit, try_cast,
+};
 use understudy_dialect::Result;
 use understudy_transaction::BulkAction;
 
@@ -43,19 +46,57 @@ impl BulkWrite {
         self.lowered.transition.as_ref().map(|layout| layout.over(staged.clone())).transpose()
     }
 
-    /// The old and new values of the referring columns in the staged rows, for the foreign keys
-    /// that have an action and that the change may have set.
+    /// The old and new references in the staged rows, if the change may have set any. A row is
+    /// marked as deleted unless it is to be checked [before the actions](Self::early_rows).
     pub fn references(&self, staged: &LogicalPlan) -> Result<Option<Transition>> {
-        let mut values = vec![lit(false)];
-        for &(id, old) in &self.lowered.references {
-            let new = self.table().definition.position_of(id);
+        let Lowered { table, references, .. } = &self.lowered;
+        if references.is_empty() {
+            return Ok(None);
+        }
+        let (rows, is_early) = self.early_rows(staged)?;
+        let mut columns = BTreeMap::from_iter(table.identifying_columns().map(|id| (id, None)));
+        columns.extend(references.iter().copied());
+        let mut values = vec![!is_early];
+        for (&id, old) in &columns {
+            let new = table.definition.position_of(id);
             let null = ScalarValue::try_from(staged.schema().field(new).data_type())?;
             values.extend([old.map_or(lit(null), column_at), column_at(new)]);
         }
-        let columns = Vec::from_iter(self.lowered.references.iter().map(|&(id, _)| id));
-        if columns.is_empty() {
-            return Ok(None);
+        let columns = columns.into_keys().collect();
+        Ok(Some(Transition { rows: project(rows, values)?, columns }))
+    }
+
+    /// The staged rows, and whether one comes before an action on this table that could reach it.
+    ///
+    /// Rows without an order could come in any. If an action may delete one, it is taken to be
+    /// early, since an error is better than a row that vanishes. Otherwise none is.
+    fn early_rows(&self, staged: &LogicalPlan) -> Result<(LogicalPlan, Expr)> {
+        let Lowered { table, transition, deletes, place, .. } = &self.lowered;
+        let (layout, place) = match (transition, place) {
+            (Some(layout), Some(place)) => (layout, column_at(*place)),
+            (Some(layout), None) if *deletes => {
+                return Ok((staged.clone(), layout.takes_key().is_not_true()));
+            }
+            _ => return Ok((staged.clone(), lit(false))),
+        };
+        let (mut rows, mut is_early) = (LogicalPlanBuilder::new(staged.clone()), lit(false));
+        for (nth, key) in table.keys_to_itself().enumerate() {
+            let Some(old) = layout.old_values(&key.referenced) else { continue };
+            let name = |at: usize| format!("parent {nth} {at}");
+            let values = old.into_iter().chain([place.clone()]).enumerate();
+            let parents = LogicalPlanBuilder::new(staged.clone())
+                .filter(layout.takes_key())?
+                .project(values.map(|(at, value)| value.alias(name(at))))?
+                .alias(format!("parents {nth}"))?
+                .build()?;
+            let refers = key.columns.iter().enumerate().map(|(at, &id)| {
+                let held = parents.schema().field(at).data_type().clone();
+                try_cast(column_at(table.definition.position_of(id)), held).eq(ident(name(at)))
+            });
+            let refers = Vec::from_iter(refers);
+            rows = rows.join_on(parents, JoinType::Left, refers)?;
+            is_early = is_early.or(place.clone().lt(ident(name(key.columns.len()))).is_true());
         }
-        Ok(Some(Transition { rows: project(staged.clone(), values)?, columns }))
+        Ok((rows.build()?, is_early))
     }
 }

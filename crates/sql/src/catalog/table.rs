@@ -90,6 +90,16 @@ impl Table {
         self.columns.iter().position(|column| column.hidden)
     }
 
+    pub fn keys_to_itself(&self) -> impl Iterator<Item = &super::ForeignKey> {
+        self.definition.foreign_keys.iter().filter(|key| key.parent == self.oid)
+    }
+
+    /// The columns that tell one row from another. None is ever null.
+    pub fn identifying_columns(&self) -> impl Iterator<Item = ColumnId> {
+        let key = self.shape.key.iter().filter(|&&at| self.row_id().is_none_or(|id| id == at));
+        key.map(|&at| self.definition.columns[at].id)
+    }
+
     /// The clause that gives this distribution. One that follows a hidden key names no columns.
     pub fn distribution(&self) -> Distribution {
         let TableShape { distribution, spread, .. } = &*self.shape;

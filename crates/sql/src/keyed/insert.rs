@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_dialect::{Context, Result, RowTable};
+use understudy_dialect::{Context, Result, RowTable, SqlState};
 use understudy_query::row_ids;
-use understudy_rows::{Key, Row, Value, value_at};
+use understudy_rows::{Key, Row, TableShape, Value, value_at};
 use understudy_transaction::{Operation, Operations, Transaction};
 
 use super::KeyedResult;
@@ -232,7 +232,7 @@ impl Insert {
                     conflicts.push(pair);
                 }
             }
-            assignments
+            let applied = assignments
                 .apply(
                     transaction,
                     &self.constraints,
@@ -240,7 +240,13 @@ impl Insert {
                     changed_rows.as_mut(),
                     arguments,
                 )
-                .await?;
+                .await;
+            applied.map_err(|error| match error.state {
+                SqlState::UNIQUE_VIOLATION if meets_moved_row(shape, &keys, &conflicts) => {
+                    affected_twice(UPSERT)
+                }
+                _ => error,
+            })?;
             count += conflicts.len() as u64;
             if self.returning.is_some() {
                 // Clients match what is returned to what they sent by its order.
@@ -253,6 +259,7 @@ impl Insert {
             }
         }
         let rows = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&shown), arguments));
+        let changed_rows = super::in_order_of(&keys, table, changed_rows);
         Ok(Some(KeyedResult { count, rows: rows.transpose()?, changed_rows }))
     }
 
@@ -307,4 +314,17 @@ impl Insert {
         self.constraints.enforce(&rows, arguments)?;
         Ok(Some(rows))
     }
+}
+
+/// Whether one of the proposed `keys` is new, and an earlier row has moved the one that it met
+/// there. Each of `updates` is a proposed row, followed by what it has made of that one.
+fn meets_moved_row(shape: &TableShape, keys: &[Key], updates: &[Row]) -> bool {
+    let moves: foldhash::HashMap<Key, Key> = (updates.iter())
+        .map(|pair| (shape.key_of(pair), shape.key_of(&pair[shape.columns.len()..])))
+        .collect();
+    let mut moved_to = HashSet::default();
+    keys.iter().any(|key| {
+        moved_to.extend(moves.get(key));
+        !moves.contains_key(key) && moved_to.contains(key)
+    })
 }

@@ -94,12 +94,12 @@ impl Merge {
             return Ok(None);
         };
         let (mut matched, mut unmatched, mut vacant) = (Vec::new(), Vec::new(), HashSet::default());
-        for ((source, key), present) in sources.into_iter().zip(keys).zip(found) {
+        for ((source, key), present) in sources.into_iter().zip(&keys).zip(found) {
             match present {
                 Some(present) => matched.push([source, present].concat()),
                 None => {
                     unmatched.push(source);
-                    vacant.insert(key);
+                    vacant.insert(key.clone());
                 }
             }
         }
@@ -141,6 +141,7 @@ impl Merge {
         }
         deleted.iter().for_each(|row| transaction.delete(&table.shape, table.shape.key_of(row)));
         inserted.into_iter().for_each(|row| transaction.put(&table.shape, row));
+        let changed_rows = super::in_order_of(&keys, table, changed_rows);
         Ok(Some(KeyedResult { count: count as u64, rows: None, changed_rows }))
     }
 }

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use understudy_dialect::Result;
 use understudy_query::{Explanation, Step};
-use understudy_rows::Row;
+use understudy_rows::{Key, Row};
 use understudy_transaction::Transaction;
 
 pub use insert::Insert;
@@ -138,3 +138,16 @@ impl Keyed {
 
 /// The old and the new version of each row. An insert has no old one, and a delete no new one.
 pub type ChangedRows = Vec<(Option<Row>, Option<Row>)>;
+
+/// Puts the rows in the order in which the statement named their `keys`. That decides whether a
+/// reference is checked before or after an action on its own table.
+fn in_order_of(keys: &[Key], table: &Table, rows: Option<ChangedRows>) -> Option<ChangedRows> {
+    let mut rows = rows?;
+    if table.keys_to_itself().next().is_some() {
+        let places: foldhash::HashMap<&Key, usize> = keys.iter().zip(0..).collect();
+        rows.sort_by_cached_key(|(old, new)| {
+            places.get(&table.shape.key_of(old.as_ref().or(new.as_ref())?))
+        });
+    }
+    Some(rows)
+}

@@ -108,7 +108,8 @@ pub async fn run_plan_repeatedly(
             Box::pin(lock_for_checks_within(context, change, reads)).await?;
             let written = Box::pin(run_bulk_write(context, write)).await?;
             let change = table_change(write.table(), None).filter(|_| written.count > 0);
-            let change = change.map(|change| change.with(written.transition));
+            let change =
+                change.map(|change| change.with(written.transition).referring(written.references));
             Box::pin(enforce_constraints(context, change)).await?;
             Some((written.count, written.returned))
         }

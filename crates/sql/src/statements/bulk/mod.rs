@@ -57,6 +57,8 @@ pub struct Written {
     /// The rows of `RETURNING`.
     pub returned: Option<Batches>,
     pub transition: Option<Transition>,
+    /// Kept if the rows were staged, as they are wherever the change may call for an action.
+    pub references: Option<Transition>,
 }
 
 /// Runs a change from start to finish, through a staging table if it needs one.
@@ -73,13 +75,14 @@ pub async fn run_bulk_write(
             count: staged.count,
             returned,
             transition: write.transition(&staged.scan)?,
+            references: write.references(&staged.scan)?,
         });
     }
     let query = lock_target(context, write).await?;
     let count =
         write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone())
             .await?;
-    Ok(Written { count, returned: None, transition: None })
+    Ok(Written { count, returned: None, transition: None, references: None })
 }
 
 /// Runs the query into a staging table, and does not change the target yet.
@@ -89,20 +92,26 @@ pub async fn stage_rows(context: &mut StatementContext<'_>, write: &BulkWrite) -
     Ok(Staged { count: write_step(context, write, &shape, &rows, vec![output]).await?, scan })
 }
 
-/// Writes staged rows to the target, with the inserts after all the deletes.
+/// Writes staged rows to the target, with the inserts after all the deletes. Gives the count of
+/// changed rows.
 pub async fn apply_staged(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
     staged: &Staged,
-) -> Result<()> {
+) -> Result<u64> {
     for key in write.lowered.updated_keys.iter().filter(|_| staged.count > 1) {
         refuse_exchanges(context, key, staged).await?;
     }
-    let query = context.optimize(staged.scan.clone()).await?;
+    let (query, mut count) = (context.optimize(staged.scan.clone()).await?, staged.count);
     for outputs in write.lowered.outputs.chunk_by(|_, later| later.action != BulkAction::Insert) {
-        write_step(context, write, &write.table().shape, &query, outputs.to_vec()).await?;
+        let written =
+            write_step(context, write, &write.table().shape, &query, outputs.to_vec()).await?;
+        // A row that a join has matched twice may be staged twice, and its slice changes it once.
+        if write.lowered.repeated_key == RepeatedKey::ChangeOnce && !write.lowered.moves_keys {
+            count = written;
+        }
     }
-    Ok(())
+    Ok(count)
 }
 
 /// The rows of `RETURNING`, in the order in which they were proposed if they had one.

@@ -62,9 +62,6 @@ pub async fn run_modifying_with(
                     Some(write.table()),
                 )?;
                 let staged = stage_rows(context, &write).await?;
-                if index + 1 == parts.len() {
-                    count = staged.count;
-                }
                 match write.returning() {
                     Some(_) if index + 1 == parts.len() => {
                         rows = returned_rows(context, &write, &staged).await?
@@ -93,7 +90,10 @@ pub async fn run_modifying_with(
         if staged.count > 0 {
             watch_during_outage(context, write.table());
         }
-        apply_staged(context, &write, &staged).await?;
+        let changed = apply_staged(context, &write, &staged).await?;
+        if index + 1 == parts.len() {
+            count = changed;
+        }
         let Some(change) = parts[index].change().filter(|_| staged.count > 0) else { continue };
         let mut table_change = TableChange::of(write.table().clone(), change, None)
             .with(write.transition(&staged.scan)?)

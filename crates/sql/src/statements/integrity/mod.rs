@@ -22,7 +22,7 @@ use understudy_transaction::LockMode;
 
 use search::{References, all_values, first_text, run_action};
 pub use table_change::TableChange;
-use table_change::{can_be_bounded, useful_bound};
+use table_change::{Turn, can_be_bounded, useful_bound};
 
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
@@ -95,7 +95,7 @@ pub async fn enforce_constraints(
     }
     let mut moved = Vec::new();
     while let Some(table_change) = table_changes.pop_front() {
-        let table = &table_change.table;
+        let (table, mut immediate) = (&table_change.table, Vec::new());
         for key in &table.definition.foreign_keys {
             let Some(mut bounds) = table_change.new_references(key) else { continue };
             if !table_change.written.0.is_empty()
@@ -103,7 +103,13 @@ pub async fn enforce_constraints(
             {
                 continue;
             }
+            immediate.extend((!key.is_deferred).then(|| (key, bounds.clone())));
             foreign_key_checks.push((ForeignKeyCheck::new(table, key, bounds), key.is_deferred));
+        }
+        // An action could remove or change a row that has no parent, and so hide it from the checks
+        // at the end. So wherever PostgreSQL checks a row before some action, it is checked here.
+        if !immediate.is_empty() && table_change.has_early_rows() {
+            check_written(context, &table_change, &immediate, Turn::BeforeActions).await?;
         }
         for (child, key) in context.scope().references_to(table)? {
             let Some(bounds) = table_change.lost_referents(&key) else { continue };
@@ -151,20 +157,8 @@ pub async fn enforce_constraints(
                     .push((ForeignKeyCheck { parent_changed: true, ..check }, may_wait));
             }
         }
-        // An action that is still to come would remove or change a row that had no parent when it
-        // was written, and so hide it from the checks below.
-        for key in table.definition.foreign_keys.iter().filter(|key| !key.is_deferred) {
-            if table_changes.iter().any(|later| later.table.oid == key.parent)
-                && let Some(written) = table_change.written_references(key)
-            {
-                let (parent, bounds) = (&context.scope().table_of(key.parent)?, &Bounds::default());
-                let references = References { child: table, key, parent, bounds };
-                if let Some(values) =
-                    first_text(context, references.orphans(Some(written))?).await?
-                {
-                    return Err(not_present(context, &references, &values));
-                }
-            }
+        if !immediate.is_empty() && any_calls_for_action(context, &table_changes)? {
+            check_written(context, &table_change, &immediate, Turn::AfterActions).await?;
         }
     }
     for (mut check, may_wait) in foreign_key_checks {
@@ -173,6 +167,37 @@ pub async fn enforce_constraints(
             check.bounds.0.retain(|bound| check.columns.contains(&bound.column));
         }
         if may_wait { defer(context, check) } else { check_foreign_key(context, &check).await? }
+    }
+    Ok(())
+}
+
+fn any_calls_for_action(
+    context: &StatementContext<'_>,
+    changes: &VecDeque<TableChange>,
+) -> Result<bool> {
+    for change in changes {
+        let keys = context.scope().references_to(&change.table)?;
+        if keys.iter().any(|(_, key)| change.calls_for_action(key)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Fails if a row is still as the change wrote it, and has no parent under one of `keys`.
+async fn check_written(
+    context: &mut StatementContext<'_>,
+    change: &TableChange,
+    keys: &[(&ForeignKey, Bounds)],
+    turn: Turn,
+) -> Result<()> {
+    for (key, bounds) in keys {
+        let Some(written) = change.written_references(key, turn)? else { continue };
+        let parent = &context.scope().table_of(key.parent)?;
+        let references = References { child: &change.table, key, parent, bounds };
+        if let Some(values) = first_text(context, references.orphans(Some(&written))?).await? {
+            return Err(not_present(context, &references, &values));
+        }
     }
     Ok(())
 }

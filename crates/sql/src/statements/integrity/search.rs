@@ -4,6 +4,7 @@
 //! able to read it, nor the tables that refer to it, so each statement carries the privileges that
 //! it needs on its own one or two tables. It has no others.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -206,8 +207,9 @@ impl References<'_> {
         }
         tests.push(build::not_exists(self.parent.reference(PARENT), build::all(matches)));
         if written.is_some() {
-            let same = |&id| build::binary(self.ours(id), BinaryOperator::Eq, transition::new(id));
-            tests.extend(self.key.columns.iter().map(same));
+            let same = |id| build::binary(self.ours(id), BinaryOperator::Eq, transition::new(id));
+            let columns = self.key.columns.iter().copied().chain(self.child.identifying_columns());
+            tests.extend(BTreeSet::from_iter(columns).into_iter().map(same));
             tests.extend(any_differs(&self.key.columns));
         }
         Ok(Statement {

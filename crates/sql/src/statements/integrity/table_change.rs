@@ -1,5 +1,6 @@
 //! What a statement did to a table, as far as its constraints care.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use understudy_dialect::{Result, SqlError, SqlType};
@@ -24,7 +25,7 @@ pub struct TableChange {
     rows: Option<ChangedRows>,
     /// Kept by a bulk statement if a foreign key has an action to take.
     transition: Option<Transition>,
-    /// Kept by a part of `WITH`, of the columns by which its own rows refer to others.
+    /// Kept by a staged change, of the columns by which its own rows refer to others.
     references: Option<Transition>,
     /// What is known of where the changed rows were and are, if `rows` are not.
     pub(super) written: Bounds,
@@ -35,6 +36,13 @@ pub struct TableChange {
 pub(super) enum Event {
     Delete,
     Update,
+}
+
+/// When a change's new references are checked, beside the actions that it calls for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Turn {
+    BeforeActions,
+    AfterActions,
 }
 
 impl TableChange {
@@ -61,14 +69,74 @@ impl TableChange {
         TableChange { transition, ..self }
     }
 
-    /// Adds what a part of `WITH` kept of the references that it wrote.
+    /// Adds what a staged change kept of the references that it wrote.
     pub fn referring(self, references: Option<Transition>) -> TableChange {
         TableChange { references, ..self }
     }
 
-    /// The old and new values of the key in the rows that were written, if they were kept.
-    pub(super) fn written_references(&self, key: &ForeignKey) -> Option<&Transition> {
-        self.references.as_ref().filter(|it| key.columns.iter().all(|id| it.columns.contains(id)))
+    /// The rows to check at this turn, with their old and new values of the key, if they were kept.
+    ///
+    /// PostgreSQL goes through the rows in order, and takes each one's actions before it checks it.
+    /// So a row is checked before the actions if it precedes them all, or the one that takes its
+    /// parent. It is checked after them unless it precedes them all.
+    pub(super) fn written_references(
+        &self,
+        key: &ForeignKey,
+        turn: Turn,
+    ) -> Result<Option<Transition>> {
+        let Some(rows) = &self.rows else {
+            let has_key = |it: &Transition| key.columns.iter().all(|id| it.columns.contains(id));
+            let all = self.references.clone().filter(has_key);
+            return match turn {
+                Turn::BeforeActions => all.map(Transition::unmarked).transpose(),
+                Turn::AfterActions => Ok(all),
+            };
+        };
+        let (mut first, mut is_early) = (None::<usize>, vec![false; rows.len()]);
+        for own in self.table.keys_to_itself().filter(|it| self.calls_for_action(it)) {
+            let values = |row: &Option<Row>, columns: &[ColumnId]| {
+                let value =
+                    |&id| Some(row.as_ref()?[self.table.definition.position_of(id)].clone());
+                columns.iter().map(value).collect::<Option<Vec<_>>>()
+            };
+            let mut taken_later = BTreeSet::new();
+            for (nth, (old, new)) in rows.iter().enumerate().rev() {
+                is_early[nth] |=
+                    values(new, &own.columns).is_some_and(|it| taken_later.contains(&it));
+                if let Some(taken) = values(old, &own.referenced)
+                    && values(new, &own.referenced).as_ref() != Some(&taken)
+                {
+                    taken_later.extend((!taken.iter().any(Value::is_null)).then_some(taken));
+                    first = Some(first.map_or(nth, |first| first.min(nth)));
+                }
+            }
+        }
+        let first = first.filter(|_| self.has_early_rows()).unwrap_or(0);
+        let is_due = |nth: usize| match turn {
+            Turn::BeforeActions => nth < first || is_early[nth],
+            Turn::AfterActions => nth >= first,
+        };
+        let written =
+            rows.iter().enumerate().filter(|(nth, (_, new))| new.is_some() && is_due(*nth));
+        let written = Vec::from_iter(written.map(|(_, pair)| pair));
+        let columns = key.columns.iter().copied().chain(self.table.identifying_columns());
+        let columns = Vec::from_iter(BTreeSet::from_iter(columns));
+        (!written.is_empty())
+            .then(|| Transition::of_rows(&self.table, written, &columns))
+            .transpose()
+    }
+
+    /// Whether it may call for an action of a key that refers to its table.
+    pub(super) fn calls_for_action(&self, key: &ForeignKey) -> bool {
+        self.events(key).any(|(_, reaction)| reaction != ReferentialAction::NoAction)
+            && self.lost_referents(key).is_some()
+    }
+
+    /// Whether it is a `MERGE` or an upsert that calls for an action on its own table. The rows of
+    /// an `UPDATE` have no order, so none of those need be checked before an action.
+    pub(super) fn has_early_rows(&self) -> bool {
+        (self.inserts || self.deletes)
+            && self.table.keys_to_itself().any(|key| self.calls_for_action(key))
     }
 
     pub fn of(table: Arc<Table>, change: &Change, rows: Option<ChangedRows>) -> TableChange {
@@ -242,7 +310,10 @@ impl TableChange {
     /// that.
     pub(super) fn transition(&self, key: &ForeignKey) -> Result<Transition> {
         match &self.rows {
-            Some(rows) => Transition::of_rows(&self.table, rows, &key.referenced),
+            Some(rows) => {
+                let were_there = rows.iter().filter(|(old, _)| old.is_some());
+                Transition::of_rows(&self.table, were_there, &key.referenced)
+            }
             None => self
                 .transition
                 .clone()
