@@ -281,6 +281,7 @@ issues](../../README.md#known-issues).
 | [Reports that fit alone got `53200` when several ran together](reports-that-fit-alone-are-refused.md) |
 | [A restarted gateway's first transactions were aborted for its predecessor's silence](restarted-gateway-pays-for-its-predecessor.md) |
 | [Requests were refused in the middle of a takeover, when the third worker had just restarted](restarted-third-worker-ends-a-takeover.md) |
+| [Requests were refused during a takeover that was only slow](slow-takeover-is-refused.md) |
 | [A join of rows with an array ran out of memory](small-batches-keep-large-buffers.md) |
 | [A grouping by wide keys got `53200`, alone on the system](grouping-by-wide-keys-does-not-spill.md) |
 | [A sort with `LIMIT` got `53200`, where the same sort without one spilled](sort-with-a-limit-does-not-spill.md) |

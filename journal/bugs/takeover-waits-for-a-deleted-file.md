@@ -22,5 +22,22 @@ that begin with a snapshot, and a power cut at each moment of the takeover.
 
 **Cost.** The third worker opens each file once more.
 
-**What is left.** A file that exists and cannot be opened still holds up the takeover, since it may
-come back. After real damage the trial is made again behind the fence, and is no progress then.
+The trial was still made twice after real damage, which [a later fix](slow-takeover-is-refused.md)
+has ended.
+
+## A file that could not be opened
+
+**How it showed.** As above, but the file existed and the third worker could not open it. The slice
+was refused for as long as that lasted.
+
+**Cause.** Such a file may come back, so its failed download was left to end each attempt.
+
+**Fix.** If the third worker itself answers that it cannot read the file, and first did so 2 s ago,
+the takeover goes on as if the file were lost. It asks for the file again in every attempt. A copy
+that has every commit, and lacks only such files, does not go on to a state that lacks another.
+
+**Test.** `a_takeover_stops_short_of_a_file_that_the_third_worker_cannot_open`, and the three
+scenarios that follow it.
+
+**Cost.** If the file would have come back after more than 2 s, the open transactions that wrote
+after it lose their writes and are rolled back.

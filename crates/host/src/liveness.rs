@@ -27,7 +27,7 @@ pub const DOWN_AFTER: Duration = Duration::from_secs(4);
 
 /// How long a slice's only current copy may be absent while the evicted copy is up. That copy must
 /// first replay what a third worker has stored, and the council may have lost its leader with the
-/// same machine. Requests wait longer only while the copy has made progress within this time.
+/// same machine. Requests wait longer only while the copy says that it makes progress.
 pub const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A worker whose disk has left a call unanswered for this long may never finish a request, though
@@ -147,12 +147,12 @@ impl Host {
         self.watch_evicted(map, slice).is_some_and(|evicted| evicted.taking_over.contains(&slice))
     }
 
-    /// The watch on the slice's evicted copy, if there is such a copy and its worker answers.
+    /// The watch on the slice's evicted copy, if there is such a copy and its worker is not down.
     fn watch_evicted(&self, map: &Map, slice: SliceId) -> Option<Watch> {
         let roles = map.roles(slice);
         let evicted = map.layout.slice(slice).peer_of(roles.acting.worker);
         let watch = roles.standby.is_none().then(|| self.watch(evicted.into()))?;
-        (watch.clock - watch.alive_until < DOWN_AFTER / 2).then_some(watch)
+        (watch.clock - watch.alive_until < DOWN_AFTER).then_some(watch)
     }
 
     /// Ends once `node` has been silent for `limit`.

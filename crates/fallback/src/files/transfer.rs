@@ -270,6 +270,19 @@ pub(crate) async fn obtain_from<M: Machine>(
     }
 }
 
+/// Whether `holder` answers that it cannot read the file. A download may also have failed because
+/// of the network or of this disk.
+pub(crate) async fn is_unreadable_on<M: Machine>(
+    copy: &SliceCopy<M>,
+    holder: WorkerId,
+    file: &str,
+) -> bool {
+    let request =
+        Request::Read { file: file.to_owned(), offset: 0, bad_sectors: BadSectors::GiveZeros };
+    let answer = copy.node.ask::<Result<Chunk, String>>(holder, copy.slice.id, request).await;
+    matches!(answer, Ok(Err(_)))
+}
+
 /// Keeps a file that is on the disk although the recovered state did not name it, if its checksum
 /// matches the peer's.
 async fn adopt<M: Machine>(

@@ -1,5 +1,6 @@
 //! Replays the missed-change record from a third worker into a copy that cannot reach the survivor.
 
+use std::future::ready;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -36,7 +37,7 @@ pub(crate) async fn follow_third_copies<M: Machine>(
         let is_short = copy.state.lock().last.epoch < roles.epoch || !adopt_named_files(copy).await;
         let is_wanted = is_short || Some(third) == present;
         if is_wanted && !copy.node.health.borrow().is_unreachable(third) {
-            follow_third_copy(copy, third, roles.epoch, recorded).await;
+            follow_third_copy(copy, third, roles, recorded).await;
         }
     }
     adopt_named_files(copy).await;
@@ -47,16 +48,26 @@ pub(crate) async fn follow_third_copies<M: Machine>(
 async fn follow_third_copy<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
-    epoch: Epoch,
+    roles: &Roles,
     recorded: Position,
 ) -> Option<()> {
-    let (node, slice) = (&copy.node, copy.slice.id);
-    let asked =
-        timeout(node.settings.heartbeat_timeout, node.ask(third, slice, Request::ThirdCopy)).await;
+    let (node, slice, epoch) = (&copy.node, copy.slice.id, roles.epoch);
+    // No takeover can do without the present third worker, so it is waited for if it is only slow.
+    let patience = if roles.third_worker.is_some_and(|present| present.worker == third) {
+        node.watch(third);
+        node.settings.stall_timeout()
+    } else {
+        node.settings.heartbeat_timeout
+    };
+    let asked = timeout(patience, node.ask(third, slice, Request::ThirdCopy)).await;
     let span: Option<Span> = asked.ok()?.ok()?;
     let span = span?;
-    let reachable = span.last().max(copy.state.lock().last);
-    node.takeovers.set_record_short(slice, reachable < recorded);
+    let own = copy.state.lock().last;
+    node.takeovers.set_record_short(slice, span.last().max(own) < recorded);
+    // The first step may be a long one.
+    if span.last() > own && node.takeovers.note_record(slice, span.last()) {
+        note_progress(copy);
+    }
     // From here on its silence is noticed, and ends any wait for it.
     node.watch(third);
     let mut ends_whole = None;
@@ -79,7 +90,7 @@ async fn follow_third_copy<M: Machine>(
             continue;
         }
         if last >= span.last() {
-            return fetch_stored(copy, third, transfer::lacking_files(copy)).await;
+            return fetch_stored(copy, third, transfer::lacking_files(copy)).await.map(drop);
         }
         let replay = Request::Replay { after: last, upto: span.last().index };
         let mut entries: Vec<Entry> = node.ask(third, slice, replay).await.ok()?;
@@ -88,15 +99,19 @@ async fn follow_third_copy<M: Machine>(
         fetch_stored(copy, third, entries.iter().flat_map(Entry::files::<M>).collect()).await?;
         let is_risky = |entry: &Entry| entry.position > recorded && lacks(copy, entry.files::<M>());
         if ends_whole.is_none() && entries.iter().any(is_risky) {
-            let snapshot = {
-                let state = copy.state.lock();
-                (state.last == last).then(|| state.machine.snapshot())?
+            let encoded = async {
+                let snapshot = {
+                    let state = copy.state.lock();
+                    (state.last == last).then(|| state.machine.snapshot())?
+                };
+                Some(node.host.compute(move || M::encode(snapshot)).await)
             };
-            let encoded = node.host.compute(move || M::encode(snapshot)).await;
             ends_whole = Some(has_files_at_end(copy, third, &span, encoded, last).await?);
         }
         if ends_whole == Some(false) {
-            if entries.first().is_some_and(is_risky) && is_fit_to_claim(copy, recorded) {
+            if entries.first().is_some_and(is_risky)
+                && may_claim_as_it_is(copy, third, recorded).await?
+            {
                 return None;
             }
             let harmless = entries.iter().skip(1).take_while(|entry| !is_risky(entry)).count();
@@ -118,9 +133,25 @@ async fn has_files_at_end<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
     span: &Span,
+    encoded: impl Future<Output = Option<Bytes>>,
+    last: Position,
+) -> Option<bool> {
+    let files = match copy.node.takeovers.tried_files(copy.slice.id, span.last()) {
+        Some(files) => files,
+        None => try_on_spare(copy, third, span, encoded.await?, last).await?,
+    };
+    fetch_stored(copy, third, files.clone()).await?;
+    Some(!lacks(copy, files))
+}
+
+/// Returns the files that the state names after as much of the record as can be read.
+async fn try_on_spare<M: Machine>(
+    copy: &SliceCopy<M>,
+    third: WorkerId,
+    span: &Span,
     encoded: Bytes,
     mut last: Position,
-) -> Option<bool> {
+) -> Option<Vec<FilePath>> {
     let (node, context, slice) = (&copy.node, copy.context.clone(), copy.slice.id);
     let mut spare = node.host.compute(move || M::restore(&context, slice, encoded).ok()).await?;
     while last < span.last() {
@@ -141,20 +172,27 @@ async fn has_files_at_end<M: Machine>(
             note_progress(copy);
         }
     }
-    // This frees the spare before the downloads, which may be long.
     let files = node.host.compute(move || M::files_of_snapshot(&spare.snapshot())).await;
-    fetch_stored(copy, third, files.clone()).await?;
-    Some(!lacks(copy, files))
+    node.takeovers.keep_trial(slice, last, files.clone());
+    Some(files)
 }
 
 fn lacks<M: Machine>(copy: &SliceCopy<M>, files: Vec<FilePath>) -> bool {
     !copy.files.lock().lacking(files).is_empty()
 }
 
-/// Such a copy must not go on to a state that lacks a file, in which it could claim nothing.
-fn is_fit_to_claim<M: Machine>(copy: &SliceCopy<M>, recorded: Position) -> bool {
-    let last = copy.state.lock().last;
-    last >= recorded && transfer::lacking_files(copy).is_empty()
+/// Whether the copy has every commit, and every file but those that the third worker may yet be
+/// able to read. It must not go on to a state that lacks another, in which it could claim nothing.
+async fn may_claim_as_it_is<M: Machine>(
+    copy: &SliceCopy<M>,
+    third: WorkerId,
+    recorded: Position,
+) -> Option<bool> {
+    if copy.state.lock().last < recorded {
+        return Some(false);
+    }
+    let unreadable = fetch_stored(copy, third, transfer::lacking_files(copy)).await?;
+    Some(transfer::lacking_files(copy).iter().all(|file| unreadable.contains(file)))
 }
 
 /// Whether an earlier claim of this copy's may yet make it current, so that its machine must not be
@@ -184,8 +222,9 @@ async fn install_snapshot<M: Machine>(
     let (machine, encoded) = copy.node.host.compute(restore).await?;
     let files = M::files_of_snapshot(&machine.snapshot());
     fetch_stored(copy, third, files.clone()).await?;
-    let is_risky = lacks(copy, files) && is_fit_to_claim(copy, recorded);
-    if is_risky && !has_files_at_end(copy, third, span, encoded.clone(), position).await? {
+    let is_risky = lacks(copy, files) && may_claim_as_it_is(copy, third, recorded).await?;
+    let start = ready(Some(encoded.clone()));
+    if is_risky && !has_files_at_end(copy, third, span, start, position).await? {
         return None;
     }
     stop_following(copy, epoch)?;
@@ -230,15 +269,16 @@ async fn adopt_named_files<M: Machine>(copy: &SliceCopy<M>) -> bool {
     transfer::lacking_files(copy).is_empty()
 }
 
-/// Fetches those of the files that this disk lacks and that the third worker has intact.
+/// Fetches those of the files that this disk lacks and that the third worker has intact. Returns
+/// those that it has and cannot read, which may come back.
 async fn fetch_stored<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
     files: Vec<FilePath>,
-) -> Option<()> {
+) -> Option<Vec<FilePath>> {
     let lacking = copy.files.lock().lacking(files);
     if lacking.is_empty() {
-        return Some(());
+        return Some(Vec::new());
     }
     let stored: Vec<FilePath> =
         copy.node.ask(third, copy.slice.id, Request::Stored(lacking)).await.ok()?;
@@ -250,14 +290,25 @@ async fn fetch_stored<M: Machine>(
                 note_progress(copy);
             }
         };
-        if !transfer::obtain_from(copy, third, &file, progress).await? {
-            tracing::info!(slice = %copy.slice.id, "{file} is damaged on {third}");
+        match transfer::obtain_from(copy, third, &file, progress).await {
+            Ok(true) => {}
+            Ok(false) => tracing::info!(slice = %copy.slice.id, "{file} is damaged on {third}"),
+            Err(error) => {
+                let goes_on = transfer::is_unreadable_on(copy, third, &file).await
+                    && copy.node.takeovers.note_unreadable(copy.slice.id);
+                if !goes_on {
+                    return Err(error);
+                }
+                tracing::info!(slice = %copy.slice.id, %error, "going on without a file");
+                return Ok(Some(file));
+            }
         }
-        Ok(())
+        Ok(None)
     };
-    let fetched: Result<(), FileError> = stream::iter(stored)
+    let fetched: Result<_, FileError> = stream::iter(stored)
         .map(fetch)
         .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
+        .try_filter_map(|unreadable| ready(Ok(unreadable)))
         .try_collect()
         .await;
     fetched

@@ -18,12 +18,12 @@
 use tokio::time::timeout;
 use understudy_council::Claim;
 use understudy_host::probe;
-use understudy_placement::Roles;
+use understudy_placement::{Position, Roles};
 
 use crate::copy::SliceCopy;
 use crate::last_copy::{claim, replay};
 use crate::machine::Machine;
-use crate::messages::Request;
+use crate::messages::{CopyReport, Request};
 use crate::node::health::Fault;
 
 /// One attempt by a copy that the roles do not name. It does nothing while the survivor seems
@@ -37,10 +37,31 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
         return None;
     }
     let recorded = claim::recorded(copy).await.ok()?;
+    node.takeovers.begin_attempt(copy.slice.id, roles.third_worker.map(|third| third.worker));
+    let own = prepare_claim(copy, roles, fault, recorded).await;
+    node.takeovers.end_attempt(copy.slice.id, &node.health.borrow());
+    let claim = Claim { last: own?.last, is_salvage: false };
+
+    probe!("an evicted copy takes over");
+    // The third worker may share this worker's bad network, so the council must see for itself.
+    let suspect =
+        (fault.needs_corroboration() || roles.third_worker.is_none()).then_some(copy.peer);
+    claim::serve_alone(copy, roles, claim, recorded, suspect).await;
+    Some(())
+}
+
+/// Follows the record and fences the survivor. Describes this copy, if it may then claim the slice.
+async fn prepare_claim<M: Machine>(
+    copy: &SliceCopy<M>,
+    roles: Roles,
+    fault: Fault,
+    recorded: Position,
+) -> Option<CopyReport> {
+    let node = &copy.node;
     replay::follow_third_copies(copy, &roles, recorded).await;
     if let Some(third) = roles.third_worker {
         let asked = node.ask::<Option<bool>>(third.worker, copy.slice.id, Request::Fence(roles));
-        if !timeout(node.settings.heartbeat_timeout, asked).await.ok()?.ok()?? {
+        if !timeout(node.settings.stall_timeout(), asked).await.ok()?.ok()?? {
             // The survivor lives, so following its record leads to no takeover.
             node.takeovers.forget(copy.slice.id);
             return None;
@@ -51,16 +72,7 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
         node.takeovers.forget(copy.slice.id);
         return None;
     }
-    let own =
-        claim::copy_report(copy, &roles).filter(|it| it.has_all_files && it.last >= recorded)?;
-
-    probe!("an evicted copy takes over");
-    // The third worker may share this worker's bad network, so the council must see for itself.
-    let suspect =
-        (fault.needs_corroboration() || roles.third_worker.is_none()).then_some(copy.peer);
-    let claim = Claim { last: own.last, is_salvage: false };
-    claim::serve_alone(copy, roles, claim, recorded, suspect).await;
-    Some(())
+    claim::copy_report(copy, &roles).filter(|it| it.has_all_files && it.last >= recorded)
 }
 
 /// Whether the survivor says that no third worker is to be had. This copy could commit nothing

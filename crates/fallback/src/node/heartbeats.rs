@@ -219,7 +219,8 @@ impl Node {
         let delay = self.log.sync_latency().max(disk_wait).max(self.stall_detector.stuck_for());
         let is_working = delay < self.settings.stall_timeout();
         let stranded = self.stranded.lock().iter().copied().filter(|_| is_working).collect();
-        let (incarnation, taking_over) = (self.me.incarnation, self.takeovers.progressing());
+        let incarnation = self.me.incarnation;
+        let taking_over = self.takeovers.progressing(&self.health.borrow(), disk_wait);
         PingReply { incarnation, taking_over, stranded, has_stalled_disk: disk_wait >= DISK_STALL }
     }
 
@@ -231,9 +232,12 @@ impl Node {
                 if request.is_empty() {
                     // An empty request is a plain ping, which a stuck worker stops answering. Peers
                     // evict such a worker sooner, so this matters only for a last copy, which has
-                    // no peer to do so.
+                    // no peer to do so. A slow takeover can hold the thread for as long, and is
+                    // judged by its own progress.
                     let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
-                    return (!hangs).then(|| codec::encode(&node.ping_reply()));
+                    let reply = node.ping_reply();
+                    return (!hangs || !reply.taking_over.is_empty())
+                        .then(|| codec::encode(&reply));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);

@@ -14,8 +14,10 @@ use crate::machine::{FilePath, Machine, Role};
 use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
 use crate::third_worker;
 
-/// Replay releases the lock, and yields the thread, after this many entries.
+/// Replay releases the lock, and yields the thread, after this many entries or bytes. A slow worker
+/// that held the thread for seconds would be taken for stuck.
 const MAX_ENTRIES_PER_LOCK: usize = 256;
+const MAX_BYTES_PER_LOCK: u64 = 256 << 10;
 
 /// An item that has been taken in.
 #[derive(Default)]
@@ -135,8 +137,14 @@ pub(crate) async fn apply_backlog<M: Machine>(
     entries: &[Entry],
     epoch: Option<Epoch>,
 ) {
-    let mut record = 0;
-    for entries in entries.chunks(MAX_ENTRIES_PER_LOCK) {
+    let (mut record, mut rest) = (0, entries);
+    while !rest.is_empty() {
+        let (mut count, mut bytes) = (0, 0);
+        while count < rest.len().min(MAX_ENTRIES_PER_LOCK) && bytes < MAX_BYTES_PER_LOCK {
+            (count, bytes) = (count + 1, bytes + rest[count].bytes());
+        }
+        let entries;
+        (entries, rest) = rest.split_at(count);
         {
             let state = &mut *copy.state.lock();
             if epoch.is_some_and(|epoch| epoch != state.roles.epoch) {
@@ -145,7 +153,7 @@ pub(crate) async fn apply_backlog<M: Machine>(
             _ = follow(copy, state, entries.iter().cloned(), false);
             record = state.last_record();
         }
-        copy.progress.lock().advance(entries.iter().map(Entry::bytes).sum());
+        copy.progress.lock().advance(bytes);
         tokio::task::yield_now().await;
     }
     copy.node.log.sync(record).await;

@@ -1,12 +1,13 @@
 //! Damage to one disk never costs the good copy on another.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Positions;
 use understudy_fallback::{FilePath, Pinned, Role, Settings, SliceCopy, Ticket, directory_of};
 use understudy_host::TAKEOVER_TIMEOUT;
-use understudy_host::simulated::{DiskFaults, DiskImage};
+use understudy_host::simulated::{DiskFaults, DiskImage, Scheduling};
 use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
 
 use crate::ledger::{FILES_KEPT, Ledger, Line, contents_of};
@@ -930,42 +931,220 @@ fn a_crash_leaves_no_takeover_past_a_lost_file() {
     }
 }
 
-/// Nothing is damaged: a compaction has replaced a file, and a long transaction is open.
-fn assert_requests_wait_for_a_long_trial(needs_snapshot: bool) {
+impl System {
+    /// Waits for `B` to take over, and fails if requests would be refused meanwhile. Returns the
+    /// time that it took.
+    async fn assert_requests_wait(&self) -> Duration {
+        let (began, observer) = (Instant::now(), self.hosts.lock()[&C].clone());
+        while self.role_of(B) == Role::Stale {
+            let is_down = observer.is_slice_down(&self.council().map(), SLICE);
+            assert!(!is_down, "refused after {:?}", began.elapsed());
+            sleep(milliseconds(100)).await;
+        }
+        began.elapsed()
+    }
+
+    /// Restarts `B` out of the other workers' reach. Each of its computations takes `step`.
+    async fn boot_slow_and_apart(&self, step: Duration) {
+        let step_ms = step.as_millis() as u64;
+        for other in [A, C] {
+            self.world.cut_one_way(B, other);
+            self.world.cut_one_way(other, B);
+        }
+        self.world.set_scheduling(Scheduling { late_percent: 0, compute_ms: step_ms..=step_ms });
+        self.boot(B);
+        self.world.set_scheduling(Scheduling::default());
+        while self.worker(B).is_none() {
+            sleep(seconds(1)).await;
+        }
+    }
+}
+
+/// A long transaction is open. Before it a compaction has replaced a file, or else one is damaged.
+fn assert_requests_wait_for_a_long_trial(needs_snapshot: bool, ends_whole: bool) {
     let settings = Settings { missed_change_budget: 64 << 20, ..small_settings() };
     idle_with(3, settings, async |system| {
         fold_a_file(&system, needs_snapshot).await;
-        for number in 1..=FILES_KEPT + 1 {
+        for number in (1..=FILES_KEPT).filter(|_| ends_whole) {
             system.add_file(number).await;
         }
+        let earlier = system.files(A);
+        let last = system.add_file(FILES_KEPT + 1).await;
         for _ in 0..40 {
             let line = Line { number: 3, file: None, padding: vec![7; 50_000].into() };
             let ticket = system.copy_on(A).primary(Epoch::default()).unwrap().append(line);
             system.copy_on(A).committed(ticket).await.unwrap();
         }
         sleep(seconds(10)).await;
-        let (files, observer) = (system.files(A), system.hosts.lock()[&C].clone());
+        let files = if ends_whole { system.files(A) } else { earlier };
+        if !ends_whole {
+            system.world.disk(C).flip_bit(&stored(&last), 99);
+        }
         system.world.kill(A);
         system.world.set_reply_rate(150_000);
         system.boot(B);
         sleep(seconds(1)).await;
-        let began = Instant::now();
-        while system.role_of(B) == Role::Stale {
-            let is_down = observer.is_slice_down(&system.council().map(), SLICE);
-            assert!(!is_down, "refused after {:?}", began.elapsed());
-            sleep(milliseconds(100)).await;
-        }
-        assert!(began.elapsed() > 2 * TAKEOVER_TIMEOUT, "it took only {:?}", began.elapsed());
+        let took = system.assert_requests_wait().await;
+        // The end of the record is read for the trial, and again if it is then followed.
+        let readings = if ends_whole { 2 } else { 1 };
+        assert!(took > readings * TAKEOVER_TIMEOUT, "it took only {took:?}");
         assert_eq!(system.files(B), files);
     });
 }
 
 #[test]
 fn requests_wait_while_the_end_of_a_long_record_is_tried() {
-    assert_requests_wait_for_a_long_trial(true);
+    assert_requests_wait_for_a_long_trial(true, true);
 }
 
 #[test]
 fn a_record_that_was_tried_from_its_snapshot_is_not_tried_again() {
-    assert_requests_wait_for_a_long_trial(false);
+    assert_requests_wait_for_a_long_trial(false, true);
+}
+
+#[test]
+fn requests_wait_while_a_long_record_that_ends_in_damage_is_tried() {
+    assert_requests_wait_for_a_long_trial(true, false);
+}
+
+#[test]
+fn requests_wait_for_a_takeover_whose_every_step_is_slow() {
+    for is_last_damaged in [false, true] {
+        idle(3, async |system| {
+            fold_a_file(&system, true).await;
+            system.boot_slow_and_apart(TAKEOVER_TIMEOUT + seconds(1)).await;
+            let files = system.files(A);
+            if is_last_damaged {
+                system.world.disk(C).flip_bit(&stored(&system.add_file(1).await), 99);
+            }
+            system.world.kill(A);
+            system.world.heal();
+            let took = system.assert_requests_wait().await;
+            assert!(took > 2 * TAKEOVER_TIMEOUT, "it took only {took:?}");
+            assert_eq!(system.files(B), files);
+        });
+    }
+}
+
+/// Each attempt fetches the damaged file again.
+#[test]
+fn requests_do_not_wait_for_slow_attempts_that_get_no_further() {
+    idle(3, async |system| {
+        let needed = fold_a_file(&system, false).await;
+        system.commit_without_a_file().await;
+        system.boot_slow_and_apart(seconds(2)).await;
+        system.world.disk(C).flip_bit(&stored(&needed), 99);
+        system.world.kill(A);
+        system.world.heal();
+        let observer = system.hosts.lock()[&C].clone();
+        for tenth in 0..900 {
+            let is_down = observer.is_slice_down(&system.council().map(), SLICE);
+            assert!(is_down || tenth < 600, "not refused after {} s", tenth / 10);
+            sleep(milliseconds(100)).await;
+        }
+    });
+}
+
+/// It runs for a twentieth of the time, and is never silent for long enough to count as down.
+#[test]
+fn requests_wait_for_a_takeover_by_a_worker_that_is_mostly_paused() {
+    idle(3, async |system| {
+        fold_a_file(&system, true).await;
+        system.boot_slow_and_apart(milliseconds(100)).await;
+        system.world.kill(A);
+        system.world.heal();
+        let throttle = async {
+            loop {
+                system.world.pause(B);
+                sleep(milliseconds(2_850)).await;
+                system.world.resume(B);
+                sleep(milliseconds(150)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            took = system.assert_requests_wait() => assert!(took > TAKEOVER_TIMEOUT),
+            () = throttle => {}
+        }
+        system.world.resume(B);
+    });
+}
+
+#[test]
+fn a_takeover_stops_short_of_a_file_that_the_third_worker_cannot_open() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        sleep(seconds(2)).await;
+        system.commit_without_a_file().await;
+        let files = system.files(A);
+        system.world.disk(C).refuse_to_open(&stored(&system.add_file(0).await), true);
+        system.world.kill(A);
+        system.boot(B);
+        sleep(seconds(1)).await;
+        system.assert_requests_wait().await;
+        assert_eq!(system.files(B), files);
+    });
+}
+
+#[test]
+fn a_takeover_goes_past_a_file_that_cannot_be_opened_and_is_dropped_later() {
+    idle(3, async |system| {
+        system.world.disk(C).refuse_to_open(&stored(&fold_a_file(&system, true).await), true);
+        for number in 1..=FILES_KEPT {
+            system.add_file(number).await;
+        }
+        system.commit_without_a_file().await;
+        let files = system.files(A);
+        system.world.kill(A);
+        system.boot(B);
+        sleep(seconds(5)).await;
+        assert_eq!((system.role_of(B), system.files(B)), (Role::Acting, files));
+    });
+}
+
+/// Open transactions keep their writes.
+#[test]
+fn a_takeover_waits_a_moment_for_a_file_that_cannot_be_opened() {
+    idle(3, async |system| {
+        system.world.kill(B);
+        sleep(seconds(2)).await;
+        system.commit_without_a_file().await;
+        let file = stored(&system.add_file(0).await);
+        let files = system.files(A);
+        system.world.disk(C).refuse_to_open(&file, true);
+        system.world.kill(A);
+        system.boot(B);
+        sleep(seconds(1)).await;
+        system.world.disk(C).refuse_to_open(&file, false);
+        sleep(seconds(5)).await;
+        assert_eq!((system.role_of(B), system.files(B)), (Role::Acting, files));
+    });
+}
+
+/// A commit relies on the file, and a later one is lost. The copy must not go on to that one in the
+/// meantime, even after a restart.
+#[test]
+fn a_takeover_succeeds_once_a_file_that_it_needs_can_be_opened_again() {
+    for (is_folded, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        idle(3, async |system| {
+            system.world.kill(B);
+            sleep(seconds(2)).await;
+            let needed = stored(&system.add_file(0).await);
+            system.commit_without_a_file().await;
+            sleep(seconds(if is_folded { 20 } else { 0 })).await;
+            let files = system.files(A);
+            system.delete(C, &stored(&system.add_file(1).await));
+            system.world.disk(C).refuse_to_open(&needed, true);
+            system.world.kill(A);
+            for _ in 0..=u32::from(restarts) {
+                system.boot(B);
+                sleep(seconds(20)).await;
+                assert_eq!(system.role_of(B), Role::Stale);
+            }
+            system.world.disk(C).refuse_to_open(&needed, false);
+            sleep(seconds(5)).await;
+            assert_eq!((system.role_of(B), system.files(B)), (Role::Acting, files.clone()));
+            assert!(system.has_intact(B, &files));
+        });
+    }
 }
