@@ -22,6 +22,7 @@ use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use understudy_dialect::{SqlError, SqlState};
+use understudy_host::real::LogRation;
 use understudy_sql::Database;
 
 pub use access::Access;
@@ -63,15 +64,18 @@ pub async fn serve_one(socket: impl Socket, gateway: &Gateway) {
 
 /// Serves clients for ever.
 pub async fn serve(listener: TcpListener, limits: LoginLimits, gateway: Gateway) {
+    let ration = Arc::new(LogRation::default());
     accept_clients(listener, limits, move |socket, arrival| {
-        let (gateway, client) = (gateway.clone(), arrival.address);
+        let (gateway, client, ration) = (gateway.clone(), arrival.address, ration.clone());
         async move {
             // The throttle has logged a wrong password already, in case the client hung up on it.
             let refusals =
                 [SqlState::INVALID_AUTHORIZATION_SPECIFICATION, SqlState::TOO_MANY_CONNECTIONS];
             let descriptor = Some(socket.as_raw_fd());
             match connection::converse(socket, descriptor, &gateway, &arrival).await {
-                Err(Interruption::Fatal(error)) if refusals.contains(&error.state) => {
+                Err(Interruption::Fatal(error))
+                    if refusals.contains(&error.state) && ration.allows() =>
+                {
                     tracing::warn!(%client, reason = error.message, "a login was refused")
                 }
                 Err(reason) => tracing::debug!(%client, %reason, "a connection ended"),

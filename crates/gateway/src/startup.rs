@@ -33,6 +33,8 @@ pub async fn secure(
         let (source, sink) = tokio::io::split(socket);
         Ok((Inbox::new(source, unread), Outbox::new(sink), encrypted))
     };
+    // As in PostgreSQL each is declined only once, or a stranger could keep a thread at it.
+    let mut declined = Vec::new();
     loop {
         let mut opening = [0; 8];
         socket.read_exact(&mut opening).await?;
@@ -45,7 +47,13 @@ pub async fn secure(
                     true,
                 );
             }
-            (TLS_REQUEST | KERBEROS_REQUEST, _) => socket.write_all(b"N").await?,
+            _ if declined.contains(&opening) => {
+                return Err(io::Error::other("encryption was requested again"));
+            }
+            (TLS_REQUEST | KERBEROS_REQUEST, _) => {
+                declined.push(opening);
+                socket.write_all(b"N").await?;
+            }
             _ => return halves(Box::new(socket), &opening, false),
         }
     }

@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Peers;
 use super::frame::{self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status};
+use super::log_ration::LogRation;
 use super::movable::Movable;
 use super::network::TcpNetwork;
 use super::outbox::Outbox;
@@ -36,12 +37,15 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// that the process may open. A node that cannot open a file of its own halts.
 const FILES_PER_STRANGER: u64 = 8;
 const MAX_STRANGERS: u64 = 16 << 10;
+/// A node's takes under 3 KiB. The library would hold 64 KiB for each of those strangers.
+const MAX_HANDSHAKE_BYTES: usize = 12 << 10;
 
 /// Sockets that have sent nothing have a pool of their own, so that no number of them displaces a
 /// handshake that has begun.
 pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     let silent = ConnectionPool::new("to this node that have sent nothing", 1);
     let greeting = ConnectionPool::new("to this node that have not greeted", 1);
+    let ration = Arc::new(LogRation::default());
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -57,8 +61,8 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
         for pool in [&silent, &greeting] {
             pool.resize((files / FILES_PER_STRANGER).min(MAX_STRANGERS) as usize);
         }
-        let (mut slot, greeting, network) =
-            (silent.enter(address.ip()), greeting.clone(), network.clone());
+        let (mut slot, greeting, network, ration) =
+            (silent.enter(address.ip()), greeting.clone(), network.clone(), ration.clone());
         tokio::spawn(async move {
             let mut first_byte = [0];
             tokio::select! {
@@ -69,6 +73,7 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
             }
             if let Err(error) = answer(socket, address.ip(), &greeting, network).await
                 && error.kind() == io::ErrorKind::InvalidData
+                && ration.allows()
             {
                 tracing::warn!(%address, %error, "closed a connection");
             }
@@ -89,11 +94,15 @@ type Stream = Either<Box<TlsStream<Movable>>, Movable>;
 
 async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Result<Admitted> {
     frame::tune(&socket)?;
-    let socket = Movable::new(socket);
+    let mut socket = Movable::new(socket);
     let stream = match &peers.tls {
-        Some(tls) => Either::Left(Box::new(
-            timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??,
-        )),
+        Some(tls) => {
+            socket.readable_bytes = Some(MAX_HANDSHAKE_BYTES);
+            let accepting = TlsAcceptor::from(tls.server.clone()).accept(socket);
+            let mut secured = timeout(GREETING_LIMIT, accepting).await??;
+            secured.get_mut().0.readable_bytes = None;
+            Either::Left(Box::new(secured))
+        }
         None => Either::Right(socket),
     };
     let (source, sink) = tokio::io::split(stream);

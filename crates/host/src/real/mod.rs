@@ -6,6 +6,7 @@ mod directory;
 mod disk_calls;
 mod frame;
 mod listener;
+mod log_ration;
 mod movable;
 mod network;
 mod outbox;
@@ -24,6 +25,7 @@ use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
 pub use frame::exercise_frames;
+pub use log_ration::LogRation;
 pub use network::{AddressBook, Peers, Tls};
 pub use pool::{ConnectionPool, Slot};
 pub use priority::Priority;

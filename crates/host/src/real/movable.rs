@@ -15,18 +15,19 @@ use tokio::runtime::{self, Handle};
 pub struct Movable {
     socket: TcpStream,
     runtime: runtime::Id,
+    /// Reading fails once so many more have been read.
+    pub readable_bytes: Option<usize>,
 }
 
 impl Movable {
     pub fn new(socket: TcpStream) -> Movable {
-        Movable { socket, runtime: Handle::current().id() }
+        Movable { socket, runtime: Handle::current().id(), readable_bytes: None }
     }
 
     fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if self.runtime != Handle::current().id() {
-            *self = Movable::new(TcpStream::from_std(
-                self.socket.as_fd().try_clone_to_owned()?.into(),
-            )?);
+            self.socket = TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
+            self.runtime = Handle::current().id();
         }
         Ok(Pin::new(&mut self.socket))
     }
@@ -38,7 +39,18 @@ impl AsyncRead for Movable {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.get_mut().here()?.poll_read(context, buffer)
+        let (movable, before) = (self.get_mut(), buffer.filled().len());
+        if movable.readable_bytes == Some(0) {
+            return Poll::Ready(Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "the handshake is too long",
+            )));
+        }
+        let outcome = movable.here()?.poll_read(context, buffer);
+        if let Some(left) = &mut movable.readable_bytes {
+            *left = left.saturating_sub(buffer.filled().len() - before);
+        }
+        outcome
     }
 }
 

@@ -260,6 +260,55 @@ fn sockets_that_never_log_in_make_way_for_those_that_do() {
     }
 }
 
+/// All that the other end says before it closes the connection.
+fn last_words(mut socket: TcpStream) -> Vec<u8> {
+    let mut words = Vec::new();
+    _ = socket.shutdown(std::net::Shutdown::Write);
+    _ = socket.read_to_end(&mut words);
+    words
+}
+
+#[test]
+fn each_kind_of_encryption_is_declined_only_once() {
+    const KERBEROS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x30];
+    let system = System::start(&["--workers=2"]);
+    for again in [KERBEROS_REQUEST, TLS_REQUEST] {
+        let socket = open(system.port, &[KERBEROS_REQUEST, TLS_REQUEST, again].concat());
+        assert_eq!(last_words(socket), b"NN");
+    }
+}
+
+#[test]
+fn strangers_get_few_lines_of_a_log_and_little_memory() {
+    let secured = Secured::start("--set=login_timeout=1h");
+    let read =
+        |name: &str| std::fs::read_to_string(secured.system.directory.path().join(name)).unwrap();
+    let machine = &read("topology.toml").parse::<toml::Table>().unwrap()["machine"][0];
+    let member = format!("{}:{}", machine["node_host"].as_str().unwrap(), machine["node_port"]);
+    let call_member = |bytes: &[u8]| {
+        let mut socket = TcpStream::connect(&member).unwrap();
+        _ = socket.write_all(bytes);
+        last_words(socket);
+    };
+    // A record of 16 KiB, with the start of a first message that claims almost 64.
+    call_member(&[&[22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xf0][..], &[0; 16_380]].concat());
+    eventually("it is turned away", || {
+        read("logs/council-0.log").contains("the handshake is too long")
+    });
+
+    let began = std::time::Instant::now();
+    for _ in 0..1000 {
+        call_member(&[u8::MAX; 8]);
+        last_words(open(secured.system.port, b"\0\0\0\x10\0\x03\0\0user\0a\0\0"));
+    }
+    for (node, line) in [("council-0", "closed a connection"), ("gateway-0", "a login was refused")]
+    {
+        let lines = read(&format!("logs/{node}.log")).matches(line).count() as u64;
+        let periods = began.elapsed().as_secs() / 10 + 2;
+        assert!((1..=50 * periods).contains(&lines), "{node} has {lines}");
+    }
+}
+
 #[tokio::test]
 async fn a_login_has_a_deadline_and_a_session_has_none() {
     let system = System::start(&["--workers=2", "--set=login_timeout=3s"]);
