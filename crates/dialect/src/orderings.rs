@@ -9,11 +9,12 @@ use std::collections::{HashMap, HashSet};
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, WindowFunctionDefinition};
 
 use crate::{Result, SqlState};
 
 const MAX_ORDERINGS: usize = 1024;
+const MAX_OPEN_FRAMES: usize = 400;
 
 /// For each column that may rise or fall with a sort key, that key's place, and which form of the
 /// key it is.
@@ -24,7 +25,31 @@ pub fn check_orderings(plan: &LogicalPlan) -> Result<()> {
     if plan.exists(|node| Ok(sort_keys(node).len() > 1))? {
         forms_in(plan)?;
     }
+    if open_frames(plan) > MAX_OPEN_FRAMES {
+        let message =
+            format!("more than {MAX_OPEN_FRAMES} aggregates over unbounded window frames");
+        return Err(SqlState::STATEMENT_TOO_COMPLEX.error(message));
+    }
     Ok(())
+}
+
+/// The most aggregates over unbounded frames that any row passes through. Each may give the rows
+/// another order, whereupon DataFusion compares all pairs of those that it knows.
+#[recursive::recursive]
+fn open_frames(node: &LogicalPlan) -> usize {
+    let is_open = |call: &&Expr| match unaliased(call) {
+        Expr::WindowFunction(call) => {
+            let frame = &call.params.window_frame;
+            matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_))
+                && (frame.start_bound.is_unbounded() || frame.end_bound.is_unbounded())
+        }
+        _ => false,
+    };
+    let own = match node {
+        LogicalPlan::Window(window) => window.window_expr.iter().filter(is_open).count(),
+        _ => 0,
+    };
+    own + node.inputs().into_iter().map(open_frames).max().unwrap_or(0)
 }
 
 fn sort_keys(node: &LogicalPlan) -> Vec<&Expr> {

@@ -14,11 +14,13 @@ use understudy_host::Host;
 use crate::columnar::ParquetWriter;
 use crate::progress::{Counts, MeterId, Reporter};
 use crate::text::{CopyFormat, CopyOptions, Encoder};
-use crate::{Location, Readers, Target, aside};
+use crate::{Location, Readers, Target, aside_with_budget};
 
 /// A folder's file is ended once it has this size, so that a store can move it in one request.
 const FILE_BYTES: u64 = 256 << 20;
 const TEXT_BUFFER_BYTES: usize = 256 << 10;
+/// Of the rows that are encoded at once.
+const MAX_FILLER_BYTES: usize = 8 << 20;
 
 /// The format of a file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +71,7 @@ impl Export {
     ) -> Result<Vec<WrittenFile>, E> {
         let (sender, receiver) = mpsc::channel(1);
         let (export, host) = (self.clone(), host.clone());
-        let writing = aside(move || export.write_files(host, memory_bytes, receiver));
+        let writing = aside_with_budget(move || export.write_files(host, memory_bytes, receiver));
         loop {
             let batch = batches.try_next().await?;
             let is_end = batch.is_none();
@@ -166,8 +168,13 @@ impl Writer {
         match self {
             Writer::Parquet(writer) => writer.write(batch),
             Writer::Text(text) => {
-                let rows = text.0.encode(batch)?;
-                rows.iter().try_for_each(|row| text.1.write_all(row)).map_err(Target::explain)
+                let (encoder, output) = &mut **text;
+                let step = (MAX_FILLER_BYTES / encoder.max_filler_bytes().max(1)).max(1);
+                (0..batch.num_rows()).step_by(step).try_for_each(|start| {
+                    let rows =
+                        encoder.encode(&batch.slice(start, step.min(batch.num_rows() - start)))?;
+                    rows.iter().try_for_each(|row| output.write_all(row)).map_err(Target::explain)
+                })
             }
         }
     }

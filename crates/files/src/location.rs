@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 use understudy_dialect::{Result, SqlError, SqlState};
 
 const S3_SCHEME: &str = "s3://";
+/// Linux opens no longer path, and a store's keys are shorter still.
+const MAX_BYTES: usize = 4096;
+/// A missing file is sought in each of its folders in turn, with a copy of the name for each.
+const MAX_COMPONENTS: usize = 128;
 
 /// A file, a folder or a pattern.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +33,10 @@ impl Location {
     /// An absolute path or an `s3://bucket/key`, for an operator, who may use any.
     pub fn parse(text: &str) -> Result<Location> {
         let invalid = |why: &str| SqlError::invalid_parameter(format!("a file's location {why}"));
+        if text.len() > MAX_BYTES || text.matches('/').count() > MAX_COMPONENTS {
+            let why = format!("can have at most {MAX_BYTES} bytes and {MAX_COMPONENTS} slashes");
+            return Err(invalid(&why));
+        }
         let (bucket, path) = match text.strip_prefix(S3_SCHEME) {
             Some(rest) => rest.split_once('/').map_or((Some(rest), ""), |it| (Some(it.0), it.1)),
             None if text.starts_with('/') => (None, text),

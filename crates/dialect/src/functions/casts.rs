@@ -121,6 +121,8 @@ fn row_key(call: &Call) -> Result<ArrayRef> {
     let columns = (0..call.arguments.len())
         .map(|position| call.column(position))
         .collect::<Result<Vec<_>>>()?;
+    // The fields may all be views of one long text, and each is copied twice.
+    crate::reserve(2 * columns.iter().map(|column| crate::held_bytes(column)).sum::<usize>())?;
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
     let rows = RowConverter::new(fields)?.convert_columns(&columns)?;
     Ok(std::sync::Arc::new(BinaryViewArray::from_iter_values(rows.iter().map(|row| row.data()))))

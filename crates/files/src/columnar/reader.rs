@@ -15,7 +15,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
 };
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::{ConvertedType, Type};
+use parquet::basic::Type;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::schema::types::ColumnDescriptor;
@@ -112,10 +112,6 @@ impl ParquetReader {
         // The reader gives the columns in the file's order.
         let rank = |column: &usize| columns.iter().filter(|other| *other < column).count();
         let ranks: Vec<_> = columns.iter().map(rank).collect();
-        // The library checks the encoding only of what is marked as plain text.
-        let is_unchecked = columns_with(self.footer.metadata(), |leaf| {
-            leaf.physical_type() == Type::BYTE_ARRAY && leaf.converted_type() != ConvertedType::UTF8
-        });
         let mut end = 0;
         for (index, group) in groups.iter().enumerate().filter(|(_, it)| it.num_rows() > 0) {
             let (rows, mut rows_before) = (group.num_rows() as u64, end);
@@ -126,10 +122,10 @@ impl ParquetReader {
             let max_rows = self.max_batch_rows.get(index).copied().unwrap_or(BATCH_ROWS);
             self.read_group(group, columns, max_rows, |arrays| {
                 let arrays = Vec::from_iter(ranks.iter().map(|&rank| arrays[rank].clone()));
-                for (&column, values) in columns.iter().zip(&arrays) {
-                    if is_unchecked[column] && !is_utf8(values) {
-                        return Err(self.source.explain("a text is not UTF-8").into());
-                    }
+                // The library checks only what is marked as plain text, and in some encodings only
+                // a page's texts together, so that one may end in the middle of a character.
+                if !arrays.iter().all(|values| is_utf8(values)) {
+                    return Err(self.source.explain("a text is not UTF-8").into());
                 }
                 let rows = arrays[0].len() as u64;
                 rows_before += rows;
@@ -261,9 +257,10 @@ fn preferred(field: &FieldRef, is_int96: bool, has_arrow_schema: bool) -> Field 
 fn is_utf8(values: &dyn Array) -> bool {
     match values.data_type() {
         DataType::List(_) => is_utf8(values.as_list::<i32>().values()),
-        DataType::Utf8View => {
-            values.as_string_view().bytes_iter().all(|text| std::str::from_utf8(text).is_ok())
-        }
+        DataType::Utf8View => values
+            .as_string_view()
+            .bytes_iter()
+            .all(|text| text.is_ascii() || std::str::from_utf8(text).is_ok()),
         _ => true,
     }
 }

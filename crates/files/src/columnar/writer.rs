@@ -10,7 +10,7 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use understudy_dialect::{
-    ColumnEncoder, Format, Result, ResultColumn, SqlError, SqlType, TimeZone,
+    ColumnEncoder, Format, Result, ResultColumn, SqlError, SqlType, TimeZone, checkpoint,
 };
 
 use super::types::{interval_parts, split_intervals};
@@ -88,6 +88,7 @@ fn as_text(values: &ArrayRef, sql_type: SqlType) -> Result<ArrayRef> {
     let encoder = ColumnEncoder::new(values, sql_type, Format::Text, TimeZone::default())?;
     let (mut texts, mut text) = (StringViewBuilder::new(), BytesMut::new());
     for row in 0..values.len() {
+        checkpoint()?;
         text.clear();
         if encoder.is_null(row) {
             texts.append_null();

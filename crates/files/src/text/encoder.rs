@@ -54,6 +54,12 @@ impl Encoder {
         line.freeze()
     }
 
+    /// What a row may gain by being written out: its padding, and the text that stands for null.
+    pub(crate) fn max_filler_bytes(&self) -> usize {
+        let filler = |it: &ResultColumn| it.sql_type.max_padding().max(self.options.null.len());
+        self.columns.iter().map(filler).sum()
+    }
+
     /// The bytes of each row.
     pub fn encode(&self, batch: &RecordBatch) -> Result<Vec<Bytes>> {
         let format = self.options.format.of_values();
@@ -63,9 +69,9 @@ impl Encoder {
             })
             .collect::<Result<Vec<_>>>()?;
         let (mut out, mut value, mut ends) = (BytesMut::new(), BytesMut::new(), vec![0]);
-        let padding = self.columns.iter().map(|column| column.sql_type.max_padding()).sum();
+        let filler_bytes = self.max_filler_bytes();
         for row in 0..batch.num_rows() {
-            reserve(padding)?;
+            reserve(filler_bytes)?;
             if format == Format::Binary {
                 out.put_i16(encoders.len() as i16);
                 encoders.iter().for_each(|encoder| encoder.write_field(row, &mut out));

@@ -18,6 +18,7 @@ mod from_relay;
 mod given;
 mod intermediate;
 mod kept_join;
+mod kept_values;
 mod key_set;
 mod loop_join;
 mod materialize;

@@ -23,6 +23,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use understudy_budget::Budget;
 use understudy_dialect::held_bytes;
 
+use super::kept_values::limit_kept_values;
 use super::{Given, Operation, Plan, with_like_inputs};
 use crate::batches::{Batches, compact};
 use crate::node::{Node, provided};
@@ -33,8 +34,10 @@ const MIN_BATCH_ROWS: usize = 32;
 
 /// For a plan that is about to be run.
 pub(super) fn with_sized_batches(plan: &Plan) -> Result<Plan> {
-    let inputs = plan.children().into_iter().map(with_sized_batches).collect::<Result<Vec<_>>>()?;
+    let mut inputs =
+        plan.children().into_iter().map(with_sized_batches).collect::<Result<Vec<_>>>()?;
     if plan.is::<SortExec>() && inputs[0].properties().partitioning.partition_count() == 1 {
+        limit_kept_values(plan, &mut inputs)?;
         return Ok(SizedSort(plan.clone()).in_place_of(plan, inputs));
     }
     let is_unchanged =

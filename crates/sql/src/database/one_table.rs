@@ -80,15 +80,17 @@ impl Database {
         let mut free_name = |wanted: &str, column: &str, label: &str| {
             let is_taken = |name: &str| taken.iter().any(|other| other == name);
             let free = match is_taken(wanted) {
-                true => invented_name(&name, column, label, is_taken),
+                true => invented_name(&name, column, label, |name| Ok(is_taken(name)))?,
                 false => wanted.to_owned(),
             };
             catalog::rely_on_name(&catalog, &schema, &free);
             taken.push(free.clone());
-            free
+            Ok::<_, SqlError>(free)
         };
-        table.key_name = table.key_name.map(|wanted| free_name(&wanted, "", "pkey"));
-        table.indexes.iter_mut().for_each(|index| index.name = free_name(&index.name, "", "idx"));
+        table.key_name = table.key_name.map(|wanted| free_name(&wanted, "", "pkey")).transpose()?;
+        for index in &mut table.indexes {
+            index.name = free_name(&index.name, "", "idx")?;
+        }
 
         let mut copies = BTreeMap::new();
         for (_, value) in saved.0.iter().filter(|(key, _)| key.starts_with("relation/")) {
@@ -101,7 +103,7 @@ impl Database {
             let entry = value.map(|value| CatalogEntry { value, table: None });
             transaction.change_catalog(format!("{COUNTERS}{}", copy.0), entry);
             (own.counter, own.owner) = (copy, Some((oid, column)));
-            let name = free_name(&original.name, table.name_of(column), "seq");
+            let name = free_name(&original.name, table.name_of(column), "seq")?;
             let (schema, body) = (schema.clone(), Body::Sequence(own));
             catalog::store(&mut transaction, &Relation { oid: copy, schema, name, body });
             copies.insert(original.oid.0, SqlText::default().literal(&copy.0.to_string()));

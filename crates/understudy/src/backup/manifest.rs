@@ -1,7 +1,7 @@
 //! The file that makes a directory a backup. It vouches for every other file, and a checksum
 //! vouches for it.
 
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
@@ -91,16 +91,19 @@ impl Manifest {
 
     pub fn read(directory: &Location) -> Result<Manifest> {
         let path = directory.join(NAME);
-        let mut text = Vec::new();
-        match path.open() {
+        let file = match path.open() {
             Err(error) if error.state == SqlState::UNDEFINED_FILE => {
                 return Err(BackupError::Incomplete(directory.clone()));
             }
-            opened => opened?.read_to_end(&mut text).at(&path)?,
+            opened => opened?,
         };
         let unreadable = |error| damaged(&path, format!("is unreadable: {error}"));
+        // It is read only as far as it makes sense, since a damaged file may have any size.
         let sealed: Sealed<serde_json::Value> =
-            serde_json::from_slice(&text).map_err(unreadable)?;
+            match serde_json::from_reader(BufReader::with_capacity(1 << 20, file)) {
+                Err(error) if error.is_io() => return Err(error).at(&path),
+                parsed => parsed.map_err(unreadable)?,
+            };
         if sealed.format != FORMAT {
             return Err(BackupError::Format(sealed.format));
         }

@@ -42,7 +42,7 @@ pub enum BackupError {
     Incomplete(Location),
     #[error("the backup is damaged: {path} {flaw}")]
     Damaged { path: Location, flaw: String },
-    #[error("the backup has format {0}, and this version reads only format \
+    #[error("the backup's manifest.json has format {0}, and this version reads only format \
              {expected}", expected = manifest::FORMAT)]
     Format(u32),
     #[error("cannot use {path}: {reason}")]

@@ -163,6 +163,75 @@ async fn a_greedy_statement_is_refused() {
     assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["20000"]);
 }
 
+#[tokio::test]
+async fn a_long_value_that_many_aggregates_or_keys_would_keep_is_refused() {
+    let (system, client) = start().await;
+    rows(&client, "CREATE TABLE one AS SELECT 1 AS n, repeat('x', 3000000) AS long").await;
+    let many = |call: &str| list(200, |nth| format!("{call} FILTER (WHERE n > -{nth})"));
+    let cube = format!("CUBE({})", list(8, |nth| format!("n + {nth}")));
+    let keys = list(200, |nth| format!("CASE WHEN n > -{nth} THEN long END"));
+    for sql in [
+        format!("SELECT {} FROM one", many("max(long)")),
+        format!("SELECT {} FROM one GROUP BY n", many("count(DISTINCT long)")),
+        format!("SELECT {} FROM one", many("array_agg(n ORDER BY long)")),
+        format!("SELECT count(*) FROM one GROUP BY long, {cube}"),
+        format!("SELECT max(upper(long)) FROM one GROUP BY {cube}"),
+        format!("SELECT max(repeat('x', 3000000)) FROM one GROUP BY {cube}"),
+        format!("SELECT rank() OVER (PARTITION BY {keys}) FROM one"),
+    ] {
+        assert_eq!(refusal(&client, &sql).await.0, "53200", "{sql:.200}");
+        system.assert_within_memory(&sql);
+    }
+    // These keep little of it.
+    rows(&client, &format!("SELECT {} FROM one", many("count(long)"))).await;
+    rows(&client, &format!("SELECT {} FROM one", many("max(left(long, 3))"))).await;
+}
+
+#[tokio::test]
+async fn an_export_keeps_to_the_memory_however_its_rows_grow() {
+    let (system, client, _folder, path) = start_with_files().await;
+    let null = "n".repeat(400_000);
+    for (value, options) in
+        [("id::text::char(400000)", String::new()), ("NULL", format!(", NULL '{null}'"))]
+    {
+        let query = format!("SELECT {value} FROM generate_series(1, 1000) id");
+        let sql = format!("COPY ({query}) TO '{path}/out.zst' (FORMAT text{options})");
+        assert_eq!(client.execute(&sql, &[]).await.unwrap(), 1000);
+        system.assert_within_memory(&sql);
+    }
+    let nulls = list(1000, |_| "NULL".to_owned());
+    let sql = format!("COPY (SELECT {nulls}) TO '{path}/out.zst' (NULL '{null}')");
+    assert_eq!(refusal(&client, &sql).await.0, "53200");
+    system.assert_within_memory(&sql);
+}
+
+#[tokio::test]
+async fn a_manifest_that_has_grown_huge_is_not_read_whole() {
+    let (system, _client) = start().await;
+    let saved = tempfile::TempDir::new().unwrap();
+    std::fs::File::create(saved.path().join("manifest.json")).unwrap().set_len(500 << 20).unwrap();
+    let mut restore = crate::support::understudy();
+    restore
+        .arg("restore")
+        .arg("--dir")
+        .arg(system.directory.path())
+        .arg("--from")
+        .arg(saved.path());
+    let complaint = crate::support::fail(&mut restore);
+    assert!(complaint.contains("manifest.json is unreadable"), "{complaint}");
+    system.assert_within_memory("a restore");
+}
+
+#[tokio::test]
+async fn a_file_that_lies_in_thousands_of_folders_is_not_sought() {
+    let (system, client, _folder, path) = start_with_files().await;
+    for (folders, direction) in [(4000, "FROM"), (200, "TO")] {
+        let sql = format!("COPY t {direction} '{path}/{}'", "a/".repeat(folders));
+        assert_eq!(refusal(&client, &sql).await.0, "42501");
+        system.assert_within_memory(&sql);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_counts_the_padding_that_it_writes() {
     let (system, client) = start().await;

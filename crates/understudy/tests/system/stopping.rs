@@ -265,6 +265,25 @@ async fn a_gateways_own_computing_stops() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_search_for_a_free_name_stops() {
+    let (system, _client, nodes) = start().await;
+    let sql = format!("CREATE TABLE u (a int{})", ", UNIQUE (a)".repeat(8000));
+    all_stop(&system, &nodes, "", &[&sql, &sql, &sql]).await;
+}
+
+#[tokio::test]
+async fn windows_whose_planning_could_not_be_stopped_are_refused() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let query = |count| {
+        let calls = crate::memory::list(count, |nth| format!("max(n + {nth}) OVER (ORDER BY n)"));
+        format!("SELECT {calls} FROM generate_series(1, 2) n")
+    };
+    assert_eq!(rows(&client, &query(50)).await.len(), 2);
+    assert_eq!(crate::support::refusal(&client, &query(401)).await.0, "54001");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_window_over_one_partition_stops() {
     let (system, _client, nodes) = start().await;
     // Each function walks the whole partition, and all of them are computed in one call.

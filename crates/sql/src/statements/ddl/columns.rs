@@ -201,8 +201,8 @@ impl TableDefinition {
         let name = match name {
             Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
             None => super::names::invented_name(table, column, "check", |name| {
-                self.has_constraint(name)
-            }),
+                Ok(self.has_constraint(name))
+            })?,
         };
         if self.checks.len() >= MAX_CHECKS {
             let message = format!("tables can have at most {MAX_CHECKS} check constraints");

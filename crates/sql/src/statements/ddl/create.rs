@@ -275,10 +275,12 @@ pub(super) fn key_name(
     written: &Option<String>,
 ) -> Result<String> {
     let is_taken = |name: &str| {
-        ensure_free_in(scope, schema, name).is_err() || definition.has_constraint(name)
+        Ok(super::is_taken_in(scope, schema, name)? || definition.has_constraint(name))
     };
-    let name =
-        written.clone().unwrap_or_else(|| super::names::invented_name(table, "", "pkey", is_taken));
+    let name = match written {
+        Some(name) => name.clone(),
+        None => super::names::invented_name(table, "", "pkey", is_taken)?,
+    };
     ensure_free_in(scope, schema, &name)?;
     definition.ensure_no_constraint(&name, table).map(|()| name)
 }

@@ -62,12 +62,13 @@ pub(super) async fn add_index(
     };
     let words = keys.iter().map(word).collect::<Result<Vec<_>>>()?.join("_");
     let label = if spec.kind == IndexKind::UniqueConstraint { "key" } else { "idx" };
-    let name = spec.name.clone().unwrap_or_else(|| {
-        invented_name(&table.name, &words, label, |name| {
-            ensure_free(context, &table.schema, name).is_err()
-                || table.definition.has_constraint(name)
-        })
-    });
+    let name = match &spec.name {
+        Some(name) => name.clone(),
+        None => invented_name(&table.name, &words, label, |name| {
+            Ok(table.definition.has_constraint(name)
+                || super::is_taken_in(&context.scope(), &table.schema, name)?)
+        })?,
+    };
     ensure_free(context, &table.schema, &name)?;
     if spec.kind == IndexKind::UniqueConstraint {
         table.definition.ensure_no_constraint(&name, &table.name)?;
@@ -186,8 +187,8 @@ pub(super) async fn add_foreign_key(
             ours.definition.ensure_no_constraint(name, &ours.name).map(|()| name.clone())?
         }
         None => invented_name(&ours.name, &spec.columns.join("_"), "fkey", |name| {
-            ours.definition.has_constraint(name)
-        }),
+            Ok(ours.definition.has_constraint(name))
+        })?,
     };
     let equal = |(&id, &other): (_, _)| {
         build::binary(

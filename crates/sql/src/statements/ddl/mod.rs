@@ -122,10 +122,13 @@ fn ensure_free(context: &StatementContext<'_>, schema: &str, name: &str) -> Resu
 }
 
 /// Relations and indexes share the names of a schema.
+fn is_taken_in(scope: &Scope, schema: &str, name: &str) -> Result<bool> {
+    Ok(scope.find_in(schema, name)?.is_some()
+        || catalog::holder_of_index(&scope.catalog, schema, name)?.is_some())
+}
+
 fn ensure_free_in(scope: &Scope, schema: &str, name: &str) -> Result<()> {
-    if scope.find_in(schema, name)?.is_some()
-        || catalog::holder_of_index(&scope.catalog, schema, name)?.is_some()
-    {
+    if is_taken_in(scope, schema, name)? {
         return Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists")));
     }
     Ok(())

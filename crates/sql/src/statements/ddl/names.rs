@@ -1,6 +1,6 @@
 //! Names for the constraints, indexes and sequences that a statement does not name.
 
-use understudy_dialect::{MAX_NAME_BYTES, clip_name};
+use understudy_dialect::{MAX_NAME_BYTES, Result, checkpoint, clip_name};
 
 /// `TABLE_COLUMNS_LABEL`, with a number after the label if that is taken. `columns` may be empty.
 ///
@@ -10,8 +10,8 @@ pub fn invented_name(
     table: &str,
     columns: &str,
     label: &str,
-    is_taken: impl Fn(&str) -> bool,
-) -> String {
+    is_taken: impl Fn(&str) -> Result<bool>,
+) -> Result<String> {
     let numbered = |number: u32| {
         let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
         let room = MAX_NAME_BYTES - label.len() - 1 - usize::from(!columns.is_empty());
@@ -19,5 +19,11 @@ pub fn invented_name(
         let parts = [clip_name(table, table_bytes), clip_name(columns, room - table_bytes), &label];
         Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty())).join("_")
     };
-    (0..).map(numbered).find(|name| !is_taken(name)).expect("there is no end of numbers")
+    for name in (0..).map(numbered) {
+        checkpoint()?;
+        if !is_taken(&name)? {
+            return Ok(name);
+        }
+    }
+    unreachable!("there is no end of numbers")
 }

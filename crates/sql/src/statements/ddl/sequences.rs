@@ -165,8 +165,8 @@ pub(super) async fn default_for(
         Some((true, name)) => ensure_free(context, &table.schema, &name).map(|()| name)?,
         Some(_) => return Err(SqlError::unsupported("a column's sequence in another schema")),
         None => invented_name(&table.name, &column.name, "seq", |name| {
-            ensure_free(context, &table.schema, name).is_err()
-        }),
+            super::is_taken_in(&context.scope(), &table.schema, name)
+        })?,
     };
     let options =
         SequenceOptions { sql_type: Some(column.sql_type), name: None, ..options.clone() };

@@ -73,6 +73,7 @@ impl PieceReader<'_> {
         );
         source.ensure_is(&piece.file).and(outcome).map_err(|error| match error.state {
             SqlState::OUT_OF_MEMORY => error.with_detail(place),
+            SqlState::FEATURE_NOT_SUPPORTED if error.detail.is_none() => error.with_detail(place),
             _ => error,
         })
     }

@@ -1,0 +1,24 @@
+# An export, a long path or a grown manifest killed a gateway
+
+**How it showed.** Each of these took a gateway past three times its memory:
+
+- `COPY .. TO` a file, of a `char(5000000)` or with a long text for `NULL`;
+- `COPY` from or to a path of 100,000 folders. With 1,500 it only went on after its timeout;
+- a restore whose manifest had been extended with gigabytes of zeros.
+
+Also, a Parquet text that ended in the middle of a character got `XX000`, and a NaN for a
+`numeric(p, s)` got an error that did not name its file.
+
+**Cause.** The thread that writes an export had no budget. A missing path was sought in each of its
+folders, with a copy of the name for each. The manifest was read whole before it was parsed. In the
+encoding `DELTA_LENGTH_BYTE_ARRAY`, the library checks a page's texts only together.
+
+**Fix.** An export has a budget, and encodes few rows at a time if they may grow. A location has at
+most 4,096 bytes and 128 slashes. The manifest is parsed as it is read. We check every text.
+
+**Test.** `an_export_keeps_to_the_memory_however_its_rows_grow`,
+`a_file_that_lies_in_thousands_of_folders_is_not_sought`,
+`a_manifest_that_has_grown_huge_is_not_read_whole`, and `half-characters` in
+`make_hostile_files.py`. The last was found by changing each byte of small files in each encoding.
+
+**Cost.** Loads and restores go over their texts once more. An export can get `53200`.
