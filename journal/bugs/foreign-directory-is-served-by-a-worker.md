@@ -22,3 +22,14 @@ directories.
 
 **Cost.** The format is now 6. A start takes one more question to the council, and one or two more
 syncs. Not measured.
+
+**A flaw in the fix.** A directory that had another system's checkpoints, beside its own log or
+none, was still believed. A copy of a directory that is cut short leaves that. The worker served the
+other system's rows, and its peers deleted good files. A checkpoint now ends with the identity, and
+the worker does not start on one of another system. The format is unchanged: a checkpoint without an
+identity is read as before. `another_systems_checkpoints_are_refused_beside_a_workers_own_log` shows
+it.
+
+**What is left.** Another system's segment can have the name of one of ours. A read notices, by the
+checksums in the segment's summary, and uses the other copy. But the scrub takes it for intact, and
+`check` reports it without replacing it.

@@ -15,7 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use understudy_host::{Disk, codec, probe};
+use understudy_host::codec::DecodeError;
+use understudy_host::{Disk, SystemId, codec, probe};
 use understudy_placement::{Position, SliceId};
 
 use crate::copy::SliceCopy;
@@ -51,6 +52,12 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Reads a checkpoint's file, and the identity of the system that wrote it. That comes last,
+    /// since earlier programs wrote none.
+    pub fn with_system(sealed: &[u8]) -> Result<(Checkpoint, Option<SystemId>), DecodeError> {
+        codec::unseal(sealed).or_else(|_| Ok((codec::unseal(sealed)?, None)))
+    }
+
     /// The machine with the whole tail applied, and its position.
     pub fn restore<M: Machine>(&self, context: &M::Context) -> Option<(M, Position)> {
         let mut machine = M::restore(context, self.slice, self.snapshot.clone()).ok()?;
@@ -215,8 +222,8 @@ async fn write_checkpoint<M: Machine>(
     copy: &SliceCopy<M>,
     make: impl FnOnce() -> Checkpoint + Send + 'static,
 ) -> Result<(), FileError> {
-    let (host, slice) = (&copy.node.host, copy.slice.id);
-    let sealed = host.compute(move || codec::seal(&make())).await;
+    let (host, slice, system) = (&copy.node.host, copy.slice.id, copy.node.council.system());
+    let sealed = host.compute(move || codec::seal(&(make(), system))).await;
     let path = path_of(slice);
     let partial = format!("{path}.partial");
     let written = async {
@@ -235,5 +242,18 @@ async fn write_checkpoint<M: Machine>(
     match host.disk.sync_directory(DIRECTORY).await {
         Ok(()) => Ok(()),
         Err(error) => host.halt(format!("cannot sync {path}: {error}")).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_that_names_no_system_is_still_read() {
+        let (position, snapshot) = (Position::default(), Bytes::from_static(b"rows"));
+        let old = Checkpoint::of_snapshot(SliceId(3), position, Lsn::default(), snapshot.clone());
+        let (found, system) = Checkpoint::with_system(&codec::seal(&old)).unwrap();
+        assert_eq!((found.snapshot, system), (snapshot, None));
     }
 }

@@ -130,13 +130,16 @@ impl<M: Machine> Recovered<M> {
         context: &M::Context,
     ) -> Result<(), StartError> {
         let path = checkpoint::path_of(slice.id);
-        let restore = |found: Checkpoint| {
+        let restore = |(found, _): (Checkpoint, _)| {
             let (machine, last) = found.restore(context).filter(|_| found.slice == slice.id)?;
             Some((machine, last, found.replay_from, found.missed))
         };
         let restored =
-            match read_around_bad_sectors(disk, &path)?.map(|sealed| codec::unseal(&sealed)) {
+            match read_around_bad_sectors(disk, &path)?.map(|it| Checkpoint::with_system(&it)) {
                 None => None,
+                Some(Ok((_, system @ Some(_)))) if system != self.system => {
+                    return Err(StartError::Foreign(format!("{path} belongs to another system")));
+                }
                 Some(Err(error @ DecodeError::Version(_))) => {
                     return Err(StartError::Foreign(format!("{path} was {error}")));
                 }

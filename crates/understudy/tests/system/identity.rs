@@ -58,6 +58,24 @@ async fn another_systems_log_is_refused_even_without_the_file_of_its_identity() 
 }
 
 #[tokio::test]
+async fn another_systems_checkpoints_are_refused_beside_a_workers_own_log() {
+    let (other, system) = (stopped_with("theirs").await, stopped_with("ours").await);
+    // A copy that catches up from nothing is given a snapshot, and keeps it as its checkpoint.
+    // Ours does so twice, or the other's epochs might give it away.
+    for each in [&other, &system, &system] {
+        std::fs::remove_dir_all(each.directory.path().join("worker-0")).unwrap();
+        succeed(&mut up(each));
+        succeed(&mut each.command("down"));
+    }
+    let [from, to] = [&other, &system].map(|it| it.directory.path().join("worker-0"));
+    copy(&["checkpoints"], &from, &to);
+    let complaint = fail(&mut up(&system));
+    assert!(complaint.contains("belongs to another system"), "{complaint}");
+    let answer = rows(&system.connect().await, "SELECT v, count(*) FROM t GROUP BY v").await;
+    assert_eq!(answer, ["ours 100"]);
+}
+
+#[tokio::test]
 async fn a_member_does_not_start_on_another_systems_directory() {
     is_refused_on_another_systems_directory("council-0").await;
 }
