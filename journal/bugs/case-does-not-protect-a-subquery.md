@@ -28,3 +28,8 @@ batch with such a value is computed again row by row. The cases are in `lateral_
 
 **Still open.** A test of both sides, or of the other side, protects nothing. The subquery is
 answered on its own side before the join, when it is not known which rows will have a match.
+
+**A flaw in the fix.** Equal calls in a query that groups kept only the guard that they had in
+common, so two sums over `CASE`s with different conditions got `22012`. A row now reaches the one
+subquery if it takes any of the paths to it, up to 64 of them. The cases are in
+`repeated_subqueries.slt`.

@@ -37,3 +37,10 @@ ours does not follow. There the two numbers are compared for each row, and the s
 `0A000` only if they differ. So a query of one row, or `currval` of another sequence, is still
 answered. Some statements that used to get the right number by chance are now refused. The test of
 the refusals is `tests/sql/understudy_drawn_numbers.slt`.
+
+Nor did `currval` see the number that its row drew within an aggregate's argument, or in the body of
+a function that reads a table, whose value is an aggregate too. Such arguments are now computed
+beneath the aggregation, and the number is carried out of one that is made for each outer row.
+
+**Still open.** A body that reads a table is computed before the expressions beside it, wherever it
+is written. So after `nextval('s'), f()` a `currval` gives the number of `nextval`, not that of `f`.

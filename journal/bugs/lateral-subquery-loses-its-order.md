@@ -29,3 +29,7 @@ subquery gives. That costs such queries the same sort, under the same conditions
 
 The plans also grew. A chain of six lateral `VALUES` of several rows each can now pass the limit on
 a plan's steps and get `0A000`, where it took seven before. Chains of fourteen with one row work.
+
+`FROM t, unnest(list) e ORDER BY t.id` still shuffled each row's elements. SQL allows that, but
+PostgreSQL keeps them in order when it reads `t` by its key. The lateral order now breaks the ties
+of `ORDER BY`, except for `WITH TIES`. That costs such a sort a few more keys.

@@ -14,3 +14,6 @@ The elements of arrays are made canonical before they are compared.
 
 **Cost.** Grouping by a float keeps one more aggregate, and groups by a computed key, so it no
 longer gains from a table that is distributed by that float. Not measured.
+
+**Missed at first.** `array_agg(DISTINCT x)` and `jsonb_agg(DISTINCT x)` kept both zeros. The second
+is now dropped from the finished array.

@@ -16,3 +16,17 @@ refer to.
 expression.
 
 **Cost.** Such a body runs for each row, as it must.
+
+**Flaws in the fix.** The call was made where subqueries are joined, and nothing else knew it to be
+volatile. So `SELECT generate_series(1, 30), random_word()` gave one word thirty times, `LIMIT f()`
+drew a new limit for each row, and rows drew their numbers in the order of their random tags. A
+volatile `VALUES` in a body was still computed once, as was a call in `FROM` whose body ignored its
+arguments. A volatile view in a body got `0A000`.
+
+The call is now joined after the sets are expanded, and after the sort unless a key needs it. Rows
+that have an order are numbered, and the body's draws are sorted by that number. That costs a sort
+before and after the call. It is still made for the rows that `LIMIT` then drops, which leaves a gap
+in a sequence. The cases are in `tests/sql/calls_of_volatile_bodies.slt`.
+
+Each call also doubled the plan, since it reads its outer rows twice, and the ninth in a select list
+got `0A000`. More than four are now each joined to the original rows, and put together by a tag.

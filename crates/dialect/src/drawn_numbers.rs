@@ -16,9 +16,10 @@ use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::{get_field, r#struct};
+use datafusion::functions_aggregate::min_max::max;
 use datafusion::logical_expr::expr::{Case, ScalarFunction};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Filter, JoinType, LogicalPlan, Projection, Union, Values, lit,
+    Aggregate, Expr, ExprSchemable, Filter, JoinType, LogicalPlan, Projection, Union, Values, lit,
 };
 
 use crate::functions::call;
@@ -29,6 +30,9 @@ use crate::shared::Shared;
 /// How the name begins of the first key of a sort that the query does not ask for, and of a
 /// numbering that only records the order which rows have.
 pub const KEPT_ORDER: &str = "kept order";
+
+/// How the names begin of the columns in which a subquery carries the outer rows' values.
+pub(crate) const OUTER_VALUE: &str = "outer value";
 
 fn as_call<'e>(part: &'e Expr, names: [&str; 2]) -> Option<&'e ScalarFunction> {
     let Expr::ScalarFunction(call) = part else { return None };
@@ -150,8 +154,46 @@ pub(crate) fn with_own_numbers(plan: &LogicalPlan) -> Result<Option<LogicalPlan>
     reads.retain(|read| read.args.iter().all(is_fixed));
     let mentions = OtherMentions::in_statement(plan)?;
     let mut carrier = Carrier { reads: &reads, mentions, ..Carrier::default() };
-    let plan = carrier.supply_all(plan.clone())?.data;
+    let mut plan = plan.clone();
+    if !reads.is_empty() {
+        plan = plan.transform_up(drawing_before_grouping)?.data;
+    }
+    let plan = carrier.supply_all(plan)?.data;
     Ok(Some(plan.transform_up(listed_row_by_row)?.data))
+}
+
+/// Moves the arguments that draw or read numbers out of an aggregation that draws, and into a
+/// projection, which can be computed a row at a time.
+fn drawing_before_grouping(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Aggregate(grouping) = &node else { return Ok(Transformed::no(node)) };
+    if calls_in(&grouping.aggr_expr, as_draw).is_empty() {
+        return Ok(Transformed::no(node));
+    }
+    let (mut columns, mut calls) = (columns_of(&grouping.input), Vec::new());
+    for written in &grouping.aggr_expr {
+        let mut call = written.clone().unalias();
+        if let Expr::AggregateFunction(call) = &mut call {
+            for argument in &mut call.params.args {
+                if argument.exists(|part| Ok(as_draw(part).or(as_read(part)).is_some()))? {
+                    let name = format!("drawn argument {}", columns.len());
+                    let column = Column::new_unqualified(&name).into();
+                    columns.push(std::mem::replace(argument, column).alias(name));
+                }
+            }
+        }
+        calls.push(call.alias_if_changed(written.schema_name().to_string())?);
+    }
+    let input = Arc::new(project(grouping.input.as_ref().clone(), columns)?);
+    let grouping = Aggregate::try_new(input, grouping.group_expr.clone(), calls)?;
+    Ok(Transformed::yes(LogicalPlan::Aggregate(grouping)))
+}
+
+/// Whether it gives the value of a correlated subquery or a function's body for each outer row.
+fn is_for_each_outer_row(grouping: &Aggregate) -> bool {
+    let is_outer = |key: &Expr| key.try_as_col().is_some_and(|it| it.name.starts_with(OUTER_VALUE));
+    !grouping.aggr_expr.is_empty()
+        && grouping.group_expr.iter().all(is_outer)
+        && !grouping.group_expr.is_empty()
 }
 
 fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
@@ -268,6 +310,13 @@ impl Carrier<'_> {
             LogicalPlan::Sort(sort) => {
                 let key = sort.expr[0].expr.try_as_col();
                 usize::from(key.is_some_and(|key| key.name.starts_with(KEPT_ORDER)))
+            }
+            LogicalPlan::Aggregate(grouping) if is_for_each_outer_row(grouping) => {
+                let Some(input) = self.carry(&grouping.input, read)? else { return Ok(None) };
+                let last = max(last_column(&input)).alias(self.name());
+                let calls = [grouping.aggr_expr.clone(), vec![last]].concat();
+                let grouping = Aggregate::try_new(input.into(), grouping.group_expr.clone(), calls);
+                return Ok(Some(LogicalPlan::Aggregate(grouping?)));
             }
             LogicalPlan::Aggregate(_) | LogicalPlan::RecursiveQuery(_) => 0,
             _ if let Some(shared) = Shared::of(plan) => {

@@ -17,7 +17,9 @@ use super::nodes::{self, text};
 use super::overloads::no_function;
 use super::scales::Padded;
 use super::scope::{Clause, ScopeColumn};
+use super::select::sort_by;
 use super::statistics::statistic;
+use super::subquery::has_subquery;
 use super::windows::Window;
 use super::{Binder, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
@@ -140,14 +142,22 @@ impl Gathering {
                 )));
             }
             [] => vec![value.expr.clone().sort(true, false)],
-            [given] if given.expr == sort_key(value)? => vec![given.with_expr(value.expr.clone())],
+            [given, later @ ..]
+                if given.expr == sort_key(value)?
+                    && later.iter().all(|it| it.expr == given.expr) =>
+            {
+                vec![given.with_expr(value.expr.clone())]
+            }
             _ => {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in \
                                argument list";
                 return Err(SqlState::INVALID_COLUMN_REFERENCE.error(message));
             }
         };
-        Ok(Gathering { order, ..self.clone() }.of(GATHER.clone(), vec![value.expr.clone()]))
+        let array =
+            Gathering { order, ..self.clone() }.of(GATHER.clone(), vec![value.expr.clone()]);
+        let has_two_zeros = self.distinct && value.sql_type.is_float();
+        Ok(if has_two_zeros { call("array_with_one_zero", [array]) } else { array })
     }
 
     pub(super) fn count(&self, value: &Typed) -> Result<Typed> {
@@ -193,8 +203,7 @@ impl Binder<'_> {
     /// the current one.
     fn outer_level_of(&self, aggregate: &Expr) -> Option<usize> {
         let current = self.scopes.len() - 1;
-        if current == 0 || !(aggregate.contains_outer() || super::subquery::has_subquery(aggregate))
-        {
+        if current == 0 || !(aggregate.contains_outer() || has_subquery(aggregate)) {
             return None;
         }
         let is_used = |known: &ScopeColumn| {
@@ -247,7 +256,7 @@ impl Binder<'_> {
         };
         self.in_clause(inner_clause, |binder| {
             let (arguments, starts_with_record) = binder.aggregate_arguments(name, &list.args)?;
-            let gathering = binder.gathering(function, list)?;
+            let gathering = binder.gathering(function, list, &arguments)?;
             if super::windows::is_window_function(name) {
                 super::query::refuse(&[(
                     !function.within_group.is_empty(),
@@ -362,10 +371,20 @@ impl Binder<'_> {
         &mut self,
         function: &ast::Function,
         list: &ast::FunctionArgumentList,
+        arguments: &[Typed],
     ) -> Result<Gathering> {
         let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         let order = match list.clauses.as_slice() {
             [] => Vec::new(),
+            // A subquery that was bound again would not equal itself.
+            [FunctionArgumentClause::OrderBy(order)]
+                if distinct
+                    && let ([written, ..], [value, ..]) = (&list.args[..], arguments)
+                    && has_subquery(&value.expr)
+                    && super::calls::unnamed(written).is_ok_and(|it| *it == order[0].expr) =>
+            {
+                [vec![sort_by(value, &order[0])?], self.sort_keys(&order[1..])?].concat()
+            }
             [FunctionArgumentClause::OrderBy(order)] => self.sort_keys(order)?,
             [other, ..] => return Err(SqlError::unsupported(other)),
         };

@@ -29,6 +29,7 @@ use datafusion::logical_expr::{
 use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
 use super::query::sorted;
+use super::row_order::in_turn;
 use super::{Binder, Coercion, Typed};
 use crate::failing_tests::can_fail;
 use crate::lists::map_named;
@@ -100,6 +101,16 @@ pub fn varying_with(plan: LogicalPlan, reference: &Expr) -> Result<LogicalPlan> 
     let always_true = crate::functions::call("unchanged", [lit(true), reference.clone()]);
     let depend = |input| Ok(Transformed::yes(nodes::filter(input, vec![always_true.clone()])?));
     let varied = plan.transform_up(|node| match nodes::node_contains(&node, is_volatile_call) {
+        // A list would be computed before it met the outer rows.
+        true if let LogicalPlan::Values(list) = &node => {
+            let single = |row: &Vec<Expr>| {
+                let values = row.iter().zip(list.schema.columns());
+                let values = values.map(|(value, name)| named(value.clone(), &name)).collect();
+                nodes::project(depend(nodes::one_row())?.data, values)
+            };
+            let singles = list.values.iter().map(single).collect::<Result<_>>()?;
+            Ok(Transformed::yes(nodes::union_all(singles)?))
+        }
         true if node.inputs().is_empty() => depend(node),
         true => node.map_children(depend),
         false => Ok(Transformed::no(node)),
@@ -195,6 +206,7 @@ impl Binder<'_> {
             Some((rows, conditions)) => self.values_with_match(&domain, rows, &conditions)?,
             None => self.push_domain_down(&aggregate.input, &domain)?,
         };
+        let input = in_turn(&plan, input, &domain.references, &columns)?;
         Ok((
             nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,
             matching(&domain.references, &columns),

@@ -13,6 +13,8 @@ use super::Binder;
 use super::common_tables::work_table;
 use super::decorrelate::{counts_as_zero, is_correlated, references_in};
 use super::nodes::{self, named, not_distinct};
+use super::row_order::in_turn;
+use crate::drawn_numbers::OUTER_VALUE;
 use crate::materialization::share;
 use crate::shared::Shared;
 use crate::{Barrier, Result, SqlError};
@@ -107,7 +109,7 @@ impl Binder<'_> {
         mut kept: Vec<Expr>,
         values: Vec<Expr>,
     ) -> Result<WithOuterValues> {
-        let fresh: Vec<Column> = values.iter().map(|_| self.fresh("outer")).collect();
+        let fresh: Vec<Column> = values.iter().map(|_| self.fresh(OUTER_VALUE)).collect();
         kept.extend(values.into_iter().zip(&fresh).map(|(value, column)| named(value, column)));
         Ok((nodes::project(input, kept)?, fresh.into_iter().map(Expr::Column).collect()))
     }
@@ -135,9 +137,19 @@ impl Binder<'_> {
             (LogicalPlan::RecursiveQuery(recursion), _) => {
                 return self.push_domain_into_recursion(recursion, domain);
             }
+            // Only a volatile function's body makes a view refer to the outer rows.
+            (LogicalPlan::SubqueryAlias(view), _) => {
+                self.avoid_names_in(view)?;
+                let (input, columns) = self.push_domain_down(&view.input, domain)?;
+                let names = nodes::columns_of(&view.input).into_iter().zip(view.schema.columns());
+                let names =
+                    names.map(|(held, name)| held.alias_qualified(name.relation, name.name));
+                return self.renamed(input, names.collect(), columns);
+            }
             (_, [input]) => self.push_domain_down(input, domain)?,
             _ => return Err(unsupported()),
         };
+        let input = in_turn(plan, input, &domain.references, &columns)?;
         let plan = match plan {
             LogicalPlan::Filter(filter) => {
                 nodes::filter(input, vec![domain.bind(&filter.predicate, &columns)?])?
@@ -296,7 +308,8 @@ impl Binder<'_> {
         inputs: &[&LogicalPlan],
         domain: &Domain,
     ) -> Result<WithOuterValues> {
-        let names: Vec<Column> = domain.references.iter().map(|_| self.fresh("outer")).collect();
+        let names: Vec<Column> =
+            domain.references.iter().map(|_| self.fresh(OUTER_VALUE)).collect();
         let mut sides = Vec::new();
         for input in inputs {
             let (side, columns) = self.push_domain_down(input, domain)?;

@@ -280,12 +280,15 @@ impl Binder<'_> {
         let mut inputs =
             [grouping.keys.iter().map(grouped_by).collect::<Result<_>>()?, written.clone()]
                 .concat();
+        // The arguments of `GROUPING` must still equal these once their subqueries are joined.
+        inputs.extend(grouping.keys.iter().map(|key| key.expr.clone()));
         let (input, order) = match written.iter().any(takes_rows_as_given) {
             true => self.order_to_restore(input, &inputs)?,
             false => (input, Vec::new()),
         };
         let input = sorted(self.join_subqueries(input, &mut inputs)?, order)?;
         let input = self.expand_sets(input, &mut inputs)?;
+        let plain_keys = inputs.split_off(inputs.len() - grouping.keys.len());
         let mut aggregates = inputs.split_off(grouping.keys.len());
         let (mut computed, mut keys) = (Vec::new(), Vec::new());
         for expr in &inputs {
@@ -296,7 +299,7 @@ impl Binder<'_> {
             })));
         }
         for aggregate in &mut aggregates {
-            match_grouping_arguments(aggregate, &grouping, &keys)?;
+            match_grouping_arguments(aggregate, &plain_keys, &keys)?;
         }
         if keys.is_empty() && aggregates.is_empty() {
             aggregates.push(nodes::count_rows(None));
@@ -422,19 +425,14 @@ pub fn not_grouped(column: &Column) -> SqlError {
     ))
 }
 
-fn match_grouping_arguments(
-    aggregate: &mut Expr,
-    grouping: &Grouping,
-    columns: &[Expr],
-) -> Result<()> {
+fn match_grouping_arguments(aggregate: &mut Expr, keys: &[Expr], columns: &[Expr]) -> Result<()> {
     let Expr::AggregateFunction(call) = aggregate else { return Ok(()) };
     for argument in call.params.args.iter_mut().filter(|_| call.func.name() == "grouping") {
         let message =
             "arguments to GROUPING must be grouping expressions of the associated query level";
-        let position = grouping
-            .keys
+        let position = keys
             .iter()
-            .position(|key| key.expr == *argument)
+            .position(|key| key == argument)
             .ok_or_else(|| SqlState::GROUPING_ERROR.error(message))?;
         *argument = columns[position].clone();
     }

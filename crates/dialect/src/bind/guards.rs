@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
 
 use super::decorrelate::{correlated, is_correlated, is_reference, references_in, with_references};
 use super::logic::lazy_case;
+use super::row_order::is_turn;
 use super::subquery::{as_marker, has_subquery};
 use super::volatility::once_per_row_value;
 use super::{Binder, nodes};
@@ -39,19 +40,38 @@ pub enum Needs<'e> {
     Naming(&'e str),
 }
 
-/// The path to each subquery that `exprs` mark, by its number. One answer serves all the copies of
-/// a marker, so this is only what their paths share.
-pub fn paths_to_subqueries(exprs: &[Expr]) -> HashMap<usize, Path<'_>> {
-    let mut paths = HashMap::<usize, Path>::new();
+/// A subquery with more paths is guarded only by what they share.
+const MAX_PATHS: usize = 64;
+
+/// The paths to each subquery that `exprs` mark, by its number. One answer serves all the copies of
+/// a marker. A path is left out if whatever takes it has taken an earlier one.
+pub fn paths_to_subqueries(exprs: &[Expr]) -> HashMap<usize, Vec<Path<'_>>> {
+    let mut paths = HashMap::<usize, Vec<Path>>::new();
     for expr in exprs {
         visit_paths(expr, &mut Vec::new(), &mut |part, path| {
-            if let Some((_, number, _)) = as_marker(part) {
-                let shared = paths.entry(number).or_insert_with(|| path.clone());
-                shared.truncate(shared.iter().take_while(|step| path.contains(step)).count());
+            let Some((_, number, _)) = as_marker(part) else { return };
+            let known = paths.entry(number).or_default();
+            if !known.iter().any(|earlier| earlier.iter().all(|step| path.contains(step))) {
+                known.push(path.clone());
+            }
+            if known.len() > MAX_PATHS {
+                *known = vec![shared_by(known)];
             }
         });
     }
     paths
+}
+
+/// The first steps of the first path, as far as all the others have them too.
+pub fn shared_by<'e>(paths: &[Path<'e>]) -> Path<'e> {
+    let is_shared = |step: &&(&Expr, Needs)| paths.iter().all(|path| path.contains(step));
+    paths[0].iter().take_while(is_shared).copied().collect()
+}
+
+/// As [`guard`], for a row that takes any of the paths.
+pub fn guard_of_any(paths: &[Path], answers: &[(Expr, Expr)]) -> Result<Option<Expr>> {
+    let guards = paths.iter().map(|path| guard(path, answers));
+    Ok(guards.collect::<Result<Option<_>>>()?.map(nodes::any))
 }
 
 /// The same path, with a step for each operand of an `AND` or `OR` that must pass by itself.
@@ -224,7 +244,7 @@ impl Binder<'_> {
         // The call makes it nullable, as the columns of a recursive query must be.
         let is_reached = self.add_column(outer, crate::functions::call("unchanged", [guard]))?;
         let mut pairs = Vec::new();
-        for column in references_in(&plan, &schema)? {
+        for column in references_in(&plan, &schema)?.into_iter().filter(|it| !is_turn(it)) {
             let null = ScalarValue::try_from(column.get_type(&schema)?)?;
             let masked = nodes::case(vec![(is_reached.clone(), column.clone())], lit(null));
             let masked = self.add_column(outer, masked)?;

@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, cast, lit};
 use super::casts::Coercion;
 use super::decorrelate::order_of;
 use super::query::{Output, refuse, sorted};
+use super::row_order::is_tie_breaker;
 use super::scope::{Clause, Scope};
 use super::subquery::has_subquery;
 use super::volatility::with_effects_kept;
@@ -21,10 +22,12 @@ const MAX_ROWS: i64 = 1 << 55;
 
 /// A query's `ORDER BY`, even if its set-returning functions are computed after the sort.
 fn order_before_sets(plan: &LogicalPlan) -> Vec<SortExpr> {
-    match plan {
+    let mut keys = match plan {
         LogicalPlan::Unnest(unnest) => order_of(unnest.input.inputs()[0]),
         _ => order_of(plan),
-    }
+    };
+    keys.retain(|key| !is_tie_breaker(key));
+    keys
 }
 
 impl Binder<'_> {
@@ -152,7 +155,9 @@ impl Binder<'_> {
         let (count, _) =
             self.within(Scope::default(), Clause::Plain(clause), |binder| binder.bind(count))?;
         let mut count = self.cast(count, SqlType::Int8, Coercion::Assignment)?;
-        if count.expr.is_volatile() {
+        if count.expr.is_volatile()
+            || nodes::contains(&count.expr, |it| self.is_volatile_marker(it))
+        {
             count = self.in_subquery(count)?;
         }
         let count = count.expr;

@@ -29,13 +29,41 @@ use super::windows::window_node;
 use crate::drawn_numbers::KEPT_ORDER;
 use crate::functions::{EXCLUDING, GATHER, ROW_TAG};
 use crate::materialization::reads_last_round;
-use crate::repeatability::RANKINGS;
+use crate::repeatability::{RANKINGS, has_effect};
 use crate::shared::Shared;
 use crate::{Barrier, Result, SqlType};
 
 /// A plan with perhaps more columns than it had, and those of its columns that give its rows'
 /// order. There are none if its rows come in no particular order.
 pub type Ordered = (LogicalPlan, Vec<SortExpr>);
+
+/// How the names of two kinds of column begin. The first is also a kind of [`KEPT_ORDER`].
+const TURN: &str = "kept order of turns";
+const TIE_BREAKER: &str = "tie breaker";
+
+pub fn is_turn(column: &Expr) -> bool {
+    column.try_as_col().is_some_and(|column| column.name.starts_with(TURN))
+}
+
+pub fn is_tie_breaker(key: &SortExpr) -> bool {
+    key.expr.try_as_col().is_some_and(|column| column.name.starts_with(TIE_BREAKER))
+}
+
+/// The decorrelated `input` of `node`, whose `columns` stand for the outer `references`. If the
+/// node has an effect, the rows come in the order of the outer rows' turns.
+pub fn in_turn(
+    node: &LogicalPlan,
+    input: LogicalPlan,
+    references: &[Expr],
+    columns: &[Expr],
+) -> Result<LogicalPlan> {
+    match references.iter().position(is_turn) {
+        Some(at) if nodes::node_contains(node, has_effect) => {
+            sorted(input, vec![ascending(columns[at].clone())])
+        }
+        _ => Ok(input),
+    }
+}
 
 impl Binder<'_> {
     /// The same plan, in which no node that refers to `outer` relies on the order of its input.
@@ -75,8 +103,8 @@ impl Binder<'_> {
         let markers = nodes::find_all(exprs, |part| as_marker(part).is_some());
         let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
         // Rows that are themselves correlated get their order when they are decorrelated.
-        let is_needed = markers.iter().any(|marked| self.depends_on(marked, plan.schema()))
-            && !nodes::plan_contains(&plan, is_reference);
+        let mixes = |it: &Expr| self.is_volatile_marker(it) || self.depends_on(it, plan.schema());
+        let is_needed = markers.iter().any(mixes) && !nodes::plan_contains(&plan, is_reference);
         if is_needed && has_written_order(&plan) {
             self.ordered(&plan)
         } else if is_needed && has_finite_elements(&plan) {
@@ -84,6 +112,40 @@ impl Binder<'_> {
         } else {
             Ok((plan, Vec::new()))
         }
+    }
+
+    /// If the rows have an order, gives them a column with each one's *turn* in it. A function's
+    /// body that refers to this column draws its numbers [in that order](in_turn).
+    pub(super) fn number_turns(&mut self, plan: &mut LogicalPlan) -> Result<Option<Expr>> {
+        if nodes::plan_contains(plan, |part| matches!(part, Expr::OuterReferenceColumn(..))) {
+            return Ok(None);
+        }
+        let (rows, order) = self.ordered(plan)?;
+        if order.is_empty() {
+            return Ok(None);
+        }
+        let turn;
+        (*plan, turn) = self.numbered_as(TURN, rows, Vec::new(), order)?;
+        Ok(Some(Expr::Column(turn)))
+    }
+
+    /// The keys that put rows which tie in `ORDER BY` in the order of their lateral subquery, or of
+    /// their arrays. PostgreSQL keeps that if it reads the outer rows in order.
+    pub(super) fn tie_breakers(&mut self, plan: LogicalPlan) -> Result<Ordered> {
+        let (plan, mut keys) = match self.scope().lateral_order.clone() {
+            keys if keys.is_empty() && has_finite_elements(&plan) => {
+                // Without the tags, the query can still be resumed after a worker fails.
+                let (plan, keys) = self.tagged(&plan, true)?;
+                (plan, keys[1..].to_vec())
+            }
+            keys => (plan, keys),
+        };
+        let mut copies = Vec::new();
+        for key in &mut keys {
+            let column = self.fresh(TIE_BREAKER);
+            copies.push(named(std::mem::replace(&mut key.expr, column.clone().into()), &column));
+        }
+        Ok((nodes::extend(plan, copies)?, keys))
     }
 
     /// For two parts of `FROM` that are about to be joined: gives the left one's scope the
@@ -245,14 +307,19 @@ impl Binder<'_> {
         Ok((plan, vec![ascending(Expr::Column(position))]))
     }
 
-    fn ordered_view(&mut self, view: &SubqueryAlias) -> Result<Ordered> {
-        // Another binder has named its columns, and no new name may be one of those.
+    /// Another binder has named a view's columns, and no new name within it may be one of those.
+    pub(super) fn avoid_names_in(&mut self, view: &SubqueryAlias) -> Result<()> {
         view.input.apply(|node| {
             let names = node.schema().fields().iter().map(|field| field.name());
             let numbers = names.filter_map(|name| name.rsplit_once('#')?.1.parse::<u32>().ok());
             self.names_made = self.names_made.max(numbers.max().unwrap_or(0) as usize);
             Ok(TreeNodeRecursion::Continue)
         })?;
+        Ok(())
+    }
+
+    fn ordered_view(&mut self, view: &SubqueryAlias) -> Result<Ordered> {
+        self.avoid_names_in(view)?;
         let (input, mut order) = self.ordered(&view.input)?;
         let view = SubqueryAlias::try_new(input.into(), view.alias.clone())?;
         for key in &mut order {

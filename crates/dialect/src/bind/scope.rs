@@ -30,11 +30,13 @@ pub struct Scope {
     pub padded: Vec<String>,
     /// Whether its rows have been grouped by now, so that some of its columns are gone.
     pub is_grouped: bool,
-    /// In a query that groups, its scalar subqueries so far: one that is written twice is one
-    /// value.
+    /// In a query that groups or has `DISTINCT`, its scalar subqueries so far: one that is written
+    /// twice is one value.
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
     /// Likewise its calls of functions that have become subqueries.
     pub calls: Vec<(super::sql_functions::CallKey, Typed)>,
+    /// Its results and keys so far that have subqueries of any kind, as written and as bound.
+    pub keys_with_subqueries: Vec<(ast::Expr, Typed)>,
     /// The aggregates in its subqueries that belong to this query, each under a name. `None` where
     /// there can be none.
     pub aggregates_for_subqueries: Option<Vec<Expr>>,

@@ -10,6 +10,7 @@ use super::nodes;
 use super::query::{Output, Rows, refuse, sorted};
 use super::row_order::takes_rows_as_given;
 use super::scope::{Clause, ScopeColumn, missing_table};
+use super::subquery::has_subquery;
 use super::volatility::{keep_steps_apart, volatile_steps};
 use super::{Binder, Typed};
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
@@ -19,6 +20,10 @@ pub fn sort_by(value: &Typed, item: &ast::OrderByExpr) -> Result<SortExpr> {
     refuse(&[(item.with_fill.is_some(), "WITH FILL")])?;
     let ascending = item.options.asc.unwrap_or(true);
     Ok(sort_key(value)?.sort(ascending, item.options.nulls_first.unwrap_or(!ascending)))
+}
+
+fn has_group_by(select: &ast::Select) -> bool {
+    !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty())
 }
 
 fn has_set(expr: &Expr) -> bool {
@@ -143,9 +148,7 @@ impl Binder<'_> {
         let (plan, mut scope) = self.from(&select.from)?;
         scope.aggregates_for_subqueries = Some(Vec::new());
         scope.windows = select.named_window.clone();
-        let is_plain =
-            matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
-        scope.subqueries = (!is_plain).then(Vec::new);
+        scope.subqueries = (has_group_by(select) || select.distinct.is_some()).then(Vec::new);
         Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
     }
 
@@ -171,6 +174,12 @@ impl Binder<'_> {
         let is_aggregate = |part: &Expr| matches!(part, Expr::AggregateFunction(_));
         let shows_order = results().any(takes_rows_as_given)
             || (order.is_empty() && !results().any(|it| nodes::contains(it, is_aggregate)));
+        let mut tie_breakers = Vec::new();
+        let is_ungrouped =
+            !has_group_by(select) && !results().any(|it| nodes::contains(it, is_aggregate));
+        if is_ungrouped && !order.is_empty() && select.distinct != Some(ast::Distinct::Distinct) {
+            (plan, tie_breakers) = self.tie_breakers(plan)?;
+        }
         let mut keys = std::mem::take(&mut self.scope().lateral_order);
         keys.retain(|_| shows_order);
         if let Some(condition) = of_change.map_or_else(|| bind_where(self), Ok)? {
@@ -225,17 +234,26 @@ impl Binder<'_> {
         {
             plan = self.group(plan, grouping.unwrap_or_default(), &mut exprs)?;
             self.scope().is_grouped = true;
+            tie_breakers.clear();
         }
         plan = nodes::extend(plan, exprs.split_off(own_count))?;
         if let Some(having) = exprs.pop_if(|_| has_having) {
             plan = self.restrict(plan, having)?;
         }
-        let mut earlier_order = Vec::new();
-        if shows_order {
-            (plan, earlier_order) = self.order_to_restore(plan, &exprs)?;
-        }
-        plan = self.join_subqueries(plan, &mut exprs)?;
-        plan = self.sorted_again(plan, &earlier_order)?;
+        // Like any volatile result, a call of a function's body is made for each element of a set,
+        // and after the sort unless a key needs it.
+        let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+        let mut after_sort = self.free_volatile_markers(&exprs);
+        let after_sets = if exprs.iter().any(has_set) { after_sort.clone() } else { Vec::new() };
+        after_sort.retain(|marked| {
+            let is_needed = select.distinct == Some(ast::Distinct::Distinct)
+                || exprs[columns.len()..].iter().any(|key| nodes::contains(key, |it| it == marked));
+            // Correlated rows would not be sorted again after the join.
+            let may_wait = !after_sets.is_empty() || !nodes::plan_contains(&plan, is_reference);
+            !order.is_empty() && !is_needed && may_wait
+        });
+        let later = [after_sets.as_slice(), &after_sort].concat();
+        plan = self.join_in_order(plan, &mut exprs, &later, shows_order)?;
         plan = self.compute_windows(plan, &mut exprs)?;
         // As in PostgreSQL, `DISTINCT ON` and the sort come first if no key needs the sets. Each
         // row's elements then stay in order.
@@ -245,6 +263,9 @@ impl Binder<'_> {
             && !exprs[columns.len()..].iter().any(has_set);
         if !postpones_sets {
             plan = self.expand_sets(plan, &mut exprs)?;
+        }
+        if !after_sets.is_empty() {
+            plan = self.join_in_order(plan, &mut exprs, &after_sort, shows_order)?;
         }
         if select.distinct == Some(ast::Distinct::Distinct) {
             let (results, keys) = exprs.split_at(columns.len());
@@ -272,19 +293,40 @@ impl Binder<'_> {
             .map(|(item, value)| sort_by(&value, item))
             .collect::<Result<Vec<_>>>()?;
         keys.retain(|key| key.expr.as_literal().is_none());
+        if !keys.is_empty() && keys.len() + tie_breakers.len() <= nodes::MAX_SORT_KEYS {
+            keys.extend(tie_breakers);
+        }
         let partition = values.map(|value| sort_key(&value)).collect::<Result<Vec<_>>>()?;
         if !partition.is_empty() {
             let (numbered, position) = self.numbered(plan, partition, keys.clone())?;
             plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
         }
         plan = self.sort_columns(plan, keys, &mut columns)?;
-        if postpones_sets {
+        if postpones_sets || !after_sort.is_empty() {
             let mut results =
                 Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
             plan = self.expand_sets(plan, &mut results)?;
+            plan = self.join_in_order(plan, &mut results, &[], true)?;
             columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
         }
         Ok(Rows { plan, columns })
+    }
+
+    /// Joins the subqueries of `exprs` but for the `later` ones, and gives the rows their order
+    /// again if the query `shows_order`.
+    fn join_in_order(
+        &mut self,
+        mut plan: LogicalPlan,
+        exprs: &mut [Expr],
+        later: &[Expr],
+        shows_order: bool,
+    ) -> Result<LogicalPlan> {
+        let mut order = Vec::new();
+        if shows_order {
+            (plan, order) = self.order_to_restore(plan, exprs)?;
+        }
+        plan = self.join_subqueries_but(plan, exprs, later)?;
+        self.sorted_again(plan, &order)
     }
 
     /// Sorts by columns, so that no key is computed again where sorted streams merge or as a
@@ -383,6 +425,7 @@ impl Binder<'_> {
         let is_momentary = self.momentary;
         self.momentary |= was_momentary;
         let value = value?;
+        self.note_key(expr, &value);
         if is_momentary && !value.expr.any_column_refs() {
             self.momentary_results.push(value.expr.clone());
         }
@@ -452,8 +495,23 @@ impl Binder<'_> {
             }
             _ => None,
         };
-        chosen
-            .map_or_else(|| self.bind_known(expr), |output| Ok(output.value.clone()))
-            .and_then(|value| self.known(value))
+        let mut earlier = self.scope().keys_with_subqueries.iter();
+        let earlier = earlier.find(|(written, _)| written == unparenthesized(expr));
+        let known = chosen.map(|output| &output.value).or(earlier.map(|(_, value)| value));
+        if let Some(value) = known.cloned() {
+            return self.known(value);
+        }
+        let value = self.bind_known(expr)?;
+        self.note_key(expr, &value);
+        Ok(value)
+    }
+
+    /// A subquery that is bound twice gives two values that are not equal. So an expression with
+    /// one is kept, in case a key repeats it.
+    fn note_key(&mut self, written: &ast::Expr, value: &Typed) {
+        if has_subquery(&value.expr) {
+            let entry = (unparenthesized(written).clone(), value.clone());
+            self.scope().keys_with_subqueries.push(entry);
+        }
     }
 }

@@ -25,7 +25,9 @@ use datafusion::logical_expr::{
 use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized, varying_with};
 use super::grouping::{not_grouped, representative};
-use super::guards::{guard, one_by_one, paths_to_subqueries, without_failures};
+use super::guards::{
+    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, without_failures,
+};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::scope::Clause;
@@ -35,13 +37,17 @@ use crate::failing_tests::can_fail;
 use crate::functions::{self, call};
 use crate::materialization::share;
 use crate::other_mentions::ANSWER;
-use crate::repeatability::is_volatile_call;
+use crate::repeatability::{has_effect, is_volatile_call};
 use crate::shared::Shared;
 use crate::{Result, SqlError, SqlType, ast, is_repeatable_expression};
 
 /// Each takes the subquery's number and an expression over its rows.
 const EXISTS: &str = "subquery_exists";
 const VALUE: &str = "subquery_value";
+
+/// A volatile call reads its outer rows twice, so each one that is joined to the result of the last
+/// doubles the plan. More than so many are [answered apart](Binder::answer_apart).
+const MAX_CALLS_IN_A_CHAIN: usize = 4;
 
 fn marker(name: &str, number: usize, argument: Expr) -> Expr {
     functions::named(name).unfolded(vec![lit(number as u64), argument])
@@ -161,13 +167,36 @@ impl Binder<'_> {
     /// The plan of a subquery's value. That of a volatile call is correlated with a new column of
     /// `outer`, since each row makes the call whatever its arguments are.
     fn plan_of_value(&mut self, number: usize, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
-        let plan = self.subqueries[number].plan.clone();
+        let mut plan = self.subqueries[number].plan.clone();
         if !self.volatile_calls.contains(&number) {
             return Ok(plan);
+        }
+        if nodes::plan_contains(&plan, has_effect)
+            && let Some(turn) = self.number_turns(outer)?
+        {
+            plan = varying_with(plan, &correlated(turn, outer.schema())?)?;
         }
         let unique = self.call("gen_random_uuid", &[])?.expr;
         let tag = self.add_column(outer, unique)?;
         varying_with(plan, &correlated(tag, outer.schema())?)
+    }
+
+    /// Whether this part marks the value of a volatile function's body.
+    pub(super) fn is_volatile_marker(&self, part: &Expr) -> bool {
+        as_marker(part).is_some_and(|(_, number, _)| self.volatile_calls.contains(&number))
+    }
+
+    /// Those markers in `exprs`, unless a window, a set or another subquery needs their values.
+    pub(super) fn free_volatile_markers(&self, exprs: &[Expr]) -> Vec<Expr> {
+        let is_step = |part: &Expr| {
+            matches!(part, Expr::WindowFunction(_) | Expr::Unnest(_))
+                || as_marker(part).is_some()
+                || once_per_row_value(part).is_some()
+        };
+        let (mut markers, steps): (Vec<_>, Vec<_>) =
+            nodes::find_all(exprs, is_step).into_iter().partition(|it| self.is_volatile_marker(it));
+        markers.retain(|marked| !steps.iter().any(|it| nodes::contains(it, |it| it == marked)));
+        markers
     }
 
     /// A subquery's rows, of which several questions will be asked.
@@ -341,11 +370,32 @@ impl Binder<'_> {
         plan: LogicalPlan,
         exprs: &mut [Expr],
     ) -> Result<LogicalPlan> {
+        self.join_subqueries_but(plan, exprs, &[])
+    }
+
+    /// The same, except for the markers that are to be joined `later`.
+    pub(super) fn join_subqueries_but(
+        &mut self,
+        plan: LogicalPlan,
+        exprs: &mut [Expr],
+        later: &[Expr],
+    ) -> Result<LogicalPlan> {
         let (mut plan, mut answers) = (plan, Vec::<(Expr, Expr)>::new());
-        let needs_plan =
-            |part: &Expr| as_marker(part).is_some() || once_per_row_value(part).is_some();
+        let needs_plan = |part: &Expr| {
+            (as_marker(part).is_some() && !later.contains(part))
+                || once_per_row_value(part).is_some()
+        };
         let written = Vec::from_iter(exprs.iter().filter(|it| has_subquery(it)).cloned());
         let paths = paths_to_subqueries(&written);
+        let calls = nodes::find_all(&written, |it| self.is_volatile_marker(it) && needs_plan(it));
+        if !calls.is_empty() {
+            // They are made anew for each outer row that the expressions beside them refer to.
+            let outer = nodes::find_all(&*exprs, |it| matches!(it, Expr::OuterReferenceColumn(..)));
+            let always_true = outer.into_iter().map(|it| call("unchanged", [lit(true), it]));
+            plan = nodes::filter(plan, always_true.collect())?;
+        }
+        let has_many_calls = calls.len() > MAX_CALLS_IN_A_CHAIN;
+        let tagged = has_many_calls.then(|| self.tagged_and_shared(&mut plan)).transpose()?;
         let mut answer = |part: Expr| {
             if !needs_plan(&part) {
                 return Ok(Transformed::no(part));
@@ -357,7 +407,11 @@ impl Binder<'_> {
                 Some(value) => self.add_column(&mut plan, value.clone())?,
                 None => {
                     let (_, number, _) = as_marker(&part).expect("it needs a plan");
-                    self.answer(&mut plan, &part, guard(&paths[&number], &answers)?)?
+                    let guard = guard_of_any(&paths[&number], &answers)?;
+                    match tagged.as_ref().filter(|_| calls.contains(&part)) {
+                        Some(tagged) => self.answer_apart(&mut plan, tagged, &part, guard)?,
+                        None => self.answer(&mut plan, &part, guard)?,
+                    }
                 }
             };
             answers.push((part, found.clone()));
@@ -368,6 +422,35 @@ impl Binder<'_> {
             |expr| Ok(expr.transform_up(&mut answer)?.data),
         )?;
         Ok(plan)
+    }
+
+    /// Gives the rows a unique tag, and returns a copy of them with that column.
+    fn tagged_and_shared(&mut self, plan: &mut LogicalPlan) -> Result<(LogicalPlan, Expr)> {
+        let unique = self.call("gen_random_uuid", &[])?.expr;
+        let tag = self.add_column(plan, unique)?;
+        *plan = share(plan.clone(), &nodes::columns_of(plan))?;
+        Ok((plan.clone(), tag))
+    }
+
+    /// Answers a call for a copy of the `rows` that `plan` began with, and joins it by their `tag`.
+    fn answer_apart(
+        &mut self,
+        plan: &mut LogicalPlan,
+        (rows, tag): &(LogicalPlan, Expr),
+        marked: &Expr,
+        guard: Option<Expr>,
+    ) -> Result<Expr> {
+        // The guard may need an earlier answer.
+        if guard.iter().flat_map(Expr::column_refs).any(|it| !rows.schema().has_column(it)) {
+            return self.answer(plan, marked, guard);
+        }
+        let mut rows = rows.clone();
+        let mut exprs = [self.answer(&mut rows, marked, guard)?, tag.clone()];
+        let answers = self.isolated(rows, &mut exprs)?;
+        let [value, their_tag] = exprs;
+        *plan =
+            nodes::join(plan.clone(), answers, JoinType::Left, vec![tag.clone().eq(their_tag)])?;
+        Ok(value)
     }
 
     /// Extends `plan` by a column with this value, and gives that column.
@@ -401,7 +484,7 @@ impl Binder<'_> {
                 (false, _) => &mut right,
             };
             // Only the conditions on that side's own columns can guard it there.
-            let path = &paths[&as_marker(&marked).expect("it was found as one").1];
+            let path = shared_by(&paths[&as_marker(&marked).expect("it was found as one").1]);
             let is_own =
                 |test: &Expr| test.column_refs().iter().all(|it| side.schema().has_column(it));
             let (first, rest) = path.split_at(path.iter().take_while(|it| is_own(it.0)).count());

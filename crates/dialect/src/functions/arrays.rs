@@ -399,6 +399,22 @@ fn declare_finishers(library: &mut Library) {
             low.plus(high.plus(low.negate()?)?.scaled(|gap| gap * part)?)
         }),
     });
+    // For distinct floats, which DataFusion tells apart by their bits.
+    library.internal("array_with_one_zero", Returns::LikeFirst, |call| {
+        let (values, range) = elements(call, 0);
+        let floats = arrow::compute::cast(values, &arrow::datatypes::DataType::Float64)?;
+        let value = f64::reader(&floats)?;
+        let is_zero = |index: usize| floats.is_valid(index) && value(index) == 0.0;
+        let (mut kept, mut lengths) = (Vec::new(), Vec::new());
+        for row in 0..call.length {
+            let (first, before) = (range(row).find(|&index| is_zero(index)), kept.len());
+            let is_kept = |&index: &usize| !is_zero(index) || Some(index) == first;
+            kept.extend(range(row).filter(is_kept).map(|index| (0, index)));
+            lengths.push(kept.len() - before);
+        }
+        let nulls = (0..call.length).map(|row| !call.arguments[0].is_null(row)).collect();
+        Ok(list(interleave(&[values.as_ref()], &kept)?, lengths, Some(nulls)))
+    });
     library.internal("array_xor", Returns::Always(SqlType::Int8), |call| {
         let (values, range) = elements(call, 0);
         let value = i64::reader(values)?;

@@ -32,7 +32,7 @@ impl AsyncDB for Repeating {
 
     async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Refused> {
         let text = sql.to_lowercase();
-        // The last is a view that calls `nextval`.
+        // The last is in the names of views and functions that call `nextval`.
         let effects =
             [";", "into", "update", "delete", "nextval", "setval", "set_config", "drawing"];
         if (text.starts_with("select") || text.starts_with("with"))
