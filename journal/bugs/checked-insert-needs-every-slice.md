@@ -24,6 +24,37 @@ values whether or not anything seems down. So it need not wait for an eviction.
 `40P01`, and a staging table lies on fewer workers. A check that is limited takes one more query for
 each column of a foreign key. Not measured.
 
-**What is left.** A change is still refused if a writer has more than 256 distribution values, or if
-other rows with its distribution values refer to parents that are down. So is one that starts before
-both workers have been evicted from their other slices, unless it is such an `UPDATE`.
+## Before the evictions, and beside rows whose parents are down
+
+**How it showed.** A change that began before both workers had been evicted was still refused. In a
+cluster of two, where nobody is left to evict them, that never ended. So was a change whose
+distribution values it shared with other rows that referred to parents that were down. And if the
+two workers were paused, valid statements took 250 ms longer for each table that they had just
+written, which was enough to meet a short `statement_timeout`.
+
+**Cause.** Only the map told of an outage. The check could not tell the changed rows from their
+neighbours. The sample of a table's size waited for slices that were known to be down.
+
+**Fix.** A gateway also avoids the slices both of whose workers it has found silent for a second. If
+it finds one in the first 10 s of a bulk change that began without that knowledge, and the client
+has seen nothing of the transaction, the statement is run again. During an outage a change under a
+foreign key is staged, and the check is limited to the references in the staged rows. A sample
+leaves out the slices that seem down.
+
+**Test.** `a_checked_bulk_insert_finds_out_for_itself_that_two_workers_are_down`,
+`with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_names`, and
+`slices_that_seem_down_are_counted_only_for_want_of_others`.
+
+**Cost.** The statement that finds the outage takes 1.2 to 1.6 s longer. During an outage such a
+change writes its rows twice. With all workers up, a bulk change looks at the map ten times a second
+for its first 10 s, which was not measured.
+
+## What is left
+
+A change is still refused in these ways. Each has a case in `tests/open_bugs`.
+
+- A writer has more than 256 distribution values, or the rows name more than 2,000 parents.
+- It is a `COPY`, and other rows with its distribution values refer to parents that are down.
+- It is the first to meet the outage and cannot be run again, because it is a `COPY` or a later
+  statement of its transaction. A transaction that has asked a slice for a lock cannot commit
+  without that slice.

@@ -1,25 +1,71 @@
-"""With two workers down, a bulk update whose rows and new parent row are all on the others is
-accepted, whatever the rows beside them refer to."""
+"""With two workers down, a bulk change whose rows and parent rows are all on the others is
+accepted."""
 
+import contextlib
+
+import psycopg
 import pytest
 
 import lab
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_bulk_update_of_a_foreign_key_needs_only_the_parents_that_it_names():
+@contextlib.contextmanager
+def stores(count=40):
+    """A system, a connection, and the ids of the stores that worker 3 holds."""
     with lab.System() as system, system.connect() as connection:
         connection.execute("CREATE TABLE store (id int PRIMARY KEY)")
-        connection.execute("INSERT INTO store SELECT generate_series(1, 40)")
+        connection.execute(f"INSERT INTO store SELECT generate_series(1, {count})")
         connection.execute(
             "CREATE TABLE sale (id int, seller int REFERENCES store) DISTRIBUTED BY (id)"
         )
-        worker_of = lambda id: lab.outcome(
-            connection, f"SELECT primary_worker FROM understudy.locate('store', {id})"
-        )
-        id = next(id for id in range(1, 41) if worker_of(id) == [("worker-3",)])
-        connection.execute(f"INSERT INTO sale SELECT {id} FROM generate_series(1, 50000)")
+        locate = "SELECT primary_worker FROM understudy.locate('store', {})"
+        is_safe = lambda id: lab.outcome(connection, locate.format(id)) == [("worker-3",)]
+        yield system, connection, list(filter(is_safe, range(1, count + 1)))
+
+
+def insert(id):
+    return f"INSERT INTO sale SELECT {id}, {id} FROM generate_series(1, 5000)"
+
+
+def lose_two(system, connection, id):
+    """Returns once the gateway knows of the outage."""
+    system.kill("worker-0", "worker-1")
+    connection.execute(insert(id))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_bulk_insert_has_many_distribution_values():
+    with stores(1600) as (system, connection, ids):
+        connection.execute("CREATE TABLE line (id int, n int, UNIQUE (id, n)) DISTRIBUTED BY (id)")
+        lose_two(system, connection, ids[0])
+        many = f"INSERT INTO line SELECT unnest(ARRAY{ids[:300]}), 1"
+        assert lab.outcome(connection, many) == "INSERT 0 300"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_bulk_insert_names_many_parents():
+    with stores(9000) as (system, connection, ids):
+        lose_two(system, connection, ids[0])
+        many = f"INSERT INTO sale SELECT {ids[0]}, unnest(ARRAY{ids[:2100]})"
+        assert lab.outcome(connection, many) == "INSERT 0 2100"
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SystemError)
+def test_a_copy_needs_only_the_parents_that_it_names():
+    with stores() as (system, connection, [id, *_]):
         connection.execute(f"INSERT INTO sale SELECT {id}, id FROM store")
+        lose_two(system, connection, id)
+        with connection.cursor().copy("COPY sale FROM STDIN") as copy:
+            copy.write(f"{id}\t{id}\n" * 50000)
+
+
+# Not strict, since the statement has to come before the evictions.
+@pytest.mark.xfail(strict=False, raises=AssertionError)
+def test_a_later_statement_of_a_transaction_is_the_first_to_meet_the_outage():
+    with stores() as (system, connection, [id, *_]):
+        connection.execute("BEGIN")
+        connection.execute(f"SELECT * FROM store WHERE id = {id}")
+        system.pause("worker-0", "worker-1")
+        found = lab.outcome(connection, insert(id))
         system.kill("worker-0", "worker-1")
-        update = f"UPDATE sale SET seller = {id} WHERE id = {id} AND seller IS NULL"
-        assert lab.outcome(connection, update) == "UPDATE 50000"
+        assert found == "INSERT 0 5000"

@@ -5,7 +5,7 @@
 //! heartbeats' thread, where no work queues. Nothing is watched until somebody asks, and all who
 //! ask about one node share one watch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId};
+use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::{Host, STALL, Service, codec};
 
@@ -36,6 +36,9 @@ pub const DISK_STALL: Duration = Duration::from_secs(2);
 
 /// A node that answers pings and yet does nothing for this long is taken to hang.
 pub const HUNG_AFTER: Duration = Duration::from_secs(120);
+
+/// A worker that has been silent for this long is avoided where there is a choice.
+const AVOIDED_AFTER: Duration = Duration::from_secs(1);
 
 const WAIT: Duration = Duration::from_millis(100);
 /// A ping may be lost, so another is sent after this many waits.
@@ -153,6 +156,27 @@ impl Host {
         let evicted = map.layout.slice(slice).peer_of(roles.acting.worker);
         let watch = roles.standby.is_none().then(|| self.watch(evicted.into()))?;
         (watch.clock - watch.alive_until < DOWN_AFTER).then_some(watch)
+    }
+
+    /// The slices both of whose workers this node has lately found silent. It begins no watch, so
+    /// it knows only of workers that have kept somebody here waiting.
+    pub fn silent_slices(&self, map: &Map) -> BTreeSet<SliceId> {
+        let mut silent = BTreeSet::new();
+        for (node, watch) in self.watches.0.lock().iter_mut() {
+            if watch.clock - watch.alive_until >= AVOIDED_AFTER {
+                watch.asked = Instant::now();
+                silent.insert(*node);
+            }
+        }
+        let slices = if silent.len() < 2 { &[] } else { map.layout.slices() };
+        let is_silent = |worker: WorkerId| silent.contains(&worker.into());
+        let down = slices.iter().filter(|it| is_silent(it.primary) && is_silent(it.fallback));
+        down.map(|slice| slice.id).collect()
+    }
+
+    /// The slices that are best avoided, by the map or by what this node has found.
+    pub fn slices_that_seem_down(&self, map: &Map) -> BTreeSet<SliceId> {
+        &map.slices_that_seem_down() | &self.silent_slices(map)
     }
 
     /// Ends once `node` has been silent for `limit`.

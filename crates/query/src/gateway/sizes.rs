@@ -5,7 +5,7 @@
 //! only if there is no recent one, never waits long, and never fails for want of one.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,6 +116,7 @@ async fn measure(
     };
     let all = map.layout.slices_for_filter(&table, &Filter::default());
     let counted = counted_slices(&map.layout, Hashing::of(&table), &all);
+    let counted = avoiding(counted, &node.host.slices_that_seem_down(&map));
     let (mut fullest, counts) =
         ask(RetryState::default().assign(&node, &map, counted), false).await;
     fullest.truncate(WORKERS_SAMPLED);
@@ -144,6 +145,15 @@ fn counted_slices(layout: &Layout, hashing: Hashing, all: &[SliceId]) -> Vec<Sli
     workers.into_iter().flat_map(led_by).map(|slice| slice.id).collect()
 }
 
+/// A slice that is down would cost every query the whole wait for a sample. It may only seem so,
+/// and is still asked if there is no other.
+fn avoiding(mut slices: Vec<SliceId>, down: &BTreeSet<SliceId>) -> Vec<SliceId> {
+    if slices.iter().any(|slice| !down.contains(slice)) {
+        slices.retain(|slice| !down.contains(slice));
+    }
+    slices
+}
+
 #[cfg(test)]
 mod tests {
     use understudy_placement::WorkerId;
@@ -156,5 +166,12 @@ mod tests {
             (0..16).rev().map(|first| (0..4).map(|nth| WorkerId(first + 16 * nth)).collect());
         let layout = Layout::try_from(clusters.collect::<Vec<Vec<_>>>()).unwrap();
         assert_eq!(counted_slices(&layout, Hashing::OneLevel, &[]).len(), WORKERS_COUNTED * 3);
+    }
+
+    #[test]
+    fn slices_that_seem_down_are_counted_only_for_want_of_others() {
+        let down = BTreeSet::from([SliceId(0), SliceId(1)]);
+        assert_eq!(avoiding(vec![SliceId(1), SliceId(2)], &down), [SliceId(2)]);
+        assert_eq!(avoiding(vec![SliceId(1)], &down), [SliceId(1)]);
     }
 }

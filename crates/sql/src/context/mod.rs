@@ -35,6 +35,9 @@ pub struct StatementContext<'s> {
     pub client: &'s mut ClientState,
     /// The time zone and the value of `now()` with which expressions are evaluated.
     pub evaluation: Context,
+    /// Whether the client has seen nothing of the transaction, so that a statement which fails with
+    /// `40001` is run again in a new one.
+    pub can_restart: bool,
 }
 
 impl StatementContext<'_> {

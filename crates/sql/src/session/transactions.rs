@@ -219,6 +219,7 @@ impl Session {
         let open = open.as_mut().ok_or_else(|| SqlError::internal("no statement is running"))?;
         Ok(StatementContext {
             services,
+            can_restart: open.is_unseen(),
             transaction: &mut open.transaction,
             client,
             plans,

@@ -12,13 +12,17 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use futures::future::select;
 use understudy_dialect::Result;
 use understudy_query::BoundPlan;
 use understudy_transaction::LockMode;
 
-use super::bulk::{run_bulk_write, run_modifying_with};
-use super::integrity::{TableChange, enforce_constraints, lock_for_checks_within};
+use super::bulk::run_modifying_with;
+use super::integrity::{
+    TableChange, enforce_constraints, lock_for_checks_within, write_for_checks,
+};
 use super::listing::explain_listing;
+use super::outage::until_surprised;
 use super::planning::bind_values;
 use super::response::Response;
 use crate::catalog::Table;
@@ -104,25 +108,25 @@ pub async fn run_plan_repeatedly(
         },
         ExecutionPath::Bulk(write) => {
             context.scope().note_access_to(write.table().oid);
-            let (change, reads) = (table_change(write.table(), None), &write.query.reads);
-            Box::pin(lock_for_checks_within(context, change, reads)).await?;
-            let written = Box::pin(run_bulk_write(context, write)).await?;
-            let change = table_change(write.table(), None).filter(|_| written.count > 0);
-            let change =
-                change.map(|change| change.with(written.transition).referring(written.references));
-            Box::pin(enforce_constraints(context, change)).await?;
-            Some((written.count, written.returned))
+            let surprise = until_surprised(context);
+            let changing = async {
+                let (change, reads) = (table_change(write.table(), None), &write.query.reads);
+                Box::pin(lock_for_checks_within(context, change, reads)).await?;
+                let mut change = table_change(write.table(), None);
+                let written = Box::pin(write_for_checks(context, write, change.as_mut())).await?;
+                let change = change.filter(|_| written.count > 0);
+                let change = change
+                    .map(|change| change.with(written.transition).referring(written.references));
+                Box::pin(enforce_constraints(context, change)).await?;
+                Ok((written.count, written.returned))
+            };
+            Some(select(Box::pin(changing), Box::pin(surprise)).await.factor_first().0?)
         }
-        ExecutionPath::ModifyingWith(with) => Some(
-            Box::pin(run_modifying_with(
-                context,
-                with,
-                command.parts(),
-                &plan.parameter_types,
-                values,
-            ))
-            .await?,
-        ),
+        ExecutionPath::ModifyingWith(with) => {
+            let (surprise, types) = (until_surprised(context), &plan.parameter_types);
+            let changing = run_modifying_with(context, with, command.parts(), types, values);
+            Some(select(Box::pin(changing), Box::pin(surprise)).await.factor_first().0?)
+        }
         ExecutionPath::Unbound | ExecutionPath::Rejected => None,
     };
     let Some((count, batches)) = done else { return Ok(None) };

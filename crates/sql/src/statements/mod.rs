@@ -18,6 +18,7 @@ mod generic;
 mod integrity;
 mod listing;
 mod maintenance;
+mod outage;
 mod planning;
 mod response;
 mod skew;

@@ -1,6 +1,7 @@
 //! `UNIQUE`, foreign keys and sequences, between transactions.
 
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 use tokio_postgres::Client;
 
 use crate::support::{System, connect, refusal, rows};
@@ -251,4 +252,76 @@ async fn with_two_workers_down_a_bulk_insert_is_checked_where_its_rows_are() {
         "WITH gone AS (DELETE FROM visit WHERE id = {one} RETURNING id) SELECT count(*) FROM gone"
     );
     assert_eq!(rows(&client, &moved).await, ["10000"]);
+}
+
+#[tokio::test]
+async fn with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_names() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE store (id int PRIMARY KEY);
+        INSERT INTO store SELECT generate_series(1, 40);
+        CREATE TABLE sale (id int, n int, seller int REFERENCES store, PRIMARY KEY (id, n))
+            DISTRIBUTED BY (id)";
+    rows(&client, tables).await;
+    let (one, other, absent) = stores_on_worker_3(&client).await;
+    // These refer to stores on every slice.
+    rows(&client, &format!("INSERT INTO sale SELECT {one}, -id, id FROM store")).await;
+    rows(&client, &format!("INSERT INTO sale SELECT {one}, generate_series(1, 30000)")).await;
+    system.kill("worker-0");
+    system.kill("worker-1");
+
+    let update = |to: &str| format!("UPDATE sale SET seller = {to} WHERE id = {one} AND n > 0");
+    let upsert = |to: &str| {
+        format!(
+            "INSERT INTO sale SELECT {one}, generate_series(25000, 31000)
+            ON CONFLICT (id, n) DO UPDATE SET seller = {to}"
+        )
+    };
+    let in_with = |to: &str| format!("WITH changed AS ({}) SELECT 1", update(to));
+    let orphan = format!("CASE sale.n WHEN 28000 THEN {absent} WHEN 1 THEN NULL ELSE {other} END");
+    let named = format!("SELECT seller FROM sale WHERE id = {one} AND n = 28000");
+    for change in [&update as &dyn Fn(&str) -> String, &upsert, &in_with] {
+        rows(&client, &change(&other.to_string())).await;
+        assert_eq!(refusal(&client, &change(&orphan)).await.0, "23503");
+        assert_eq!(rows(&client, &named).await, [other.to_string()]);
+        rows(&client, &change("NULL")).await;
+    }
+    let insert = |to: &str| {
+        format!(
+            "INSERT INTO sale SELECT {one}, -n, {to} FROM generate_series(25000, 31000) sale(n)"
+        )
+    };
+    assert_eq!(refusal(&client, &insert(&orphan)).await.0, "23503");
+    rows(&client, &insert(&other.to_string())).await;
+    // Each row is matched twice, and counted once.
+    let twice = format!(
+        "UPDATE sale SET seller = {other} FROM generate_series(2, 6001) twice
+        WHERE id = {one} AND n = twice / 2"
+    );
+    assert_eq!(client.execute(&twice, &[]).await.unwrap(), 3000);
+    // A parent that is down cannot be taken on trust.
+    assert_eq!(refusal(&client, &update("n % 40 + 1")).await.0, "58000");
+}
+
+/// The statement comes before anybody has noticed. In a cluster of two, nobody is ever evicted.
+#[tokio::test]
+async fn a_checked_bulk_insert_finds_out_for_itself_that_two_workers_are_down() {
+    for cluster_size in ["4", "2"] {
+        let system = System::start(&["--workers", "4", "--cluster-size", cluster_size]);
+        let client = system.connect().await;
+        let tables = "CREATE TABLE store (id int PRIMARY KEY);
+            INSERT INTO store SELECT generate_series(1, 40);
+            CREATE TABLE visit (id int REFERENCES store) DISTRIBUTED BY (id)";
+        rows(&client, tables).await;
+        let (one, _, absent) = stores_on_worker_3(&client).await;
+        let insert = |id| format!("INSERT INTO visit SELECT {id} FROM generate_series(1, 5000)");
+        system.signal("worker-0", Signal::SIGSTOP);
+        system.signal("worker-1", Signal::SIGSTOP);
+        rows(&client, &insert(one)).await;
+        system.kill("worker-0");
+        system.kill("worker-1");
+        assert_eq!(refusal(&client, &insert(absent)).await.0, "23503");
+        let count = format!("SELECT count(*) FROM visit WHERE id IN ({one}, {absent})");
+        assert_eq!(rows(&client, &count).await, ["5000"]);
+    }
 }

@@ -59,30 +59,39 @@ pub struct Written {
     pub transition: Option<Transition>,
     /// Kept if the rows were staged, as they are wherever the change may call for an action.
     pub references: Option<Transition>,
+    /// Its rows, if they were staged.
+    pub staged: Option<Staged>,
 }
 
-/// Runs a change from start to finish, through a staging table if it needs one.
+/// Runs a change from start to finish, through a staging table if it needs one or `must_stage`.
 pub async fn run_bulk_write(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
+    must_stage: bool,
 ) -> Result<Written> {
     let Lowered { moves_keys, returning, transition, updated_keys, .. } = &write.lowered;
-    if *moves_keys || returning.is_some() || transition.is_some() || !updated_keys.is_empty() {
+    if must_stage
+        || *moves_keys
+        || returning.is_some()
+        || transition.is_some()
+        || !updated_keys.is_empty()
+    {
         let staged = stage_rows(context, write).await?;
-        apply_staged(context, write, &staged).await?;
+        let count = apply_staged(context, write, &staged).await?;
         let returned = returned_rows(context, write, &staged).await?;
         return Ok(Written {
-            count: staged.count,
+            count,
             returned,
             transition: write.transition(&staged.scan)?,
             references: write.references(&staged.scan)?,
+            staged: Some(staged),
         });
     }
     let query = lock_target(context, write).await?;
     let count =
         write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone())
             .await?;
-    Ok(Written { count, returned: None, transition: None, references: None })
+    Ok(Written { count, returned: None, transition: None, references: None, staged: None })
 }
 
 /// Runs the query into a staging table, and does not change the target yet.
@@ -294,7 +303,7 @@ async fn on_slices_that_are_up(
     mut shape: TableShape,
 ) -> Result<TableShape> {
     let map = context.services.council().map();
-    let down = map.slices_that_seem_down();
+    let down = context.services.host().slices_that_seem_down(&map);
     let is_up = |shape: &TableShape| {
         let slices = || map.layout.slices_for_filter(shape, &Filter::default());
         down.is_empty() || !slices().iter().any(|slice| down.contains(slice))

@@ -28,7 +28,7 @@ use crate::results::Batches;
 use crate::scope::Scope;
 use crate::statements::execute::run_query;
 use crate::statements::integrity::{
-    TableChange, enforce_constraints, enforce_unique, locate, watch_during_outage,
+    TableChange, enforce_constraints, enforce_unique, locate, note_referred, watch_during_outage,
 };
 use crate::syntax::Command;
 
@@ -99,6 +99,7 @@ pub async fn run_modifying_with(
             .with(write.transition(&staged.scan)?)
             .referring(write.references(&staged.scan)?);
         locate(context, &mut table_change).await?;
+        note_referred(context, &write, &staged, &mut table_change).await?;
         // A later part cannot make room for this one's unique values.
         if writes.values().any(|(later, _)| later.table().oid == write.table().oid) {
             enforce_unique(context, &table_change).await?;

@@ -127,7 +127,7 @@ pub async fn fill(
             Lowered::inserting(compiler, table, rows, false, None)?,
         )
     });
-    Ok(run_bulk_write(context, &write.await?).await?.count)
+    Ok(run_bulk_write(context, &write.await?, false).await?.count)
 }
 
 /// Also returns the scope, whose notes say what the query named.

@@ -8,8 +8,9 @@
 //! After a keyed statement the query is limited to the values that were written or removed. After a
 //! bulk statement it covers the whole table. But if the statement lists its distribution values, or
 //! some slices are down, it is limited to the distribution values that were written, if they are
-//! few.
+//! few. While slices are down, a foreign key's is also limited to the references that were written.
 
+mod referred;
 mod search;
 mod table_change;
 
@@ -20,10 +21,12 @@ use understudy_dialect::{Result, SqlError, SqlState, SqlText};
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::LockMode;
 
+pub use referred::{note_referred, write_for_checks};
 use search::{References, all_values, first_text, run_action};
 pub use table_change::TableChange;
 use table_change::{Turn, can_be_bounded, useful_bound};
 
+use super::outage::is_outage;
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
 use crate::error::failed;
@@ -70,8 +73,7 @@ pub async fn lock_for_checks_within(
 
 /// If some slices seem to be down, has the next bulk writes to the table say where their rows are.
 pub fn watch_during_outage(context: &mut StatementContext<'_>, table: &Table) -> bool {
-    let is_needed = table.has_cross_row_constraints()
-        && !context.services.council().map().slices_that_seem_down().is_empty();
+    let is_needed = table.has_cross_row_constraints() && is_outage(context.services);
     if is_needed {
         context.transaction.watch_writes(table.shape.id);
     }

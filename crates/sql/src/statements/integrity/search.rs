@@ -13,13 +13,12 @@ use understudy_dialect::ast::{self, BinaryOperator, Expr};
 use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_rows::{ColumnId, Value, array_of};
 
-use super::redact_detail;
 use super::table_change::{Event, MAX_VALUES, TableChange};
+use super::{redact_detail, write_for_checks};
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
 use crate::expression::values_of;
 use crate::plan::{ExecutionPath, Plan};
-use crate::statements::bulk::run_bulk_write;
 use crate::statements::execute::run_query;
 use crate::syntax::{
     Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build,
@@ -352,8 +351,9 @@ pub(super) async fn run_action(
         return Err(SqlError::internal("a foreign key's action is not a change"));
     };
     let table = Arc::clone(write.table());
-    let written = run_bulk_write(context, &write)
+    let mut table_change = TableChange::of(table.clone(), change, None);
+    let written = write_for_checks(context, &write, Some(&mut table_change))
         .await
         .map_err(|error| redact_detail(context, &table, error))?;
-    Ok(TableChange::of(table, change, None).with(written.transition))
+    Ok(table_change.with(written.transition))
 }

@@ -29,6 +29,9 @@ pub struct TableChange {
     references: Option<Transition>,
     /// What is known of where the changed rows were and are, if `rows` are not.
     pub(super) written: Bounds,
+    /// For some columns of foreign keys, all but null of what the written rows now hold, which may
+    /// be nothing.
+    pub(super) referred: Vec<Bound>,
 }
 
 /// What a statement did to a referenced key.
@@ -56,6 +59,7 @@ impl TableChange {
             transition: None,
             references: None,
             written: Bounds::default(),
+            referred: Vec::new(),
         }
     }
 
@@ -281,8 +285,16 @@ impl TableChange {
         let own_key = &self.table.definition.key;
         let moves = key.is_deferred && self.moves_rows();
         let columns = key.columns.iter().chain(own_key).map(|&id| (id, id));
-        self.bounds(rows.filter(|_| !moves), columns)
-            .filter(|_| self.inserts || moves || self.assigns(&key.columns))
+        let mut bounds = (self.bounds(rows.filter(|_| !moves), columns))
+            .filter(|_| self.inserts || moves || self.assigns(&key.columns))?;
+        for bound in self.referred.iter().filter(|it| key.columns.contains(&it.column)) {
+            if bound.values.is_empty() {
+                return None;
+            }
+            bounds.0.retain(|it| it.column != bound.column);
+            bounds.0.push(bound.clone());
+        }
+        Some(bounds)
     }
 
     /// The values that rows of another table may no longer refer to.
