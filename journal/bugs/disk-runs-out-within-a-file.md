@@ -15,3 +15,7 @@ has more room or 5 s have passed. A peer with more room takes over, and the writ
 **Test.** `a_disk_that_runs_out_in_the_middle_of_a_file_is_left_behind`.
 
 **Cost.** A disk that is full for an instant can now cause a failover.
+
+**A flaw in the first attempt.** It also blamed a lack of inodes on the free bytes, so such a disk
+refused writes for 5 s after it had been mended. About one seed in 1,000 showed that. The bytes are
+now blamed only if the trial file could be written.

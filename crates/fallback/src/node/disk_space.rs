@@ -151,10 +151,12 @@ impl Node {
             // Measured now, because the disk may have room again by the time that the error is
             // judged.
             if !self.measure_disk().space.refuses_writes() {
+                self.try_a_file();
+            }
+            if !self.measure_disk().space.refuses_writes() {
                 // The write has given its bytes back, but they were too few for it.
                 let needed = self.free_bytes().saturating_add(1).max(self.needed_for(0));
                 self.disk_space.found.lock().refused = Some((needed, Instant::now()));
-                self.try_a_file();
                 self.measure_disk();
             }
         } else if is_fault_of_the_disk(error) {
