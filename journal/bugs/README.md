@@ -303,6 +303,7 @@ issues](../../README.md#known-issues).
 | [A worker that could be called but could call nobody was never evicted](worker-that-can-call-nobody.md) |
 | [A fill got `40001` because another gateway was hard to reach](fill-gives-up-on-a-live-gateway.md) |
 | [A write got `53100` from one disk that ran out in the middle of its file](disk-runs-out-within-a-file.md) |
+| [A gateway's silence was held against a transaction that it had begun meanwhile](silence-is-held-against-a-later-transaction.md) |
 
 ## Tests that could not fail
 

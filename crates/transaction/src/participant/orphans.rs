@@ -22,10 +22,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use understudy_council::{CouncilError, Hearsay};
 use understudy_fallback::Role;
 use understudy_host::{Bug, HUNG_AFTER, NetworkError, Service, codec, probe};
@@ -39,6 +40,9 @@ use crate::{Result, TransactionError};
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
 const WATCH_AFTER: Duration = Duration::from_millis(100);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
+
+/// What a gateway sent before it fell silent has arrived after this long.
+const IN_FLIGHT: Duration = Duration::from_millis(500);
 
 /// A transaction that blocks nobody is checked each time that its age doubles, and at least once in
 /// this many sweeps.
@@ -128,20 +132,37 @@ impl Participant {
         let newest =
             |all: &[OrphanCandidate]| all.iter().map(|it| it.transaction.incarnation).max();
         let asked = newest(&candidates);
-        let mut known = self.ask_which_are_known(gateway, ids(&candidates)).await;
+        let open = || {
+            let mut open = self.orphan_candidates();
+            open.retain(|it| it.transaction.gateway == gateway);
+            open
+        };
+        // Also gives the transactions that a silence can be held against. One that comes later
+        // shows that the gateway was not silent throughout.
+        let ask = async |transactions| {
+            let mut asking = pin!(self.ask_which_are_known(gateway, transactions));
+            match timeout(IN_FLIGHT, &mut asking).await {
+                Ok(known @ Ok(_)) => (known, Vec::new()),
+                Ok(failed) => (failed, ids(&open())),
+                Err(_) => {
+                    let earlier = ids(&open());
+                    (asking.await, earlier)
+                }
+            }
+        };
+        let (mut known, mut earlier) = ask(ids(&candidates)).await;
         // For as long as the gateway stays silent, whoever comes to wait for one of its
         // transactions need not sit through another silence.
         while known.as_ref().is_err_and(|error| !matches!(error, NetworkError::Refused(_))) {
-            candidates = self.orphan_candidates();
-            candidates.retain(|it| it.transaction.gateway == gateway);
+            candidates = open();
             // The silence of one incarnation is not held against the next.
             if candidates.is_empty() || newest(&candidates) > asked {
                 return;
             }
-            let resolving = self.resolve_once_urgent(BTreeSet::from_iter(ids(&candidates)));
-            known = tokio::select! {
+            let resolving = self.resolve_once_urgent(BTreeSet::from_iter(earlier));
+            (known, earlier) = tokio::select! {
                 biased;
-                known = self.ask_which_are_known(gateway, ids(&candidates)) => known,
+                answer = ask(ids(&candidates)) => answer,
                 never = resolving => match never {},
             };
         }
