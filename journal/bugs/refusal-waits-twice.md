@@ -13,3 +13,9 @@ and starts afresh then if it must.
 **Test.** `a_write_that_began_on_an_old_catalog_does_not_wait_twice_to_be_refused`.
 
 **Cost.** One more timer for each such write, which was not measured.
+
+**A relative.** One seed in several thousand still took 10.25 s, for a write that also had to wait
+for a failover from a paused worker. A write now waits 6 s for a second disk, and 7 s only if the
+evicted copy's worker is up. The test is
+`a_write_with_no_second_disk_leaves_time_for_the_waits_before_it`, which sleeps in place of the
+earlier waits. The cost is that an outage of two workers in three is refused a second sooner.

@@ -150,6 +150,11 @@ impl Host {
         self.watch_evicted(map, slice).is_some_and(|evicted| evicted.taking_over.contains(&slice))
     }
 
+    /// Whether the slice has an evicted copy whose worker is not down.
+    pub fn hears_evicted_copy(&self, map: &Map, slice: SliceId) -> bool {
+        self.watch_evicted(map, slice).is_some()
+    }
+
     /// The watch on the slice's evicted copy, if there is such a copy and its worker is not down.
     fn watch_evicted(&self, map: &Map, slice: SliceId) -> Option<Watch> {
         let roles = map.roles(slice);

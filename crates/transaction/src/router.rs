@@ -32,6 +32,10 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// How long a damaged file is given to be repaired.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// How long a write waits for a second disk while the evicted copy is down. A refusal is due within
+/// 10 s, of which the statement may have spent one on an old catalog, and over two on a failover.
+const SECOND_DISK_TIMEOUT: Duration = Duration::from_secs(6);
+
 /// The delay before a read is hedged, and before a request that was refused or lost is sent again.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
 
@@ -309,9 +313,13 @@ impl Router {
             return retry_state.damage.clone();
         }
         let roles = map.roles(slice);
+        let second_disk_timeout = || match self.host.hears_evicted_copy(map, slice) {
+            true => TAKEOVER_TIMEOUT,
+            false => SECOND_DISK_TIMEOUT,
+        };
         if retry_state.no_second_disk.is_some()
             && roles.standby.or(roles.third_worker).is_none()
-            && waited >= retry_state.waited_for_takeover + TAKEOVER_TIMEOUT
+            && waited >= retry_state.waited_for_takeover + second_disk_timeout()
         {
             return retry_state.no_second_disk.clone();
         }

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use understudy_host::simulated::{Firewall, World};
 use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
 
@@ -145,4 +145,50 @@ fn a_machine_can_be_called_but_can_call_nobody() {
             block_calls(world, &nodes, &all_but(world, &nodes), how);
         });
     }
+}
+
+#[test]
+fn a_gateways_silence_is_not_held_against_a_transaction_that_it_began_meanwhile() {
+    transcript(async |system| {
+        system.open(0..100).await;
+        let beside = (2..100).find(|&id| system.slice_of(id).id == system.slice_of(1).id).unwrap();
+        let mut earlier = system.begin(0).await;
+        earlier.lock(&accounts(), &[key(beside)]).await.unwrap();
+        let callers = system.world.running();
+        callers
+            .into_iter()
+            .for_each(|it| system.world.block_calls(it, GatewayId(0), Firewall::Drops));
+        let waiter = system.spawn(1, move |waiter| add_and_commit(waiter, vec![(beside, 1)]));
+        sleep(Duration::from_millis(1_500)).await;
+
+        let mut later = system.begin(0).await;
+        later.lock(&accounts(), &[key(1)]).await.unwrap();
+        later.put(&accounts(), account(1, 0));
+        let second_waiter = system.spawn(1, |waiter| add_and_commit(waiter, vec![(1, 1)]));
+        sleep(Duration::from_millis(1_500)).await;
+        system.world.heal();
+        later.commit().await.unwrap();
+        drop(earlier);
+        waiter.join().await.unwrap();
+        second_waiter.join().await.unwrap();
+    });
+}
+
+#[test]
+fn a_write_with_no_second_disk_leaves_time_for_the_waits_before_it() {
+    transcript(async |system| {
+        system.open(0..3).await;
+        let survivor = system.slice_of(1).fallback;
+        let others = (0..WORKERS).map(WorkerId).filter(|worker| *worker != survivor);
+        others.clone().for_each(|worker| system.world.pause(worker));
+        let began = Instant::now();
+        let mut writer = system.begin(0).await;
+        writer.balances(&[1]).await.unwrap();
+        // A statement that starts afresh on a newer catalog has lost a second, and a failover
+        // from a paused worker takes over two.
+        sleep_until(began + Duration::from_millis(3_300)).await;
+        assert_eq!(sqlstate(add_and_commit(writer, vec![(1, 1)]).await), "58000");
+        assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
+        others.for_each(|worker| system.world.resume(worker));
+    });
 }
