@@ -293,6 +293,7 @@ issues](../../README.md#known-issues).
 | [A window over small partitions got `53200`, above all with a worker down](sort-leaves-no-memory-for-a-window.md) |
 | [A query failed because it could not spill on one worker](spill-to-one-bad-disk.md) |
 | [`start` said that a slow node had stopped](slow-node-is-taken-for-stopped.md) |
+| [`up` did not say why no node could start](up-hides-why-no-node-starts.md) |
 | [Dashboards starved every report and batch, and a starved batch stopped the feed](starved-batch.md) |
 | [A starved report held a lock that commits needed, and a healthy worker was evicted](starved-thread-evicts-worker.md) |
 | [The `t` of `t.a[1]` was taken for a column](subscripted-column-loses-its-qualifier.md) |

@@ -272,10 +272,13 @@ async fn wait_until_serving(
 ) -> Result<()> {
     let (locations, mut failed) = (system.local_seats(), BTreeSet::new());
     let is_awaited = |node| {
+        let has_failed = || supervisor::failure_mark(system, node).exists();
         if !is_supervised() {
-            return Err(system.stillborn(SUPERVISOR));
+            // With `--no-restart` it ends once all its nodes have, and only they know the cause.
+            let culprit = if has_failed() { node.to_string() } else { SUPERVISOR.to_owned() };
+            return Err(system.stillborn(culprit));
         }
-        if supervisor::failure_mark(system, node).exists() && failed.insert(node) {
+        if has_failed() && failed.insert(node) {
             eprintln!("warning: {}", system.stillborn(node));
         }
         Ok(!failed.contains(&node))

@@ -58,6 +58,18 @@ async fn a_system_in_the_foreground_runs_without_a_worker_that_cannot_start() {
 }
 
 #[test]
+fn up_gives_the_cause_if_no_node_can_start_and_none_is_restarted() {
+    let system = System::start(&["--workers", "2"]);
+    let nodes = ["council-0", "council-1", "council-2", "gateway-0", "worker-0", "worker-1"];
+    succeed(&mut system.command("down"));
+    for node in nodes {
+        std::fs::write(system.directory.path().join(node).join("format-1"), "").unwrap();
+    }
+    let complaint = fail(system.command("up").args(["--detach", "--no-restart"]));
+    assert!(complaint.contains("was written in format 1"), "{complaint}");
+}
+
+#[test]
 fn a_plan_has_a_council_of_five_wherever_there_are_five_machines() {
     for (machines, members) in [("2", 1), ("4", 3), ("5", 5), ("8", 5)] {
         let shape = ["--machines", machines, "--workers", "40", "--data", "1TB"];
