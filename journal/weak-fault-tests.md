@@ -118,3 +118,16 @@ Five later changes were read in the same way.
 | `4f9b64c` | As strict as before `365519c`. In a query of that shape, `EXPLAIN` gave the same plan as with the subquery written in place, and another with `MATERIALIZED`. |
 | `43767fa` | Stricter. It brings back the bound that `8729073` dropped, and keeps the `72000`. |
 | `d478c76` | It deletes an open case after a fix, and the check still allows only 3 s. The six runs prove little, since the case mostly passed before. The 24 partitions would all pass by luck about one time in 25, and a test forces the cause. The case could never have failed CI. |
+
+So were all changes to existing fault tests and checks from `edc466d` to `1c2422f`. None lets a lost
+commit or a wrong answer pass that failed before.
+
+| commit | verdict |
+| --- | --- |
+| `c84a9cf` | Stricter, in all three checks. Whole names narrow an excuse and widen a complaint. |
+| `c4c56b4` | Stricter. The check of the promises no longer excuses the quarter of a second in `two-workers`, and excuses it in `salvage` as before. Two tests no longer wait for a settlement before the kill. The deleted open case passes as it was. |
+| `e38d199` | As strict, but **narrower**. The test of a deposed primary demands the same two results, so the planted bug is still caught. Its old history, in which the commit is acknowledged before the eviction and the read, was no longer run. That is back as `a_deposed_primary_shows_a_commit_that_is_still_listed_for_it`. The test of a partial commit has three histories for one, and the seeds must reach one more rare path. |
+| `15ba723` | As strict. The two tests of a long trial write the same files, and keep their assertions. The deleted open case passes as it was, though its successors are only simulated. |
+| `49262a5` | It replaces an open case, which passes as it was, with four of what is left. |
+| `fa49eb0`, `1c2422f` | Stricter. They only add tests. The old tests of hung disks still have three workers. |
+| `85011c4` | It only adds a test. That accepts `58000`, so it shows nothing on a machine where the salvage comes later than the refusal. |

@@ -9,7 +9,7 @@ use understudy_host::Bug;
 use understudy_host::simulated::{DiskFaults, DiskImage};
 use understudy_placement::{CouncilId, GatewayId, NodeId, Slice, WorkerId};
 use understudy_rows::Filter;
-use understudy_transaction::Operation;
+use understudy_transaction::{Operation, Transaction};
 
 use crate::old_disks::{come_back_on, image};
 use crate::operations::{deposit, operate};
@@ -26,6 +26,21 @@ async fn balance_of(system: &System, id: i64) -> Result<i64, &'static str> {
     balances.map(|balances| balances[0]).map_err(|error| error.sqlstate())
 }
 
+/// The deposed primary may ask what became of a transaction, and neither it nor the reader, which
+/// is at gateway 1, hears any more.
+async fn read_at_deposed(system: &System, deposed: NodeId, mut reader: Transaction) -> i64 {
+    let unaware = NodeId::from(GatewayId(1));
+    system.world.heal();
+    system.world.filter_calls(move |from, to, _, request| match to {
+        NodeId::Gateway(_) if from == deposed => true,
+        NodeId::Council(_) if from == deposed => is_bare_proposal(request),
+        _ if from == unaware => to == deposed,
+        _ => from != deposed && to != deposed,
+    });
+    sleep(Duration::from_secs(10)).await;
+    reader.balances(&[0]).await.unwrap()[0]
+}
+
 #[test]
 fn a_deposed_primary_does_not_take_a_forgotten_commit_for_an_abort() {
     catches(Bug::AbortWithoutConfirming, (101, 100), async |system| {
@@ -37,7 +52,7 @@ fn a_deposed_primary_does_not_take_a_forgotten_commit_for_an_abort() {
         let commit = on(system.gateway(0).host(), writer.commit());
         sleep(Duration::from_millis(50)).await;
         system.world.isolate(deposed);
-        let (mut reader, unaware) = (system.begin(1).await, NodeId::from(GatewayId(1)));
+        let (reader, unaware) = (system.begin(1).await, NodeId::from(GatewayId(1)));
         system.world.isolate(unaware);
         system.world.isolate(GatewayId(0));
         sleep(Duration::from_secs(4)).await;
@@ -45,17 +60,20 @@ fn a_deposed_primary_does_not_take_a_forgotten_commit_for_an_abort() {
         [deposed, unaware].into_iter().for_each(|node| system.world.isolate(node));
         commit.join().await.unwrap();
         sleep(Duration::from_secs(11)).await;
+        read_at_deposed(&system, deposed, reader).await
+    });
+}
 
-        // It may ask what became of the transaction, and neither it nor the reader hears any more.
-        system.world.heal();
-        system.world.filter_calls(move |from, to, _, request| match to {
-            NodeId::Gateway(_) if from == deposed => true,
-            NodeId::Council(_) if from == deposed => is_bare_proposal(request),
-            _ if from == unaware => to == deposed,
-            _ => from != deposed && to != deposed,
-        });
-        sleep(Duration::from_secs(10)).await;
-        reader.balances(&[0]).await.unwrap()[0]
+#[test]
+fn a_deposed_primary_shows_a_commit_that_is_still_listed_for_it() {
+    transcript(async |system| {
+        let deposed = NodeId::from(open_and_settle(&system).await.primary);
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        system.world.isolate(deposed);
+        let reader = system.begin(1).await;
+        system.world.isolate(GatewayId(1));
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(read_at_deposed(&system, deposed, reader).await, 101);
     });
 }
 
