@@ -22,8 +22,8 @@ use crate::bind::guarded;
 use crate::copied_tests::copying_only_safe_tests;
 use crate::failing_tests::can_fail;
 use crate::functions::{
-    COUNT_TEXTS, CountTextsInSmallSets, EXCLUDING, FOLDS, GATHER, GATHER_FRAME, ORDER_STATISTICS,
-    WITH_VALUE, scalar_functions,
+    ANY_ARRAY, COUNT_TEXTS, CountTextsInSmallSets, EXCLUDING, FOLDS, GATHER, GATHER_FRAME,
+    ORDER_STATISTICS, WITH_VALUE, scalar_functions,
 };
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::lists::keeping_lists_apart;
@@ -63,7 +63,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         FOLDS
             .iter()
             .chain(&*ORDER_STATISTICS)
-            .chain([&*GATHER, &*GATHER_FRAME, &*COUNT_TEXTS])
+            .chain([&*ANY_ARRAY, &*GATHER, &*GATHER_FRAME, &*COUNT_TEXTS])
             .cloned(),
     );
     // The check fails where the logical plan knows, and the physical one does not, that `x IS

@@ -15,6 +15,7 @@ use super::row_order::takes_rows_as_given;
 use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed};
+use crate::functions::ANY_ARRAY;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 const MAX_SETS: usize = 4096;
@@ -43,13 +44,12 @@ impl Grouping {
 
 /// Any one of a group's values, where all are equal.
 pub fn representative(value: &Typed) -> Expr {
-    let is_ordered_plainly = !value.sql_type.is_float()
-        && !matches!(value.sql_type, SqlType::Array(_) | SqlType::Interval);
-    nodes::gather(
-        if is_ordered_plainly { min_udaf() } else { first_value_udaf() },
-        value.expr.clone(),
-        None,
-    )
+    let function = match value.sql_type {
+        SqlType::Array(_) => ANY_ARRAY.clone(),
+        other if other.is_float() || other == SqlType::Interval => first_value_udaf(),
+        _ => min_udaf(),
+    };
+    nodes::gather(function, value.expr.clone(), None)
 }
 
 /// Whether equal values can be shown differently, so that a group's key is not the value to show

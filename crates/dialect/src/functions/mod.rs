@@ -27,6 +27,7 @@ macro_rules! functions {
     )*};
 }
 
+mod any_array;
 mod array_parts;
 mod arrays;
 mod casts;
@@ -56,6 +57,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::ArrayRef;
 use datafusion::logical_expr::{Expr, ScalarUDF};
 
+pub use any_array::ANY_ARRAY;
 pub(crate) use array_parts::sorted_array;
 pub(crate) use casts::ROW_TAG;
 use columns::{Input, Output};
