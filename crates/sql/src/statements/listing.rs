@@ -58,7 +58,7 @@ pub fn explain_listing(
     }
     let (query, bytes) = understudy_budget::measured(|| query.clone());
     let bytes = bytes + values.iter().map(ScalarValue::size).sum::<usize>() + OVERHEAD_BYTES;
-    let is_ordered = query.order_by.is_some() || sorts(planned.logical());
+    let is_ordered = query.order_by.is_some() || has_order(planned.logical());
     let listing = CatalogQuery {
         scope: Scope { catalog: catalog.detached(), ..context.scope() },
         engine: context.engine(),
@@ -72,12 +72,14 @@ pub fn explain_listing(
     context.transaction.explain_listing(Arc::new(listing), bytes);
 }
 
-/// The `ORDER BY` may be in parentheses, or in a view or a subquery whose order is passed on.
-fn sorts(plan: &LogicalPlan) -> bool {
-    let has_sort = |plan: &LogicalPlan| {
-        plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_)))).unwrap_or(true)
+/// The `ORDER BY` may be in parentheses, or in a view or a subquery whose order is passed on. The
+/// elements of an array come in order too.
+fn has_order(plan: &LogicalPlan) -> bool {
+    let orders = |plan: &LogicalPlan| {
+        plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Unnest(_))))
+            .unwrap_or(true)
     };
-    has_sort(plan) || Materialization::all_in(plan).iter().any(|it| has_sort(it.plan()))
+    orders(plan) || Materialization::all_in(plan).iter().any(|it| orders(it.plan()))
 }
 
 fn is_volatile(plan: &LogicalPlan) -> bool {

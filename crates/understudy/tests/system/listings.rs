@@ -79,6 +79,9 @@ async fn an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed() {
     for look in [
         format!("({names})"),
         format!("SELECT * FROM ({names}) s"),
+        "SELECT unnest(array_agg(relname ORDER BY relnatts, relname)) FROM pg_class
+            WHERE relname IN ('source', 'theirs')"
+            .to_owned(),
         "SELECT CASE relnatts WHEN 2 THEN '{}'::int[] END FROM pg_class WHERE relname = 'source'"
             .to_owned(),
         "SELECT FROM pg_class WHERE relname = 'source' AND relnatts = 2".to_owned(),
