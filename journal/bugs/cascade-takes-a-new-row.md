@@ -34,3 +34,16 @@ The test is `tests/sql/checks_before_actions.slt`. A statement that both writes 
 an action pays up to two more queries for each foreign key, and a bulk update of any foreign key
 carries its old value along. Neither was measured. `NO ACTION`, and the references that an action
 itself writes, are still checked only [at the end](../../docs/sql.md#where-an-answer-can-differ).
+That is what the standard says, and no broken reference can remain.
+
+**Arrays.** An upsert from `unnest` or `generate_series` had an order only if it had `RETURNING`.
+Without that, `ON UPDATE` changed a new row's reference where PostgreSQL always gives `23503`. Such
+rows now have their order wherever the upsert may call for an action on its own table. They are
+then numbered in one place, as a list of `VALUES` is. The same file tests it.
+
+**What is left.** The standard lets an action reach only the rows that referred to the key before
+the statement. Here it also reaches a reference that the statement has written, in an `UPDATE`, a
+bulk `MERGE` that does not delete, and an upsert from a table. PostgreSQL does that only if the
+key's row comes first. Refusing them all would fail statements that PostgreSQL accepts, and the
+order in which it would scan a table cannot be known. The cases are in
+`tests/open_bugs/test_order_within_a_statement.py`.

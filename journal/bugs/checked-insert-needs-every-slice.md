@@ -58,3 +58,7 @@ A change is still refused in these ways. Each has a case in `tests/open_bugs`.
 - It is the first to meet the outage and cannot be run again, because it is a `COPY` or a later
   statement of its transaction. A transaction that has asked a slice for a lock cannot commit
   without that slice.
+- It is an upsert that locks its whole table, because it sorts its rows or has two unique keys to
+  try.
+- It is an upsert or a `MERGE` that meets rows whose parents are down. Their references are among
+  the staged rows, although it leaves them alone.

@@ -66,10 +66,12 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
         Action::Insert { columns, overrides, source, conflict } => {
             let rows = proposed_rows(compiler, &table, columns, *overrides, source.as_deref())?;
             // Clients pair the returned rows with those that they sent by position, whether they
-            // sent a list, arrays or a JSON document.
+            // sent a list, arrays or a JSON document. An action shows their order too.
             let returns_rows = !change.returning.is_empty();
+            let shows_order =
+                returns_rows || conflict.as_ref().is_some_and(|it| acts_on_itself(&table, &it.arm));
             let is_source_ordered = source.as_deref().is_none_or(has_order)
-                || (returns_rows && understudy_query::reads(&rows).is_empty());
+                || (shows_order && understudy_query::reads(&rows).is_empty());
             let Some(targets::Arbitration { arm, arbiters }) = targets::arbitration(
                 &mut compiler.binder,
                 (&table, &change.alias),
