@@ -35,7 +35,11 @@ pub async fn fail_over_from<M: Machine>(
             if roles.standby.is_some() || roles.third_worker.is_some_and(|it| it.worker != full) {
                 return Ok(());
             }
-            if copy.candidates.last_without_room(&copy.node.health.borrow()).is_some() {
+            // A candidate that only this worker cannot hear may yet take the record.
+            let published = *copy.published.borrow();
+            let is_settled = published.is_stranded || !published.awaits_third_worker;
+            let last = copy.candidates.last_without_room(&copy.node.health.borrow());
+            if is_settled && last.is_some() {
                 return Err(DiskFull(full));
             }
             sleep(FAILOVER_POLL_PERIOD).await;

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use understudy_host::simulated::DiskFaults;
 use understudy_placement::WorkerId;
 use understudy_rows::batch_of;
-use understudy_transaction::{BulkAction, TransactionError};
+use understudy_transaction::{BulkAction, Transaction, TransactionError};
 
 use crate::bulk::many;
 use crate::system::*;
@@ -117,5 +117,69 @@ fn a_disk_that_runs_out_in_the_middle_of_a_file_is_left_behind() {
         on(worker.host(), writing).join().await.unwrap();
         loader.commit().await.unwrap();
         disk.set_faults(DiskFaults::default());
+    });
+}
+
+/// Account 1's slice has lost a copy, one candidate for its third worker is full, and only the
+/// survivor cannot hear the other. Returns a writer that has yet to commit, the full candidate and
+/// the other.
+async fn leave_no_third_worker_in_sight(system: &System) -> (Transaction, WorkerId, WorkerId) {
+    system.open(0..10).await;
+    // A lock would wait for a second disk, and never ask for room.
+    let mut writer = system.begin(0).await;
+    writer.lock(&accounts(), &[key(1)]).await.unwrap();
+    writer.put(&accounts(), account(1, 0));
+    let slice = system.slice_of(1);
+    let others = (0..WORKERS).map(WorkerId);
+    let others = Vec::from_iter(others.filter(|it| ![slice.primary, slice.fallback].contains(it)));
+    let (full, unheard) = (others[0], others[1]);
+    system.world.kill(slice.fallback);
+    system.world.disk(full).set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
+    sleep(Duration::from_secs(5)).await;
+    system.world.cut(slice.primary, unheard);
+    sleep(Duration::from_secs(5)).await;
+    (writer, full, unheard)
+}
+
+#[test]
+fn a_write_waits_for_a_third_worker_that_only_the_survivor_cannot_hear() {
+    transcript(async |system| {
+        let (writer, full, _) = leave_no_third_worker_in_sight(&system).await;
+        let mut writer = on(system.gateway(0).host(), writer.commit());
+        writer.assert_waits().await;
+        system.world.heal();
+        writer.join().await.unwrap();
+        system.world.disk(full).set_faults(DiskFaults::default());
+    });
+}
+
+#[test]
+fn a_write_is_refused_once_the_only_third_worker_with_room_is_down_for_all() {
+    transcript(async |system| {
+        let (writer, full, unheard) = leave_no_third_worker_in_sight(&system).await;
+        system.world.pause(unheard);
+        let writer = on(system.gateway(0).host(), writer.commit());
+        let outcome = timeout(Duration::from_secs(5), writer.join()).await.unwrap();
+        assert_eq!(outcome, Err(TransactionError::DiskFull(full)));
+        system.world.disk(full).set_faults(DiskFaults::default());
+    });
+}
+
+/// An open bug, which the README lists: a request for a lock does not ask for room.
+#[test]
+#[should_panic(expected = "the refusal does not blame a full disk")]
+fn a_write_that_locks_first_is_told_that_no_third_worker_has_room() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let slice = system.slice_of(1);
+        system.world.kill(slice.fallback);
+        let others = (0..WORKERS).map(WorkerId).filter(|it| *it != slice.primary);
+        let disks = Vec::from_iter(others.map(|it| system.world.disk(it)));
+        let full = DiskFaults { capacity_bytes: 0, ..DiskFaults::default() };
+        disks.iter().for_each(|disk| disk.set_faults(full.clone()));
+        sleep(Duration::from_secs(5)).await;
+        let outcome = add_and_commit(system.begin(0).await, vec![(1, 1)]).await;
+        assert_eq!(sqlstate(outcome), "53100", "the refusal does not blame a full disk");
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
     });
 }
