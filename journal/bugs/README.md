@@ -306,6 +306,8 @@ issues](../../README.md#known-issues).
 | [A fill got `40001` because another gateway was hard to reach](fill-gives-up-on-a-live-gateway.md) |
 | [A write got `53100` from one disk that ran out in the middle of its file](disk-runs-out-within-a-file.md) |
 | [A gateway's silence was held against a transaction that it had begun meanwhile](silence-is-held-against-a-later-transaction.md) |
+| [A write got `53100` although a possible third worker was up and had room](full-candidate-hides-an-unheard-one.md) |
+| [A write was refused while the copy that would give it a second disk was catching up](write-is-refused-during-a-catch-up.md) |
 
 ## Tests that could not fail
 

@@ -14,6 +14,7 @@ use crate::copy::{PublishedState, SliceCopy, State};
 use crate::entry::Body;
 use crate::error::{DiskFull, NotCurrent, NotPrimary};
 use crate::machine::{Machine, Role};
+use crate::messages::Request;
 
 /// Identifies an appended entry, so that a caller can wait for it and for all earlier entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -163,6 +164,21 @@ impl<M: Machine> SliceCopy<M> {
     /// store its missed-change record is up.
     pub fn is_stranded(&self) -> bool {
         self.published.borrow().is_stranded
+    }
+
+    /// For a stranded slice: whether its other copy is making progress in catching up.
+    pub fn awaits_catch_up(&self) -> bool {
+        let has_progressed =
+            self.state.lock().primary.as_ref().is_some_and(|it| it.peer_progress.is_recent());
+        has_progressed && !self.node.health.borrow().is_unreachable(self.peer)
+    }
+
+    pub(crate) fn note_request_of_peer(&self, request: &Request) {
+        if self.is_stranded()
+            && let Some(primary) = &mut self.state.lock().primary
+        {
+            primary.peer_progress.note(request);
+        }
     }
 
     /// A worker whose lack of room keeps the slice from having a third copy.

@@ -21,6 +21,7 @@ pub mod access;
 pub mod candidates;
 pub mod file_set;
 pub mod local;
+pub mod peer_progress;
 pub mod primary_state;
 pub mod progress;
 pub mod stream;

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::oneshot;
 use understudy_placement::{Epoch, Member, Position, Roles, SliceId, WorkerId};
 
+use crate::copy::peer_progress::PeerProgress;
 use crate::copy::stream::{SentMessage, Stream};
 use crate::entry::Entry;
 use crate::messages::{Ack, Append, Missed, Refusal, Session};
@@ -126,6 +127,8 @@ pub struct PrimaryState {
     pub may_be_taken_over: bool,
     /// The council confirms that no third worker is to be had, so writes may be refused.
     pub is_stranded: bool,
+    /// What the peer has asked for in this epoch, while the slice was stranded.
+    pub peer_progress: PeerProgress,
     /// The replicated index that the follower was last sent.
     announced: u64,
     announcement_due: bool,
@@ -170,6 +173,7 @@ impl PrimaryState {
             },
             may_be_taken_over: false,
             is_stranded: false,
+            peer_progress: PeerProgress::default(),
             announced: 0,
             announcement_due: false,
             sync_upto: last.index + 1,
@@ -185,6 +189,7 @@ impl PrimaryState {
     /// Continues as the primary in a new epoch.
     pub fn continue_under(&mut self, roles: &Roles) {
         (self.phase, self.is_stranded) = (Phase::Normal, false);
+        self.peer_progress = PeerProgress::default();
         self.third_worker = Stream::after(self.committed.index, self.new_attempt());
         let attempt = self.new_attempt();
         self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use understudy_host::codec::{decode, encode};
 use understudy_host::{Bug, Service};
-use understudy_placement::{Roles, SliceId};
+use understudy_placement::{NodeId, Roles, SliceId};
 
 use crate::catch_up::backlog;
 use crate::copy::local::LocalCopies;
@@ -22,16 +22,23 @@ use crate::third_worker;
 
 pub(crate) fn serve_requests<M: Machine>(local: &LocalCopies<M>) {
     let (host, local) = (&local.node.host, local.clone());
-    let handler = move |_, request| {
-        let (node, reply) = (local.node.clone(), answer(local.clone(), request));
+    let handler = move |caller, request| {
+        let (node, reply) = (local.node.clone(), answer(local.clone(), caller, request));
         async move { Some(encode(&node.offer_reply(reply.await?))) }.boxed()
     };
     host.network.serve(Service::Transfer, Arc::new(handler));
 }
 
-async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Bytes> {
+async fn answer<M: Machine>(
+    local: LocalCopies<M>,
+    caller: NodeId,
+    request: Bytes,
+) -> Option<Bytes> {
     let (slice, request): (SliceId, Request) = decode(&request).ok()?;
     let copy = local.copy(slice);
+    if let Some(copy) = copy.filter(|copy| caller == copy.peer.into()) {
+        copy.note_request_of_peer(&request);
+    }
     Some(match request {
         Request::Fence(roles) => encode(&fence(&local, slice, roles)),
         Request::ThirdCopy => {

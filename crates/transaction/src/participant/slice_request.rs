@@ -195,6 +195,8 @@ impl<'p> SliceRequest<'p> {
     fn second_disk(&self) -> Result<()> {
         let (slice, worker) = (self.slice, self.participant.0.member.worker);
         match self.copy.is_stranded() {
+            // The router sends it again, for as long as it would wait for a node that hangs.
+            true if self.copy.awaits_catch_up() => Err(self.try_other_copy()),
             true => Err(TransactionError::NoSecondDisk { slice, worker }),
             false => Ok(()),
         }

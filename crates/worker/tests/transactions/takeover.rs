@@ -1,5 +1,7 @@
-//! Requests wait for an evicted copy for as long as it makes progress in taking over.
+//! Requests wait for an evicted copy for as long as it makes progress in taking over, or in
+//! catching up with a survivor that has no other disk to write to.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
@@ -11,11 +13,11 @@ use understudy_transaction::BulkAction;
 use crate::bulk::{lock_all, many};
 use crate::system::*;
 
-/// Account 0's fallback copy misses many files, and comes back with a slow disk just as the
-/// survivor is lost. Returns the slice and its third worker.
-async fn begin_slow_takeover(system: &System) -> (Slice, WorkerId) {
+/// Account 0's fallback copy is cut off, misses many files, and is given a slow disk. Returns the
+/// slice and its third worker.
+async fn miss_many_files(system: &System) -> (Slice, WorkerId) {
     let slice = system.slice_of(0);
-    let (survivor, evicted) = (slice.primary, slice.fallback);
+    let evicted = slice.fallback;
     assert_ne!(evicted, WorkerId(0), "that worker writes the rows");
     system.world.isolate(evicted);
     for batch in 0..40 {
@@ -29,9 +31,26 @@ async fn begin_slow_takeover(system: &System) -> (Slice, WorkerId) {
     let third = map.roles(slice.id).third_worker.expect("there is a third worker");
     assert_eq!(map.roles(slice.id).standby, None);
     set_sync_ms(system, evicted, 600);
-    system.world.cut_power(survivor);
-    system.world.heal();
     (slice, third.worker)
+}
+
+/// That copy comes back just as the survivor is lost.
+async fn begin_slow_takeover(system: &System) -> (Slice, WorkerId) {
+    let (slice, third) = miss_many_files(system).await;
+    system.world.cut_power(slice.primary);
+    system.world.heal();
+    (slice, third)
+}
+
+/// That copy comes back just as every possible third worker is lost.
+async fn begin_slow_catch_up(system: &System) -> Slice {
+    let (slice, _) = miss_many_files(system).await;
+    let others = (0..WORKERS).map(WorkerId);
+    let others = others.filter(|it| ![slice.primary, slice.fallback].contains(it));
+    others.for_each(|worker| system.world.kill(worker));
+    set_sync_ms(system, slice.fallback, 1_200);
+    system.world.heal();
+    slice
 }
 
 fn set_sync_ms(system: &System, worker: WorkerId, sync_ms: u64) {
@@ -96,5 +115,43 @@ fn a_takeover_goes_on_through_a_restart_of_the_third_worker() {
         set_sync_ms(&system, slice.fallback, 1);
         assert_eq!(reader.join().await.unwrap(), [100]);
         assert_eq!(system.total().await, 800_000);
+    });
+}
+
+#[test]
+fn a_write_with_no_second_disk_outwaits_a_slow_catch_up() {
+    transcript(async |system| {
+        let slice = begin_slow_catch_up(&system).await;
+        let began = Instant::now();
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        assert!(began.elapsed() > 2 * TAKEOVER_TIMEOUT, "it took only {:?}", began.elapsed());
+        set_sync_ms(&system, slice.fallback, 1);
+        assert_eq!(system.balances(&[0]).await, [101]);
+    });
+}
+
+#[test]
+fn a_write_with_no_second_disk_is_refused_once_the_catch_up_stops() {
+    let stops: [fn(&System, WorkerId); 4] = [
+        |system, evicted| system.world.kill(evicted),
+        |system, evicted| system.world.pause(evicted),
+        |system, evicted| set_sync_ms(system, evicted, 25_000),
+        |system, evicted| {
+            let full = DiskFaults { capacity_bytes: 0, ..DiskFaults::default() };
+            system.world.disk(evicted).set_faults(full);
+        },
+    ];
+    let runs = Cell::new(0);
+    transcript(async |system| {
+        let stop = stops[runs.replace(runs.get() + 1) % stops.len()];
+        let slice = begin_slow_catch_up(&system).await;
+        let mut writer = system.spawn(0, |it| add_and_commit(it, vec![(0, 1)]));
+        for _ in 0..3 {
+            writer.assert_waits().await;
+        }
+        stop(&system, slice.fallback);
+        let outcome = timeout(Duration::from_secs(10), writer.join()).await.unwrap();
+        assert_eq!(sqlstate(outcome), "58000");
+        set_sync_ms(&system, slice.fallback, 1);
     });
 }
