@@ -19,3 +19,8 @@ for a failover from a paused worker. A write now waits 6 s for a second disk, an
 evicted copy's worker is up. The test is
 `a_write_with_no_second_disk_leaves_time_for_the_waits_before_it`, which sleeps in place of the
 earlier waits. The cost is that an outage of two workers in three is refused a second sooner.
+
+**Another.** Seed 8701068 of `1c2422f7` took 10.1 s. The evicted copy's last answer before it died
+said that it was taking over. That counted as progress for the 4 s that it takes to find a worker
+down, and the 6 s began only then. An answer now counts for 1 s. The test is
+`a_copy_that_dies_during_its_takeover_does_not_put_off_a_refusal`.

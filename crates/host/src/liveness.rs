@@ -145,9 +145,13 @@ impl Host {
         is_absent && self.may_refuse()
     }
 
-    /// Whether the slice's evicted copy is making progress in taking it over.
+    /// Whether the slice's evicted copy has just said that it is making progress in taking it over.
+    /// Its last words must not count as progress for all the time that it takes to find it down.
     pub fn is_being_taken_over(&self, map: &Map, slice: SliceId) -> bool {
-        self.watch_evicted(map, slice).is_some_and(|evicted| evicted.taking_over.contains(&slice))
+        self.watch_evicted(map, slice).is_some_and(|evicted| {
+            evicted.taking_over.contains(&slice)
+                && evicted.clock - evicted.alive_until < AVOIDED_AFTER
+        })
     }
 
     /// Whether the slice has an evicted copy whose worker is not down.

@@ -155,3 +155,23 @@ fn a_write_with_no_second_disk_is_refused_once_the_catch_up_stops() {
         set_sync_ms(&system, slice.fallback, 1);
     });
 }
+
+#[test]
+fn a_copy_that_dies_during_its_takeover_does_not_put_off_a_refusal() {
+    transcript(async |system| {
+        let (slice, _) = miss_many_files(&system).await;
+        system.world.pause(slice.primary);
+        system.world.heal();
+        let mut writer = system.spawn(0, |it| add_and_commit(it, vec![(0, 1)]));
+        for _ in 0..2 {
+            writer.assert_waits().await;
+        }
+        let others = (0..WORKERS).map(WorkerId).filter(|it| *it != slice.primary);
+        others.for_each(|worker| system.world.kill(worker));
+        system.world.resume(slice.primary);
+        let outcome =
+            timeout(Duration::from_secs(10), writer.join()).await.expect("it still waits");
+        assert_eq!(sqlstate(outcome), "58000");
+        set_sync_ms(&system, slice.fallback, 1);
+    });
+}
