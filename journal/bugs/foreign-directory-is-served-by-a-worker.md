@@ -30,6 +30,8 @@ the worker does not start on one of another system. The format is unchanged: a c
 identity is read as before. `another_systems_checkpoints_are_refused_beside_a_workers_own_log` shows
 it.
 
-**What is left.** Another system's segment can have the name of one of ours. A read notices, by the
-checksums in the segment's summary, and uses the other copy. But the scrub takes it for intact, and
-`check` reports it without replacing it.
+**A relative.** Another system's segment can have the name of one of ours. A read noticed, by the
+checksums in the segment's summary, and used the other copy. But the scrub took it for intact, and
+`check` reported it without replacing it. They now also compare a file with its summary, which costs
+a search among the slice's files. `another_systems_file_of_the_same_name_is_damaged` shows it. A
+third worker has no summaries, so its files are checked against one only when they are fetched.

@@ -42,6 +42,11 @@ impl Piece {
     pub fn new(offset: usize, bytes: &[u8]) -> Piece {
         Piece { offset: offset as u64, length: bytes.len(), checksum: xxh3_64(bytes) }
     }
+
+    pub fn is_in(&self, file: &[u8]) -> bool {
+        let bytes = file.get(self.offset as usize..).and_then(|rest| rest.get(..self.length));
+        bytes.is_some_and(|bytes| xxh3_64(bytes) == self.checksum)
+    }
 }
 
 pub(crate) const MAGIC: &[u8] = b"PAR1";

@@ -70,6 +70,9 @@ pub(crate) trait Decoded: Any + Send + Sync {
 /// A value through which a file can be read. The file is in use for as long as the value lives.
 pub(crate) trait FileUser: Send + Sync + 'static {
     fn file(&self) -> FileId;
+
+    /// The piece that holds the checksums of all the others.
+    fn root(&self) -> Piece;
 }
 
 pub(crate) type DecodeResult<T> = std::result::Result<T, Box<dyn std::error::Error>>;
@@ -158,10 +161,24 @@ impl Store {
     /// [`StorageError::Damaged`].
     pub fn verify(&self, name: &str, path: &str) -> Result<()> {
         match self.disk.read(path).map_err(|error| damaged(path, error))? {
-            Some(bytes) if is_intact(name, &bytes) => Ok(()),
-            Some(_) => Err(damaged(path, "its checksum does not match")),
+            Some(bytes) if !is_intact(name, &bytes) => {
+                Err(damaged(path, "its checksum does not match"))
+            }
+            // Another system's file can have the same name, and a header that is right for it.
+            Some(bytes) if self.root_of(name).is_some_and(|root| !root.is_in(&bytes)) => {
+                Err(damaged(path, "it is another file of the same name"))
+            }
+            Some(_) => Ok(()),
             None => Err(damaged(path, "it is missing")),
         }
+    }
+
+    /// It is known only while the file is in use.
+    fn root_of(&self, name: &str) -> Option<Piece> {
+        let (folder, _) = name.split_once('/')?;
+        let users = self.users.lock().iter().find(|it| it.0.to_string() == folder)?.1.clone();
+        let mut alive = users.iter().rev().filter_map(Weak::upgrade);
+        alive.find(|user| user.file().to_string() == name).map(|user| user.root())
     }
 
     pub(crate) fn note_user<U: FileUser>(&self, user: &Arc<U>) {

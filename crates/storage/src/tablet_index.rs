@@ -279,6 +279,10 @@ impl FileUser for IndexFile {
     fn file(&self) -> FileId {
         self.file
     }
+
+    fn root(&self) -> Piece {
+        self.page_table
+    }
 }
 
 impl Decoded for PageTable {

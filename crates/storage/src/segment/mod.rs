@@ -117,6 +117,10 @@ impl FileUser for Segment {
     fn file(&self) -> FileId {
         self.file
     }
+
+    fn root(&self) -> Piece {
+        self.directory
+    }
 }
 
 impl Segment {

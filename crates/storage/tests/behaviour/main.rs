@@ -346,6 +346,20 @@ fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
 }
 
 #[test]
+fn another_systems_file_of_the_same_name_is_damaged() {
+    let [ours, theirs] = [1, 7].map(|amount| {
+        let mut sales = Sales::new();
+        sales.bulk(BulkAction::Insert, (0..20).map(|n| [n, n / 10, amount])).unwrap();
+        sales.commit();
+        sales
+    });
+    let file = ours.rows.files().remove(0);
+    ours.store.verify(&file, &file).unwrap();
+    fs::copy(theirs.directory.path().join(&file), ours.directory.path().join(&file)).unwrap();
+    assert!(matches!(ours.store.verify(&file, &file), Err(StorageError::Damaged { .. })));
+}
+
+#[test]
 fn a_segment_is_a_parquet_file() {
     let mut sales = Sales::new();
     sales.bulk(BulkAction::Insert, (0..20).map(|n| [n, 20 - n, 0])).unwrap();
