@@ -22,3 +22,8 @@ most 4,096 bytes and 128 slashes. The manifest is parsed as it is read. We check
 `make_hostile_files.py`. The last was found by changing each byte of small files in each encoding.
 
 **Cost.** Loads and restores go over their texts once more. An export can get `53200`.
+
+**A flaw in the fix.** The budget also counted the Parquet library's buffers, so small workers
+refused to export the largest rows that they store. Those buffers are now left out, and a row group
+ends early when memory is short. Large parts take turns, and only a row that no table could hold
+asks for room. `the_largest_rows_are_exported_from_small_workers` shows it.

@@ -19,6 +19,18 @@ pub fn cut_by_size(
     columns: &[ArrayRef],
     rows: Range<usize>,
 ) -> impl Iterator<Item = Result<Range<usize>>> {
+    sized_parts(columns, rows).map(|(part, bytes)| reserve_copies(bytes).map(|()| part))
+}
+
+pub(crate) fn reserve_copies(bytes: usize) -> Result<()> {
+    reserve(bytes.saturating_mul(COPIES))
+}
+
+/// The parts of [`cut_by_size`] with their bytes, whether or not there is room for them.
+pub(crate) fn sized_parts(
+    columns: &[ArrayRef],
+    rows: Range<usize>,
+) -> impl Iterator<Item = (Range<usize>, usize)> {
     let mut waiting = Vec::from_iter((!rows.is_empty()).then_some(rows));
     std::iter::from_fn(move || {
         let mut part = waiting.pop()?;
@@ -26,7 +38,7 @@ pub fn cut_by_size(
             let slices = columns.iter().map(|column| column.slice(part.start, part.len()));
             let bytes: usize = slices.map(|slice| written_bytes(&slice)).sum();
             if bytes <= MAX_PART_BYTES || part.len() == 1 {
-                return Some(reserve(bytes.saturating_mul(COPIES)).map(|()| part));
+                return Some((part, bytes));
             }
             let middle = part.start + part.len() / 2;
             waiting.push(middle..part.end);

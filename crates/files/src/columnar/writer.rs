@@ -1,20 +1,36 @@
 //! Writing a query's rows as a Parquet file that any program can read.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, StringViewBuilder};
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use bytes::BytesMut;
+use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
+use understudy_budget::{free_memory_bytes, heap_bytes, uncounted};
 use understudy_dialect::{
     ColumnEncoder, Format, Result, ResultColumn, SqlError, SqlType, TimeZone, checkpoint,
 };
 
 use super::types::{interval_parts, split_intervals};
-use crate::{Target, cut_by_size};
+use crate::Target;
+use crate::batches::{reserve_copies, sized_parts};
+
+/// A row of over this fraction of the node's memory must ask for room. No table holds such a row.
+const HUGE_ROW_SHARE: usize = 8;
+/// A row group ends early once it has this fraction of the free memory, and at least so many bytes.
+const FREE_SHARE: usize = 4;
+const MIN_GROUP_BYTES: usize = 8 << 20;
+/// The library copies a part several times, so those of over this fraction take turns.
+const LARGE_PART_SHARE: usize = 32;
+/// The holder may be writing to a hung mount, which must not stop other exports.
+const TURN_WAIT: Duration = Duration::from_secs(2);
+
+static LARGE_PARTS: Mutex<()> = Mutex::new(());
 
 pub(crate) struct ParquetWriter {
     writer: ArrowWriter<Target>,
@@ -53,11 +69,24 @@ impl ParquetWriter {
         let columns = batch.columns().iter().zip(&self.types).map(stored).collect::<Result<_>>()?;
         let batch = RecordBatch::try_new(self.schema.clone(), columns)?;
         // The library may put all that it is given in one page, which a reader must hold whole.
-        for part in cut_by_size(batch.columns(), 0..batch.num_rows()) {
-            let part = part?;
-            self.writer.write(&batch.slice(part.start, part.len())).map_err(Target::explain)?;
+        for (part, bytes) in sized_parts(batch.columns(), 0..batch.num_rows()) {
+            checkpoint()?;
+            let node_bytes = free_memory_bytes().saturating_add(heap_bytes());
+            let is_large = bytes > node_bytes / LARGE_PART_SHARE;
+            let _turn = is_large.then(|| LARGE_PARTS.try_lock_for(TURN_WAIT));
+            if bytes > node_bytes / HUGE_ROW_SHARE {
+                reserve_copies(bytes)?;
+            }
+            // The buffers shrink when memory is short, so the export need not fail for their sake.
+            uncounted(|| self.write_part(&batch.slice(part.start, part.len())))?;
         }
-        if self.writer.memory_size() > self.group_bytes {
+        Ok(())
+    }
+
+    fn write_part(&mut self, part: &RecordBatch) -> Result<()> {
+        self.writer.write(part).map_err(Target::explain)?;
+        let room = (free_memory_bytes() / FREE_SHARE).max(MIN_GROUP_BYTES);
+        if self.writer.memory_size() > self.group_bytes.min(room) {
             self.writer.flush().map_err(Target::explain)?;
         }
         Ok(())

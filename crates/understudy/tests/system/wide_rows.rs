@@ -74,23 +74,44 @@ async fn the_rows_of_larger_workers_are_restored_in_turns_or_refused() {
     assert_eq!(rows(&client, "SELECT count(*) FROM large").await, ["1007"]);
 }
 
+/// Almost a largest row of a small worker, in bytes that cannot be compressed.
+fn noise() -> Vec<u8> {
+    let mut state = 1_u64;
+    Vec::from_iter((0..8_000_000).map(|_| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 56) as u8
+    }))
+}
+
 #[tokio::test]
 async fn a_backup_of_the_largest_rows_fits_small_workers() {
     let system = System::start(&["--workers", "2", "--set", "worker_memory=128MiB"]);
     let (client, saved) = (system.connect().await, TempDir::new().unwrap());
     rows(&client, "CREATE TABLE big (k int PRIMARY KEY, v bytea)").await;
-    // Bytes that cannot be compressed.
-    let mut state = 1_u64;
-    let mut noise = Vec::from_iter((0..8_000_000).map(|_| {
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-        (state >> 56) as u8
-    }));
+    let mut noise = noise();
     for k in 0..40 {
         noise.rotate_left(1);
         client.execute("INSERT INTO big VALUES ($1, $2)", &[&k, &noise]).await.unwrap();
     }
     succeed(system.command("backup").arg("--to").arg(saved.path()));
     system.assert_each_within(128, &["worker-0", "worker-1"], "a backup");
+}
+
+#[tokio::test]
+async fn the_largest_rows_are_exported_from_small_workers() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().display();
+    let locations = format!("--set=file_locations={path}");
+    let system = System::start(&["--workers=2", "--set=worker_memory=128MiB", &locations]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE big (k int PRIMARY KEY, v bytea)").await;
+    let mut noise = noise();
+    for k in 0..16 {
+        noise.rotate_left(1);
+        client.execute("INSERT INTO big VALUES ($1, $2)", &[&k, &noise]).await.unwrap();
+    }
+    let export = format!("COPY big TO '{path}/big/' (FORMAT parquet)");
+    assert_eq!(client.execute(&export, &[]).await.unwrap(), 16);
 }
 
 #[tokio::test]
