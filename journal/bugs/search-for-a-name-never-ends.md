@@ -15,3 +15,11 @@ of orders each time, in one call.
 `windows_whose_planning_could_not_be_stopped_are_refused`.
 
 **Cost.** That limit, which PostgreSQL does not have.
+
+**A flaw in the fix.** The limit also refused aggregates that give no order, such as a running `sum`
+or any `OVER ()`, of which a thousand are planned in under a second. An `avg` of floats is made of
+four aggregates, so 101 of them were refused. Now only those that give an order count.
+
+**What is left.** Aggregates over the whole of each partition are slow to plan well within the
+limit. Fifty calls of `avg(..) OVER (PARTITION BY ..)` take 2 s, and a hundred over 8 s. A lower
+limit would refuse queries that do finish. The cure is to keep DataFusion from deriving the orders.

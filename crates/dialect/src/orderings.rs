@@ -7,9 +7,10 @@
 
 use std::collections::{HashMap, HashSet};
 
+use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Expr, LogicalPlan, WindowFunctionDefinition};
+use datafusion::logical_expr::{Expr, LogicalPlan, SetMonotonicity, WindowFunctionDefinition};
 
 use crate::{Result, SqlState};
 
@@ -33,20 +34,29 @@ pub fn check_orderings(plan: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
-/// The most aggregates over unbounded frames that any row passes through. Each may give the rows
-/// another order, whereupon DataFusion compares all pairs of those that it knows.
+/// The most window aggregates that give the rows another order, of those that any row passes
+/// through. At each of them DataFusion compares all pairs of the orders that it knows.
 #[recursive::recursive]
 fn open_frames(node: &LogicalPlan) -> usize {
-    let is_open = |call: &&Expr| match unaliased(call) {
-        Expr::WindowFunction(call) => {
-            let frame = &call.params.window_frame;
-            matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_))
-                && (frame.start_bound.is_unbounded() || frame.end_bound.is_unbounded())
+    let gives_order = |(call, field): &(&Expr, &FieldRef)| {
+        let Expr::WindowFunction(call) = unaliased(call) else { return false };
+        let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return false };
+        let frame = &call.params.window_frame;
+        match (frame.start_bound.is_unbounded(), frame.end_bound.is_unbounded()) {
+            // Without partitions it is merely a constant.
+            (true, true) => !call.params.partition_by.is_empty(),
+            (false, false) => false,
+            _ => {
+                function.inner().set_monotonicity(field.data_type())
+                    != SetMonotonicity::NotMonotonic
+            }
         }
-        _ => false,
     };
     let own = match node {
-        LogicalPlan::Window(window) => window.window_expr.iter().filter(is_open).count(),
+        LogicalPlan::Window(window) => {
+            let fields = &window.schema.fields()[window.input.schema().fields().len()..];
+            window.window_expr.iter().zip(fields).filter(gives_order).count()
+        }
         _ => 0,
     };
     own + node.inputs().into_iter().map(open_frames).max().unwrap_or(0)

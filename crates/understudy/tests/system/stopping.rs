@@ -281,6 +281,13 @@ async fn windows_whose_planning_could_not_be_stopped_are_refused() {
     };
     assert_eq!(rows(&client, &query(50)).await.len(), 2);
     assert_eq!(crate::support::refusal(&client, &query(401)).await.0, "54001");
+    // These give no order, and so are soon planned.
+    for (function, window) in [("max", ""), ("sum", "ORDER BY n")] {
+        let calls =
+            crate::memory::list(500, |nth| format!("{function}(n + {nth}) OVER ({window})"));
+        let query = format!("SELECT {calls} FROM generate_series(1, 2) n");
+        assert_eq!(rows(&client, &query).await.len(), 2);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
