@@ -46,8 +46,8 @@ pub enum Error {
     #[error("this topology cannot be taken while the system runs: {0}")]
     NotAReplacement(String),
     #[error(
-        "{0} of the nodes still have the old addresses; give their machines the new topology as \
-         they start"
+        "{0} of the nodes did not confirm the new addresses; run `up` with the new topology on \
+         their machines, which is all that a new machine lacks"
     )]
     NotTold(usize),
     #[error("some rows are refused")]

@@ -138,6 +138,9 @@ fn a_dead_machine_is_replaced_by_one_at_another_address() {
                 .contains("its place")
         );
         succeed(first.command("replace").arg("--topology").arg(new.path()));
+        // By now the new machine cannot be told from an old one that is down.
+        let again = fail(first.command("replace").arg("--topology").arg(new.path()));
+        assert!(again.contains("run `up` with the new topology"), "{again}");
         succeed(&mut up("127.0.0.4", &new));
         assert_eq!(second.node("worker-5")["host"], "127.0.0.4");
 
