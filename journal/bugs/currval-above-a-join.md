@@ -8,7 +8,7 @@ currval(..)` of several rows got `0A000`. `g > 1 AND nextval('s') > 0` drew a nu
 the write. DataFusion computes `VALUES` column by column, and both sides of `AND` for a whole batch.
 
 **Fix.** The value is read just after the row has drawn it, and is carried up the plan, or staged
-with the row, as one more column (`drawn_numbers.rs`). Each row of such a list is computed as one
+with the row, as one more column (`drawn_numbers`). Each row of such a list is computed as one
 value. `AND` and `OR` draw only for the rows that they have not decided. Above a sort or a grouping
 `currval` still gives the last number, as in PostgreSQL.
 
@@ -42,5 +42,20 @@ Nor did `currval` see the number that its row drew within an aggregate's argumen
 a function that reads a table, whose value is an aggregate too. Such arguments are now computed
 beneath the aggregation, and the number is carried out of one that is made for each outer row.
 
-**Still open.** A body that reads a table is computed before the expressions beside it, wherever it
-is written. So after `nextval('s'), f()` a `currval` gives the number of `nextval`, not that of `f`.
+**One rule for the rest.** Each of those fixes left other shapes wrong. A subquery or a body that
+reads a table is computed before the expressions beside it, wherever it is written. So
+`nextval('s'), f(), currval('s')` gave the number of `nextval`, and `nextval('s'), (SELECT
+currval('s'))` gave an earlier statement's, or `55000`. A window computes its arguments a column at
+a time, and the inputs of a join or a union are read in any order.
+
+Now each `currval` and `lastval` is compared with each draw in its statement (`disputes.rs`).
+Unless the pair is of a kind whose order is known to be kept, the call gets `0A000` when it is
+reached and reads that sequence. `ALTER TABLE` fills each new column in a copy of its own, so it is
+refused if one column reads any sequence and another draws from any. A single row of `INSERT ..
+VALUES` is computed in the table's order with its defaults, as it already was without a subquery. Of
+several rows, each now computes what it lists before its other defaults. Both are as in PostgreSQL.
+
+The cost is that some statements which got the right number by chance are refused, such as `SELECT
+nextval('s') UNION ALL SELECT currval('s')`. The refusals are in
+`tests/sql/understudy_drawn_numbers.slt`, and their neighbours that must still be answered are at
+the end of `tests/sql/drawn_numbers.slt`.

@@ -16,3 +16,6 @@ have been rewritten as its arguments were.
 **Test.** `tests/sql/repeated_subqueries.slt`.
 
 **Cost.** None.
+
+**Still open.** A key with `EXISTS` or `IN` is recognized only as a whole result or key. In
+`HAVING`, in `GROUPING` or within a larger result it gets `42803`.

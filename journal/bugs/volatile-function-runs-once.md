@@ -30,3 +30,11 @@ in a sequence. The cases are in `tests/sql/calls_of_volatile_bodies.slt`.
 
 Each call also doubled the plan, since it reads its outer rows twice, and the ninth in a select list
 got `0A000`. More than four are now each joined to the original rows, and put together by a tag.
+
+Joining the call later had two flaws of its own. A subquery in a `CASE` that the call decides was
+joined first, and so lost its guard. It is now joined together with the call. And `WITH TIES` took
+the keys that put a set's elements back in order for the query's own, and so dropped rows that tie.
+It now looks beneath for the sort that was written. Both cases are at the end of the same file.
+
+**Still open.** A call within a body still multiplies the plan at each level, since the inner call
+reads the rows of the outer one twice. About six levels get `53200`, and more get `0A000`.

@@ -105,7 +105,7 @@ fn is_answer(column: &Column) -> bool {
     column.name.split_once('#').is_some_and(|(hint, _)| hint == ANSWER)
 }
 
-fn is_subquery(side: &LogicalPlan) -> bool {
+pub(crate) fn is_subquery(side: &LogicalPlan) -> bool {
     side.schema().columns().iter().all(is_answer)
 }
 

@@ -13,6 +13,7 @@ use super::scope::{Clause, Scope};
 use super::subquery::has_subquery;
 use super::volatility::with_effects_kept;
 use super::{Binder, nodes};
+use crate::drawn_numbers::is_kept_order;
 use crate::functions::{call, evaluate};
 use crate::repeatability::has_effect;
 use crate::{Barrier, Result, SqlError, SqlState, SqlType, ast};
@@ -20,13 +21,14 @@ use crate::{Barrier, Result, SqlError, SqlState, SqlType, ast};
 /// More rows than any query has. The optimizer adds limits and offsets up, and would overflow.
 const MAX_ROWS: i64 = 1 << 55;
 
-/// A query's `ORDER BY`, even if its set-returning functions are computed after the sort.
-fn order_before_sets(plan: &LogicalPlan) -> Vec<SortExpr> {
-    let mut keys = match plan {
-        LogicalPlan::Unnest(unnest) => order_of(unnest.input.inputs()[0]),
-        _ => order_of(plan),
-    };
-    keys.retain(|key| !is_tie_breaker(key));
+/// A query's `ORDER BY`, even if sets or the bodies of functions are computed after the sort.
+fn written_order(plan: &LogicalPlan) -> Vec<SortExpr> {
+    let mut beneath = std::iter::successors(Some(plan), |node| node.inputs().first().copied());
+    let sort = beneath.find(|it| matches!(it, LogicalPlan::Sort(sort) if !is_kept_order(sort)));
+    let mut keys = sort.map_or(Vec::new(), order_of);
+    // A query whose keys are all constant has no sort, and this one is then a subquery's.
+    let is_own = |key: &Expr| key.column_refs().iter().all(|it| plan.schema().has_column(it));
+    keys.retain(|key| !is_tie_breaker(key) && is_own(&key.expr));
     keys
 }
 
@@ -116,7 +118,7 @@ impl Binder<'_> {
         fetch: Option<Expr>,
         with_ties: bool,
     ) -> Result<LogicalPlan> {
-        let (mut order, tying) = (order_of(&input), order_before_sets(&input));
+        let (mut order, tying) = (order_of(&input), written_order(&input));
         let count = |given: Option<Expr>, clause, otherwise: i64| {
             let checked = |given| {
                 nodes::coalesce(

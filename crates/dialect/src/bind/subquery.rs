@@ -33,6 +33,7 @@ use super::query::{Output, Rows};
 use super::scope::Clause;
 use super::volatility::{is_volatile, once_per_row_value};
 use super::{Binder, Typed};
+use crate::drawn_numbers::COMPUTED_ONCE;
 use crate::failing_tests::can_fail;
 use crate::functions::{self, call};
 use crate::materialization::share;
@@ -186,15 +187,27 @@ impl Binder<'_> {
         as_marker(part).is_some_and(|(_, number, _)| self.volatile_calls.contains(&number))
     }
 
-    /// Those markers in `exprs`, unless a window, a set or another subquery needs their values.
+    /// Those markers in `exprs`, and the markers that they guard, unless a window, a set or another
+    /// subquery needs their values.
     pub(super) fn free_volatile_markers(&self, exprs: &[Expr]) -> Vec<Expr> {
+        let is_volatile = |part: &Expr| self.is_volatile_marker(part);
+        if !exprs.iter().any(|expr| nodes::contains(expr, is_volatile)) {
+            return Vec::new();
+        }
         let is_step = |part: &Expr| {
             matches!(part, Expr::WindowFunction(_) | Expr::Unnest(_))
                 || as_marker(part).is_some()
                 || once_per_row_value(part).is_some()
         };
+        let paths = paths_to_subqueries(exprs);
+        let is_guarded = |part: &Expr| {
+            let paths = as_marker(part).and_then(|(_, number, _)| paths.get(&number));
+            let mut tests = paths.into_iter().flatten().flatten();
+            tests.any(|(test, _)| nodes::contains(test, is_volatile))
+        };
+        let steps = nodes::find_all(exprs, is_step).into_iter();
         let (mut markers, steps): (Vec<_>, Vec<_>) =
-            nodes::find_all(exprs, is_step).into_iter().partition(|it| self.is_volatile_marker(it));
+            steps.partition(|it| is_volatile(it) || is_guarded(it));
         markers.retain(|marked| !steps.iter().any(|it| nodes::contains(it, |it| it == marked)));
         markers
     }
@@ -455,7 +468,7 @@ impl Binder<'_> {
 
     /// Extends `plan` by a column with this value, and gives that column.
     pub(super) fn add_column(&mut self, plan: &mut LogicalPlan, value: Expr) -> Result<Expr> {
-        let column = self.fresh("once");
+        let column = self.fresh(COMPUTED_ONCE);
         *plan = nodes::extend(plan.clone(), vec![named(value, &column)])?;
         Ok(Expr::Column(column))
     }

@@ -15,6 +15,7 @@ use super::comparison::sort_key;
 use super::overloads::no_function;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed, nodes};
+use crate::drawn_numbers::WINDOW;
 use crate::functions::{Exclusion, excluding};
 use crate::parse::EXCLUSION_MARK;
 use crate::values::interval::Interval;
@@ -419,7 +420,7 @@ impl Binder<'_> {
             }
             let mut named = Vec::new();
             for call in calls.extract_if(.., |call| arrangement(call) == first) {
-                let (column, mut by_columns) = (self.fresh("window"), call.clone());
+                let (column, mut by_columns) = (self.fresh(WINDOW), call.clone());
                 if let Expr::WindowFunction(by_columns) = &mut by_columns {
                     by_columns.params.partition_by.clone_from(&partition);
                 }

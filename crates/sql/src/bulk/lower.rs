@@ -273,14 +273,24 @@ fn proposed_rows(
     let assigned: Vec<_> = positions.iter().map(|&position| Some(table.target(position))).collect();
     let planned = compiler.binder.query_into(&source, &assigned)?;
     let pattern = RowPattern::new(table, columns, planned.columns.len())?;
-    match written {
+    match &written {
         _ if overrides => {}
-        Some(rows) => targets::leave_generated(table, pattern.overridden(&rows))?,
+        Some(rows) => targets::leave_generated(table, pattern.overridden(rows))?,
         None => targets::leave_generated(table, pattern.given.clone())?,
     }
     let rows = whole_rows(compiler, table, planned.plan.clone(), &pattern)?;
     if compiler.scope.notes.lock().sequence_reads == 0 {
         return Ok(rows);
+    }
+    // PostgreSQL computes a single row in the table's order, with the defaults in their places.
+    if let (Some([row]), ast::SetExpr::Values(values)) = (written.as_deref(), &mut *source.body) {
+        let is_given = |position: &usize| table.row_id() != Some(*position);
+        let cells = pattern.complete(row)?.enumerate().filter(|(position, _)| is_given(position));
+        let given: Vec<usize>;
+        (given, values.rows[0].content) = cells.map(|(at, cell)| (at, cell.clone())).unzip();
+        let assigned = Vec::from_iter(given.iter().map(|&at| Some(table.target(at))));
+        let row = compiler.binder.query_into(&source, &assigned)?.plan;
+        return whole_rows(compiler, table, row, &RowPattern { given, ..pattern });
     }
     // The optimizer would merge the two projections, and so make the calls in the table's order.
     whole_rows(compiler, table, understudy_dialect::with_effects_kept(planned.plan)?, &pattern)

@@ -38,6 +38,8 @@ pub struct Insert {
     serials: Vec<Serial>,
     /// Whether the expressions call a sequence, and so may have to wait for the council.
     may_wait: bool,
+    /// The positions of the columns that it lists, and then of the others.
+    listed_first: Arc<[usize]>,
     on_conflict: OnConflict,
     /// What it adds to a row that is there, unless it has to see such a row.
     additions: Option<Additions>,
@@ -99,6 +101,8 @@ impl Insert {
             serials.clear();
             rows = compile_rows(&serials)?;
         }
+        let omitted = (0..table.columns.len()).filter(|position| !row.given.contains(position));
+        let listed_first = row.given.iter().copied().chain(omitted).collect();
         let both = [RowTable::aliased("excluded", &table.columns), table.called(&change.alias)];
         let mut additions = Some(Additions::default());
         let on_conflict = match targets::arbitration(
@@ -132,6 +136,7 @@ impl Insert {
             rows,
             serials,
             may_wait,
+            listed_first,
             on_conflict,
             additions,
             returning,
@@ -166,6 +171,7 @@ impl Insert {
             rows: Arc::default(),
             serials: Vec::new(),
             may_wait: false,
+            listed_first: Arc::default(),
             on_conflict: OnConflict::Fail,
             returning: None,
         };
@@ -296,8 +302,13 @@ impl Insert {
         } else if self.may_wait {
             let (expressions, values) = (self.rows.clone(), arguments.values.to_vec());
             let Arguments { repetitions, context, .. } = arguments;
+            let order = self.listed_first.clone();
             run_blocking(move || {
-                rows_of(&expressions, Arguments { values: &values, repetitions, context })
+                let arguments = Arguments { values: &values, repetitions, context };
+                match expressions.len() * repetitions {
+                    1 => rows_of(&expressions, arguments),
+                    _ => rows_computed_in(&order, &expressions, arguments),
+                }
             })
             .await?
         } else {
@@ -314,6 +325,26 @@ impl Insert {
         self.constraints.enforce(&rows, arguments)?;
         Ok(Some(rows))
     }
+}
+
+/// PostgreSQL computes a single row in the table's order. Of several rows, it computes what each
+/// lists before its other defaults, and `currval` can tell the difference.
+fn rows_computed_in(
+    order: &[usize],
+    expressions: &[Vec<CompiledExpression>],
+    arguments: Arguments,
+) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for arguments in arguments.repeated() {
+        for cells in expressions {
+            let mut row = vec![Value::Null; cells.len()];
+            for &position in order {
+                row[position] = cells[position].value(arguments)?;
+            }
+            rows.push(row);
+        }
+    }
+    Ok(rows)
 }
 
 /// Whether one of the proposed `keys` is new, and an earlier row has moved the one that it met

@@ -61,23 +61,31 @@ impl Scope {
                     .map(|value| caller.set(it.text(0), value, arguments < 3 || it.is_true(2)))
                     .transpose()
             }),
-            "currval" => {
-                with_probe(function(name, (&[Text, Text], 1), Int8, Volatile, move |it| {
-                    if it.count() > 1 {
-                        return Ok(caller.probe(it.text(0), it.text(1)));
-                    }
-                    let sequence = caller.scope.sequence_named(it.text(0))?;
-                    let missing =
-                        || undefined(format!("currval of sequence \"{}\"", sequence.name));
-                    caller.last_of(sequence.oid).ok_or_else(missing).map(Some)
-                }))
-            }
-            _ => with_probe(function(name, (&[Text], 1), Int8, Volatile, move |it| {
-                match caller.scope.identity.last_values.lock().last {
+            "currval" => with_probe(function(name, (&[Text; 3], 2), Int8, Volatile, move |it| {
+                if it.count() > 2 {
+                    let is_read = |drawn| caller.find_read(it.text(0), drawn).is_some();
+                    let is_disputed = is_read(it.text(1)) && is_read(it.text(2));
+                    return if is_disputed { Err(disputed("currval")) } else { Ok(None) };
+                } else if it.count() > 1 {
+                    return Ok(caller.probe(it.text(0), it.text(1)));
+                }
+                let sequence = caller.scope.sequence_named(it.text(0))?;
+                let missing = || undefined(format!("currval of sequence \"{}\"", sequence.name));
+                caller.last_of(sequence.oid).ok_or_else(missing).map(Some)
+            })),
+            _ => {
+                with_probe(function(name, (&[Text; 2], 2), Int8, Volatile, move |it| match caller
+                    .scope
+                    .identity
+                    .last_values
+                    .lock()
+                    .last
+                {
+                    _ if it.count() > 1 => Err(disputed("lastval")),
                     None if it.count() == 0 => Err(undefined("lastval".to_owned())),
                     last => Ok(last),
-                }
-            })),
+                }))
+            }
         }))
     }
 
@@ -129,11 +137,17 @@ impl Scope {
     }
 }
 
-/// Hides the last parameter from statements. With it, a call is one of the *probes* by which the
-/// dialect carries each row's number up a plan, and gives null where it would fail.
+/// Hides the last two parameters from statements. With one, a call is one of the *probes* by which
+/// the dialect carries each row's number up a plan, and gives null where it would fail. With both,
+/// it is a *check* that the call does not read a sequence whose draws come in an unknown order.
 fn with_probe(mut function: ForeignFunction) -> ForeignFunction {
-    function.parameters.pop();
+    function.parameters.truncate(function.parameters.len() - function.optional);
     ForeignFunction { optional: 0, ..function }
+}
+
+fn disputed(name: &str) -> SqlError {
+    SqlError::unsupported(format!("{name} that may come before or after its statement's nextval"))
+        .with_hint("Select the number as a column where nextval is called.")
 }
 
 impl Caller {
@@ -143,9 +157,12 @@ impl Caller {
 
     /// The last number of the sequence `read`, unless `drawn` names another. It may be empty.
     fn probe(&self, read: &str, drawn: &str) -> Option<i64> {
+        self.last_of(self.find_read(read, drawn)?)
+    }
+
+    fn find_read(&self, read: &str, drawn: &str) -> Option<Oid> {
         let oid_of = |name| self.scope.sequence_named(name).ok().map(|sequence| sequence.oid);
-        let sequence = oid_of(read)?;
-        self.last_of(sequence).filter(|_| drawn.is_empty() || oid_of(drawn) == Some(sequence))
+        oid_of(read).filter(|&sequence| drawn.is_empty() || oid_of(drawn) == Some(sequence))
     }
 
     fn find(&self, text: &str, on_table: Privileges) -> Result<Arc<Sequence>> {

@@ -7,6 +7,7 @@
 //! writers in progress finish instead of being overtaken.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::Column;
@@ -14,7 +15,7 @@ use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
 use understudy_dialect::{
-    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, pack_column,
+    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, name_parts, pack_column,
     round_microseconds,
 };
 use understudy_rows::{ColumnId, Value, value_at};
@@ -68,6 +69,7 @@ pub(super) async fn alter(
     if kind != Kind::Table || relation.function().is_some() {
         relation.expect_kind(kind)?;
     }
+    refuse_reading_another_parts_draws(alterations)?;
     if relation.table().is_some() {
         context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
     }
@@ -95,6 +97,39 @@ pub(super) async fn alter(
         if pass == Pass::Columns && !of_new_columns.is_empty() {
             set_types(context, &relation.clone(), &mut relation, &of_new_columns).await?;
         }
+    }
+    Ok(())
+}
+
+/// PostgreSQL fills all of a row's columns before it begins the next. Here each new column is
+/// filled in a copy of its own, and so cannot see the number that another drew for the same row.
+fn refuse_reading_another_parts_draws(alterations: &[Alteration]) -> Result<()> {
+    // For each part that calls such a function, the new column that it fills, if any.
+    let (mut draws, mut reads) = (Vec::new(), Vec::new());
+    for part in alterations {
+        let (filled, value) = match part {
+            Alteration::AddColumn { column, .. } => {
+                draws.extend(column.sequence.as_ref().map(|_| Some(&column.name)));
+                (Some(&column.name), column.default.as_ref().map(SqlText::expression).transpose()?)
+            }
+            Alteration::SetType { using, .. } => (None, using.as_deref().cloned()),
+            _ => continue,
+        };
+        let _ = ast::visit_expressions(&value, |part| {
+            if let ast::Expr::Function(call) = part {
+                match name_parts(&call.name).last().map(String::as_str) {
+                    Some("nextval" | "setval") => draws.push(filled),
+                    Some("currval" | "lastval") => reads.push(filled),
+                    _ => {}
+                }
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    if reads.iter().any(|read| draws.iter().any(|draw| draw != read)) {
+        let what = "adding a column in an ALTER TABLE that fills one column by currval or lastval, \
+                    and another by nextval";
+        return Err(SqlError::unsupported(what).with_hint("Add the columns, and then update them."));
     }
     Ok(())
 }

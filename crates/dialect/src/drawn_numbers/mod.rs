@@ -9,6 +9,8 @@
 //! That early reading is a *probe*: the same call with one more argument, which names the sequence
 //! that was drawn from. It never fails, and is null unless the call reads that sequence.
 
+mod disputes;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -19,9 +21,12 @@ use datafusion::functions::core::expr_fn::{get_field, r#struct};
 use datafusion::functions_aggregate::min_max::max;
 use datafusion::logical_expr::expr::{Case, ScalarFunction};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Filter, JoinType, LogicalPlan, Projection, Union, Values, lit,
+    Aggregate, Expr, ExprSchemable, Filter, JoinType, LogicalPlan, Projection, Sort, Union, Values,
+    lit,
 };
 
+use self::disputes::with_disputes_refused;
+pub(crate) use self::disputes::{COMPUTED_ONCE, WINDOW};
 use crate::functions::call;
 use crate::lists::map_named;
 use crate::other_mentions::{Mention, OtherMentions};
@@ -39,8 +44,14 @@ fn as_call<'e>(part: &'e Expr, names: [&str; 2]) -> Option<&'e ScalarFunction> {
     names.contains(&call.name().strip_prefix("pg_catalog.")?).then_some(call)
 }
 
+/// A probe is one, but a [check](disputes) is not.
 fn as_read(part: &Expr) -> Option<&ScalarFunction> {
-    as_call(part, ["currval", "lastval"])
+    as_call(part, ["currval", "lastval"]).filter(|it| it.args.len() <= name_arguments(it).len() + 1)
+}
+
+/// The arguments that a statement gives to a read: one name, or none.
+fn name_arguments(read: &ScalarFunction) -> &[Expr] {
+    &read.args[..usize::from(read.name().ends_with("currval"))]
 }
 
 pub(crate) fn as_draw(part: &Expr) -> Option<&ScalarFunction> {
@@ -52,7 +63,7 @@ fn is_fixed(argument: &Expr) -> bool {
 }
 
 fn is_probe(read: &ScalarFunction) -> bool {
-    read.args.len() > usize::from(read.name().ends_with("currval"))
+    read.args.len() > name_arguments(read).len()
 }
 
 /// Each distinct call that `pick` finds.
@@ -70,11 +81,14 @@ fn calls_in(exprs: &[Expr], pick: fn(&Expr) -> Option<&ScalarFunction>) -> Vec<&
 
 /// Without `drawn`, it is taken to read the sequence that was drawn from.
 fn probe(read: &ScalarFunction, drawn: Option<&Expr>) -> Expr {
-    let mut call = read.clone();
-    call.args.truncate(read.args.len() - usize::from(is_probe(read)));
+    let args = [name_arguments(read), &[sequence_drawn(drawn)]].concat();
+    Expr::ScalarFunction(ScalarFunction { args, ..read.clone() })
+}
+
+/// A name that varies from row to row becomes the empty one, which stands for any sequence.
+fn sequence_drawn(name: Option<&Expr>) -> Expr {
     let any = lit(ScalarValue::Utf8View(Some(String::new())));
-    call.args.push(drawn.filter(|name| is_fixed(name)).cloned().unwrap_or(any));
-    Expr::ScalarFunction(call)
+    name.filter(|name| is_fixed(name)).cloned().unwrap_or(any)
 }
 
 /// One for each sequence that `exprs` draw from.
@@ -105,6 +119,10 @@ fn replace_read(expr: Expr, read: &ScalarFunction, with: &Expr) -> Result<Transf
     })
 }
 
+fn makes_call(plan: &LogicalPlan, pick: fn(&Expr) -> Option<&ScalarFunction>) -> Result<bool> {
+    plan.exists(|node| Ok(!calls_in(&node.expressions(), pick).is_empty()))
+}
+
 /// For `exprs` that will be computed over a copy of the rows of `plan`, as `RETURNING` is. Gives
 /// the values that the copy needs too, and makes `exprs` take the nth of those from `column(n)`.
 pub fn numbers_to_carry(
@@ -113,9 +131,13 @@ pub fn numbers_to_carry(
     column: impl Fn(usize) -> Expr,
 ) -> crate::Result<Vec<Expr>> {
     let (written, mut values) = (exprs.to_vec(), Vec::new());
-    let draws = |node: &LogicalPlan| Ok(!calls_in(&node.expressions(), as_draw).is_empty());
+    if !calls_in(&written, as_draw).is_empty() && makes_call(plan, as_read)? {
+        return Err(crate::SqlError::unsupported(
+            "nextval or setval in RETURNING, for rows that call currval or lastval",
+        ));
+    }
     for read in calls_in(&written, as_read) {
-        if !plan.exists(draws)? {
+        if !makes_call(plan, as_draw)? {
             break;
         } else if !read.args.iter().all(is_fixed) {
             return Err(crate::SqlError::unsupported(
@@ -151,13 +173,13 @@ pub(crate) fn with_own_numbers(plan: &LogicalPlan) -> Result<Option<LogicalPlan>
         Ok(TreeNodeRecursion::Continue)
     })?;
     let mut reads = calls_in(&exprs, as_read);
-    reads.retain(|read| read.args.iter().all(is_fixed));
-    let mentions = OtherMentions::in_statement(plan)?;
-    let mut carrier = Carrier { reads: &reads, mentions, ..Carrier::default() };
     let mut plan = plan.clone();
     if !reads.is_empty() {
-        plan = plan.transform_up(drawing_before_grouping)?.data;
+        plan = with_disputes_refused(plan.transform_up(drawing_before_grouping)?.data)?;
     }
+    reads.retain(|read| read.args.iter().all(is_fixed));
+    let mentions = OtherMentions::in_statement(&plan)?;
+    let mut carrier = Carrier { reads: &reads, mentions, ..Carrier::default() };
     let plan = carrier.supply_all(plan)?.data;
     Ok(Some(plan.transform_up(listed_row_by_row)?.data))
 }
@@ -194,6 +216,10 @@ fn is_for_each_outer_row(grouping: &Aggregate) -> bool {
     !grouping.aggr_expr.is_empty()
         && grouping.group_expr.iter().all(is_outer)
         && !grouping.group_expr.is_empty()
+}
+
+pub(crate) fn is_kept_order(sort: &Sort) -> bool {
+    sort.expr[0].expr.try_as_col().is_some_and(|key| key.name.starts_with(KEPT_ORDER))
 }
 
 fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
@@ -307,10 +333,7 @@ impl Carrier<'_> {
                 let is_unasked = matches!(call, Expr::Alias(it) if it.name.starts_with(KEPT_ORDER));
                 usize::from(is_probe(read) || is_unasked || !call.exists(sorts)?)
             }
-            LogicalPlan::Sort(sort) => {
-                let key = sort.expr[0].expr.try_as_col();
-                usize::from(key.is_some_and(|key| key.name.starts_with(KEPT_ORDER)))
-            }
+            LogicalPlan::Sort(sort) => usize::from(is_kept_order(sort)),
             LogicalPlan::Aggregate(grouping) if is_for_each_outer_row(grouping) => {
                 let Some(input) = self.carry(&grouping.input, read)? else { return Ok(None) };
                 let last = max(last_column(&input)).alias(self.name());
