@@ -155,7 +155,7 @@ refusal now counts as a measurement. The 5,000 seeds that the third copy had pas
 few: each of these showed about once in 15,000. The sweeps from 303,000, 403,000 and 503,000 each
 had 400 seeds with a lossy machine and 400 with wrong evictions beside them, and those all passed.
 
-## The last sweep
+## An earlier sweep
 
 It ran new seeds of every kind, for 59 simulated hours, while [takeovers were being
 mended](bugs/takeover-waits-for-a-deleted-file.md). No seed failed. It did not find those bugs,
@@ -169,3 +169,30 @@ which came from reading, and it is too small to find races as rare as the four a
 
 The ordinary seeds are consecutive. The other kinds are the first 30 of every 120, or for lossy
 machines the first 12.
+
+## The last sweep
+
+It ran 25,500 new seeds of every kind, for 245 simulated hours, and the code was mended as seeds
+failed. None gave a wrong answer or lost a commit. Twelve had a refusal that was needless or late.
+Only the last row ran on the final protocols, and that is too few seeds for a rare race.
+
+| code | from, in each range | ordinary | lossy | wrong eviction | small budget | damage | weak third copy | failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `edc466de` | 8,100,000 | 7,560 | 840 | 840 | 840 | 720 | 720 | 3 |
+| `0821a21b` | 8,400,000 | 4,320 | 480 | 480 | 480 | 360 | 360 | 6 |
+| `1c2422f7` | 8,700,000 | 1,080 | 240 | 240 | 120 | 120 | 120 | 1 |
+| `56c7bfb3`, before a rebase | 8,800,000 | 540 | 120 | 120 | 120 | 120 | 120 | 1 |
+| `15373d51`, before a rebase | 8,900,000 | 2,160 | 480 | 480 | 480 | 480 | 360 | 1 |
+
+The seeds of each kind are consecutive. All of these failures but the last have been fixed.
+
+| seeds | what happened |
+| --- | --- |
+| 8100204 | [`53100` from a disk that ran out within a file](bugs/disk-runs-out-within-a-file.md) |
+| 10008100324 | [`40001` for a fill, beside a lossy gateway](bugs/fill-gives-up-on-a-live-gateway.md) |
+| 8106565 | [`53100` although a third worker with room was up](bugs/full-candidate-hides-an-unheard-one.md) |
+| 8401623, 8402495, 8403771 | `53100` from a mended disk, by a flaw in the first fix for 8100204 |
+| 10008400128 | [`40001` for a silence that had ended](bugs/silence-is-held-against-a-later-transaction.md) |
+| 50008400203 | [`58000` just before a catch-up ended](bugs/write-is-refused-during-a-catch-up.md) |
+| 8401956, 8701068, 8800269 | [a refusal after just over the promised 10 s](bugs/refusal-waits-twice.md) |
+| 10008900099 | [a lossy gateway took the council for down](bugs/stalled-gateway-blames-the-council.md) |
