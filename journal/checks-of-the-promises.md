@@ -16,6 +16,7 @@ scenarios](#the-later-scenarios) judge six more promises.
 | `a82520d` | 4177 | 459,779 | none |
 | `67d7297` | 8363 | 480,707 | none |
 | `1c66560` | 6079 | 494,088 | none |
+| `1c2422f` | 3571 | 421,434 | none |
 
 ## `d585369`
 
@@ -99,6 +100,24 @@ load average, with its own share, was from 39 to 126. These were the longest sma
 | killed workers | up to 0.3 | 1 |
 
 The later scenarios, `hung-disk` among them, were not part of this run.
+
+## `1c2422f`
+
+All 52 promises were kept in all 29 scenarios. Other work ran beside them, and the load average,
+with the check's own share, was from 225 to 384. These were the longest small writes:
+
+| fault | seconds | promised |
+| --- | --- | --- |
+| twelve partial partitions | 1.3 to 2.0 | 3 |
+| a machine whose calls to others are dropped | 2.7 | 3 |
+| workers, council members and a gateway paused together | 1.9 and 2.1 | 3 |
+| two stalled disks | 2.3 each | 3 |
+| a machine that loses packets and then dies | 1.4 to 2.7 | 10 |
+| killed workers | 0.9 in `wide`, and otherwise up to 0.3 | 1 |
+
+Small writes waited up to 3.5 s in `torment`, where one machine suffers fault after fault, and in
+`survivor`, where the second copy is lost too. The check sets no limit of 3 s for either. The later
+scenarios were not part of this run.
 
 ## The later scenarios
 
