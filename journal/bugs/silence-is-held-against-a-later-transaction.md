@@ -8,9 +8,12 @@ others wait for. The question was stalled on an old connection. The worker then 
 transactions that had arrived after the question, and so showed that the gateway was not silent.
 
 **Fix.** A silence counts only against the transactions that were open half a second after the
-question was sent. Later ones get a question of their own.
+question was sent. Later ones are ended only if a second question goes unanswered for a second.
 
 **Test.** `a_gateways_silence_is_not_held_against_a_transaction_that_it_began_meanwhile`.
 
-**Cost.** If a gateway cannot be called, goes on beginning transactions and then stops, those who
-wait for its last ones may wait up to 1.5 s longer.
+**A flaw in that fix.** The second question first got the full 2 s. If the gateway had stopped
+meanwhile, a small write then waited 3.2 s. The test is
+`a_gateway_that_cannot_be_called_and_then_stops_holds_nobody_up_for_three_seconds`.
+
+**Cost.** Such a write waits up to a second longer than it did.

@@ -44,6 +44,9 @@ const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 /// What a gateway sent before it fell silent has arrived after this long.
 const IN_FLIGHT: Duration = Duration::from_millis(500);
 
+/// How much longer a gateway must be silent to lose the transactions that it began in the silence.
+const REPRIEVE: Duration = Duration::from_secs(1);
+
 /// A transaction that blocks nobody is checked each time that its age doubles, and at least once in
 /// this many sweeps.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
@@ -159,7 +162,11 @@ impl Participant {
             if candidates.is_empty() || newest(&candidates) > asked {
                 return;
             }
-            let resolving = self.resolve_once_urgent(BTreeSet::from_iter(earlier));
+            let all = BTreeSet::from_iter(ids(&candidates));
+            let resolving = async move {
+                _ = timeout(REPRIEVE, self.resolve_once_urgent(BTreeSet::from_iter(earlier))).await;
+                self.resolve_once_urgent(all).await
+            };
             (known, earlier) = tokio::select! {
                 biased;
                 answer = ask(ids(&candidates)) => answer,

@@ -209,3 +209,31 @@ fn a_gateway_whose_connections_all_stall_for_a_while_does_not_blame_the_council(
         commit.join().await.expect("the write is refused");
     });
 }
+
+#[test]
+fn a_gateway_that_cannot_be_called_and_then_stops_holds_nobody_up_for_three_seconds() {
+    for stop_after_ms in (700..1_500).step_by(100) {
+        transcript(async |system| {
+            system.open(0..100).await;
+            let beside =
+                (2..100).find(|&id| system.slice_of(id).id == system.slice_of(1).id).unwrap();
+            let mut earlier = system.begin(0).await;
+            earlier.lock(&accounts(), &[key(beside)]).await.unwrap();
+            for caller in system.world.running() {
+                system.world.block_calls(caller, GatewayId(0), Firewall::Drops);
+            }
+            let waiter = system.spawn(1, move |waiter| add_and_commit(waiter, vec![(beside, 1)]));
+            sleep(Duration::from_millis(stop_after_ms)).await;
+            let mut later = system.begin(0).await;
+            later.lock(&accounts(), &[key(1)]).await.unwrap();
+            system.world.pause(GatewayId(0));
+
+            let began = Instant::now();
+            add_and_commit(system.begin(1).await, vec![(1, 1)]).await.unwrap();
+            assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+            waiter.join().await.unwrap();
+            system.world.heal();
+            system.world.resume(GatewayId(0));
+        });
+    }
+}
