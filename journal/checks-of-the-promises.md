@@ -17,6 +17,7 @@ scenarios](#the-later-scenarios) judge six more promises.
 | `67d7297` | 8363 | 480,707 | none |
 | `1c66560` | 6079 | 494,088 | none |
 | `1c2422f` | 3571 | 421,434 | none |
+| `964e7cd` | 7841 | 479,337 | none |
 
 ## `d585369`
 
@@ -118,6 +119,27 @@ with the check's own share, was from 225 to 384. These were the longest small wr
 Small writes waited up to 3.5 s in `torment`, where one machine suffers fault after fault, and in
 `survivor`, where the second copy is lost too. The check sets no limit of 3 s for either. The later
 scenarios were not part of this run.
+
+## `964e7cd`
+
+All 52 promises were kept in all 29 scenarios. Of the transactions, 431,032 committed and 718 were
+left in doubt. A test suite ran beside the check, and so did a build for the first minute. The load
+average, with the check's own share, was from 25 to 86. These were the longest small writes:
+
+| fault | seconds | promised |
+| --- | --- | --- |
+| twelve partial partitions | 1.0 to 1.8 | 3 |
+| a machine whose calls to others are dropped | 2.3 | 3 |
+| a machine cut off in `long-partitions` | 1.4 and 2.6 | 3 |
+| workers, council members and a gateway paused together | 2.8 twice | 3 |
+| two stalled disks | 2.3 each | 3 |
+| a machine that loses packets and then dies | 1.2 to 3.0 | 10 |
+| killed workers | up to 0.2 | 1 |
+
+Both joint pauses came within 0.2 s of the limit, where they took 1.9 and 2.1 s in the run before.
+One run does not show whether that is chance. A small write waited 3.2 s in `two-down` while two
+workers of a cluster were paused, for which the check sets no limit of 3 s. The later scenarios were
+not part of this run.
 
 ## The later scenarios
 
