@@ -86,8 +86,8 @@ collapses, but eight workers to a core are still too many.
 
 ## Trying again what had never worked
 
-These ran at `1c665601`, on one machine, with workers of 64 MiB and their files in memory. Other
-work kept the machine's remaining cores busy.
+These ran on one machine, with workers of 64 MiB and their files in memory. The runs on 32 cores
+were at `964e7cd6`. The others were at `1c665601`, while other work kept the remaining cores busy.
 
 **Overload.** 128 workers shared two cores with 31 clients for ten minutes, without the right to
 raise a priority. Eight clients updated single rows, 16 scanned, four joined and three ran
@@ -101,3 +101,5 @@ cluster was killed. The copy was then counted, summed and joined with its source
 | --- | --- | --- | --- | --- |
 | 1,024 | 8 | 4 million | 256 | Right, after 87 s. There were 16 failovers more than the deaths explain. |
 | 3,200 | 8 | | | Given up. They took six minutes to start, and evicted each other 4,096 times. Idle, they need five cores. |
+| 3,200 | 32 | 3.2 million | none in time | Right, after 6 s. The deaths came during the join, which was right too. |
+| 3,200 | 32 | 32 million | 800 | Right, after 44 s. The deaths explain all 4,800 failovers. |

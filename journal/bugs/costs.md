@@ -15,7 +15,8 @@ understudy bench tpch --scale-factor 5 --runs 3
 ## At `d416147`
 
 The host was short of cores in every run, and more so in those of `e762e96`. So compare the two
-columns with each other, and not with the earlier table. Later fixes have not been measured.
+columns with each other, and not with the earlier table. Later fixes have not been measured,
+among them the positions that each commit now sends to the council.
 
 | each of the three runs | `e762e96` | `d416147` |
 | --- | --- | --- |
