@@ -1,0 +1,62 @@
+"""A sequence's numbers are drawn and read as in PostgreSQL."""
+
+import pytest
+
+import lab
+
+OBJECTS = """
+    CREATE SEQUENCE s;
+    CREATE TABLE t AS SELECT generate_series(1, 3) g;
+    CREATE TABLE item (id serial PRIMARY KEY, v bigint);
+    CREATE FUNCTION gap() RETURNS bigint LANGUAGE sql
+        AS 'SELECT currval(''s'') - n FROM nextval(''s'') n';
+    SELECT nextval('s')
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "statement, expected",
+    [
+        pytest.param("SELECT setval('s', 42), lastval()", [(42, 42)], id="lastval after setval"),
+        pytest.param("SELECT gap() FROM t", [(0,)] * 3, id="a body reads what its FROM drew"),
+        pytest.param(
+            "INSERT INTO item (v) VALUES (nextval('s')), (currval('s') + (SELECT max(g) FROM t))"
+            " RETURNING v",
+            [(2,), (5,)],
+            id="a list with a subquery reads what an earlier row drew",
+        ),
+        pytest.param(
+            "WITH last AS (SELECT lastval() n)"
+            " INSERT INTO item (v) VALUES ((SELECT n FROM last)), ((SELECT n FROM last))"
+            " RETURNING v",
+            [(1,), (1,)],
+            id="rows with a serial share an earlier number",
+        ),
+        pytest.param(
+            "ALTER TABLE t ADD id serial, ADD batch bigint DEFAULT currval('s')",
+            "ALTER TABLE",
+            id="two new columns use different sequences",
+        ),
+    ],
+)
+def test_a_statement_reads_the_number_that_postgresql_would(statement, expected):
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute(OBJECTS)
+        assert lab.outcome(client, statement) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_column_that_changes_its_type_reads_what_an_earlier_part_drew():
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE SEQUENCE s; SELECT nextval('s'); CREATE TABLE t AS SELECT 0 a, 0 b")
+        parts = "ALTER b TYPE bigint USING nextval('s'), ALTER a TYPE bigint USING currval('s')"
+        lab.outcome(client, f"ALTER TABLE t {parts}")
+        assert lab.outcome(client, "SELECT a, b FROM t") == [(2, 2)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_lastval_forgets_a_sequence_that_is_dropped():
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE SEQUENCE s; SELECT nextval('s'); DROP SEQUENCE s")
+        assert lab.outcome(client, "SELECT lastval()") == "55000"
