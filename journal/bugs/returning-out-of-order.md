@@ -17,3 +17,20 @@ what came back, since SQL promises no order.
 
 **Cost.** Such an insert numbers its rows in one stream, and sorts them once. An insert without
 `RETURNING` is unchanged. Not measured.
+
+**A list with a subquery.** The fix took a list's rows to arrive in order. But a `VALUES` list with
+a subquery is planned as a union of its rows, and a row that waited for workers came last. So keys
+were still mispaired, serial numbers were drawn out of order, and `DO NOTHING` kept the later of two
+rows. A long `UNION ALL` of constants was shuffled too, even without a subquery.
+
+Each row of such a list now has its place as a column, and the union is sorted by it
+(`listed_rows.rs`). A value that calls a sequence is computed after the sort, from the answers of
+its subqueries. Numbers that are drawn within subqueries come in order because a union that draws
+now reads one input after another. The rows without subqueries are one input, so a list of 20,000
+rows with a few subqueries no longer gets `0A000` for the size of its plan.
+
+An insert from an array, a series or a list also counted as unordered if a subquery read a table.
+Its plan is now asked whether the rows have a written order.
+
+The test is `tests/sql/listed_rows.slt`. The cost is one sort of the list at the gateway, and that
+the branches of a union that calls `nextval` no longer overlap. Neither was measured.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr, Values};
+use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr};
 
+use super::listed_rows::{Part, constant_rows, slots_of};
 use super::nodes::{self, named};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::{Binder, ResultColumn, Typed};
@@ -229,27 +230,18 @@ impl Binder<'_> {
         }
         let rows: Vec<Vec<Expr>> =
             rows.into_iter().map(|row| row.into_iter().map(|value| value.expr).collect()).collect();
-        let names =
-            || columns.iter().map(|output| output.value.expr.try_as_col().expect("made above"));
+        let slots = slots_of(&columns);
         let needs_input =
             |expr: &Expr| expr.contains_outer() || super::subquery::has_subquery(expr);
         let plan = if rows.iter().flatten().any(needs_input) {
-            let mut singles = Vec::new();
-            for mut row in rows {
-                let input = self.join_subqueries(nodes::one_row(), &mut row)?;
-                singles.push(nodes::project(
-                    input,
-                    row.into_iter().zip(names()).map(|(expr, name)| named(expr, name)).collect(),
-                )?);
+            let mut parts = Vec::new();
+            for mut exprs in rows {
+                let plan = self.join_subqueries(nodes::one_row(), &mut exprs)?;
+                parts.push(Part { plan, exprs });
             }
-            nodes::union_all(singles)?
+            self.listed(parts, &slots)?
         } else {
-            let field = |(name, output): (&datafusion::common::Column, &Output)| {
-                arrow::datatypes::Field::new(&name.name, output.value.sql_type.arrow(), true)
-            };
-            let schema =
-                arrow::datatypes::Schema::new(names().zip(&columns).map(field).collect::<Vec<_>>());
-            LogicalPlan::Values(Values { schema: Arc::new(schema.try_into()?), values: rows })
+            constant_rows(rows, &slots)?
         };
         Ok(Rows { plan, columns })
     }

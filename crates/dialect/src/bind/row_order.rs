@@ -29,6 +29,7 @@ use super::windows::window_node;
 use crate::drawn_numbers::KEPT_ORDER;
 use crate::functions::{EXCLUDING, GATHER, ROW_TAG};
 use crate::materialization::reads_last_round;
+use crate::other_mentions::is_subquery;
 use crate::repeatability::{RANKINGS, has_effect};
 use crate::shared::Shared;
 use crate::{Barrier, Result, SqlType};
@@ -351,17 +352,23 @@ impl Binder<'_> {
         Ok((nodes::unnest(nodes::extend(input, computed)?, arrays)?, order))
     }
 
+    /// Gives each row's position, or zero for all if they have no order.
+    pub(super) fn number_in_order(&mut self, plan: &mut LogicalPlan) -> Result<Expr> {
+        let (rows, order) = self.ordered(plan)?;
+        if order.is_empty() {
+            return Ok(lit(0u64));
+        }
+        let position;
+        (*plan, position) = self.numbered(rows, Vec::new(), order)?;
+        Ok(Expr::Column(position))
+    }
+
     /// The branches come one after another.
     fn ordered_union(&mut self, union: &LogicalPlan, inputs: &[&LogicalPlan]) -> Result<Ordered> {
         let (keys, mut branches) = ([self.fresh("branch"), self.fresh("position")], Vec::new());
         for (number, input) in inputs.iter().enumerate() {
-            let (branch, position) = match self.ordered(input)? {
-                (branch, order) if order.is_empty() => (branch, lit(0u64)),
-                (branch, order) => {
-                    let (branch, position) = self.numbered(branch, Vec::new(), order)?;
-                    (branch, Expr::Column(position))
-                }
-            };
+            let mut branch = (*input).clone();
+            let position = self.number_in_order(&mut branch)?;
             let place = vec![named(lit(number as u64), &keys[0]), named(position, &keys[1])];
             branches.push(nodes::project(branch, [nodes::columns_of(union), place].concat())?);
         }
@@ -372,7 +379,7 @@ impl Binder<'_> {
 /// Whether the rows come from a sort, a list or a series. The order of a join or a union of tables
 /// would cost too much to keep, and a recursion may have no end.
 #[recursive::recursive]
-fn has_written_order(plan: &LogicalPlan) -> bool {
+pub fn has_written_order(plan: &LogicalPlan) -> bool {
     match (plan, plan.inputs().as_slice()) {
         (LogicalPlan::Sort(_), _) => true,
         (LogicalPlan::Values(values), _) => values.values.len() > 1,
@@ -549,12 +556,19 @@ fn limited(limit: &Limit, input: LogicalPlan) -> LogicalPlan {
 }
 
 /// Whether it has one row at most.
+#[recursive::recursive]
 fn is_single_row(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::EmptyRelation(_) => true,
         LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
         LogicalPlan::Projection(projection) => is_single_row(&projection.input),
         LogicalPlan::Filter(filter) => is_single_row(&filter.input),
+        LogicalPlan::Join(join) if is_single_row(&join.left) => match join.join_type {
+            JoinType::Inner => is_single_row(&join.right),
+            JoinType::Left => is_subquery(&join.right),
+            kind => matches!(kind, JoinType::LeftSemi | JoinType::LeftAnti),
+        },
+        _ if let Some(shared) = Shared::of(plan) => is_single_row(&shared.input),
         _ => false,
     }
 }

@@ -6,6 +6,7 @@
 use datafusion::logical_expr::{Expr, lit};
 
 use super::grouping::Grouping;
+use super::listed_rows::{Part, is_list, slots_of, unordered};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::{Binder, Typed};
@@ -53,7 +54,7 @@ impl Binder<'_> {
             )));
         }
         if *op == SetOperator::Union {
-            let rows = self.union_all(sides, "UNION")?;
+            let rows = self.union_all(sides, "UNION", all && is_list(body))?;
             return if all { Ok(rows) } else { Ok(self.distinct_rows(rows, Vec::new())?.0) };
         }
         for (side, is_left) in sides.iter_mut().zip([true, false]) {
@@ -64,7 +65,7 @@ impl Binder<'_> {
                 precision: None,
             });
         }
-        let mut rows = self.union_all(sides, &op.to_string())?;
+        let mut rows = self.union_all(sides, &op.to_string(), false)?;
         let is_left = rows.columns.pop().expect("added above").value.expr;
         let (rows, counts) = self.distinct_rows(
             rows,
@@ -103,7 +104,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn union_all(&mut self, mut sides: Vec<Rows>, construct: &str) -> Result<Rows> {
+    fn union_all(&mut self, mut sides: Vec<Rows>, construct: &str, is_list: bool) -> Result<Rows> {
         for position in 0..sides[0].columns.len() {
             self.round_early_sides(&mut sides, position)?;
         }
@@ -125,15 +126,17 @@ impl Binder<'_> {
                     .filter(|_| outputs().all(|it| it.precision == first.precision)),
             });
         }
-        let mut inputs = Vec::new();
+        let mut parts = Vec::new();
         for side in sides {
-            let exprs = side.columns.into_iter().zip(&columns).map(|(output, common)| {
-                let name = common.value.expr.try_as_col().expect("made above");
-                Ok(named(self.coerce(output.value, common.value.sql_type)?.expr, name))
-            });
-            inputs.push(nodes::project(side.plan, exprs.collect::<Result<_>>()?)?);
+            let exprs =
+                side.columns.into_iter().zip(&columns).map(|(output, common)| {
+                    Ok(self.coerce(output.value, common.value.sql_type)?.expr)
+                });
+            parts.push(Part { exprs: exprs.collect::<Result<_>>()?, plan: side.plan });
         }
-        Ok(Rows { plan: nodes::union_all(inputs)?, columns })
+        let slots = slots_of(&columns);
+        let plan = if is_list { self.listed(parts, &slots)? } else { unordered(parts, &slots)? };
+        Ok(Rows { plan, columns })
     }
 
     /// One of each row, and the aggregates of its copies.

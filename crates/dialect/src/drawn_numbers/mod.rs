@@ -45,7 +45,7 @@ fn as_call<'e>(part: &'e Expr, names: [&str; 2]) -> Option<&'e ScalarFunction> {
 }
 
 /// A probe is one, but a [check](disputes) is not.
-fn as_read(part: &Expr) -> Option<&ScalarFunction> {
+pub(crate) fn as_read(part: &Expr) -> Option<&ScalarFunction> {
     as_call(part, ["currval", "lastval"]).filter(|it| it.args.len() <= name_arguments(it).len() + 1)
 }
 

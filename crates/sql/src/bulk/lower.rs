@@ -12,8 +12,8 @@ use std::sync::Arc;
 use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, RowTable, SqlError, SqlType, identifier, name_parts,
-    without_table,
+    RelationColumn, Result, ResultColumn, RowTable, SqlError, SqlType, has_written_order,
+    identifier, is_list, name_parts, without_table,
 };
 
 use super::conflicts::{Conflicts, KeyColumn, numbered, with_firsts_marked};
@@ -70,8 +70,10 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
             let returns_rows = !change.returning.is_empty();
             let shows_order =
                 returns_rows || conflict.as_ref().is_some_and(|it| acts_on_itself(&table, &it.arm));
-            let is_source_ordered = source.as_deref().is_none_or(has_order)
-                || (shows_order && understudy_query::reads(&rows).is_empty());
+            let comes_in_order =
+                || understudy_query::reads(&rows).is_empty() || has_written_order(&rows);
+            let is_source_ordered =
+                source.as_deref().is_none_or(has_order) || (shows_order && comes_in_order());
             let Some(targets::Arbitration { arm, arbiters }) = targets::arbitration(
                 &mut compiler.binder,
                 (&table, &change.alias),
@@ -226,16 +228,6 @@ fn hidden(name: String, sql_type: SqlType) -> RelationColumn {
 
 /// Whether a query lists its rows, or sorts them.
 fn has_order(query: &ast::Query) -> bool {
-    fn is_list(mut body: &ast::SetExpr) -> bool {
-        while let ast::SetExpr::SetOperation { left, right, .. } = body {
-            if !is_list(right) {
-                return false;
-            }
-            body = left;
-        }
-        matches!(body, ast::SetExpr::Values(_))
-            || body.as_select().is_some_and(|it| it.from.is_empty())
-    }
     query.order_by.is_some() || is_list(&query.body)
 }
 

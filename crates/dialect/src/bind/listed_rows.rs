@@ -1,0 +1,213 @@
+//! Keeping the order of rows that a statement lists, in `VALUES` or in a `UNION ALL` of constants.
+//!
+//! Clients pair such rows with their results by position. But a row that holds a subquery needs a
+//! plan of its own, and the inputs of a union are read in any order. So each row gets its *place*
+//! as a column, and the union is sorted by that.
+//!
+//! A value that calls `nextval` or its kin must also be computed in its turn. It is *postponed*:
+//! its row brings only its subqueries' answers through the sort, and a `CASE` on the place computes
+//! it afterwards. Nothing is postponed if a subquery itself draws numbers, since that would come
+//! first. The engine reads the inputs of such a union one after another.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::{Column, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
+
+use super::Binder;
+use super::logic::lazy_case;
+use super::nodes::{self, named};
+use super::query::{Output, sorted};
+use super::volatility::with_effects_kept;
+use crate::Result;
+use crate::ast::SetExpr;
+use crate::drawn_numbers::{KEPT_ORDER, as_draw, as_read};
+
+/// Some of a list's rows, which are the values of `exprs` over `plan`.
+pub struct Part {
+    pub plan: LogicalPlan,
+    pub exprs: Vec<Expr>,
+}
+
+impl Part {
+    fn is_constant_row(&self) -> bool {
+        matches!(&self.plan, LogicalPlan::EmptyRelation(rows) if rows.produce_one_row)
+            && !self.contains(is_draw)
+    }
+
+    fn contains(&self, test: impl Fn(&Expr) -> bool) -> bool {
+        self.exprs.iter().any(|expr| nodes::contains(expr, &test))
+            || nodes::plan_contains(&self.plan, &test)
+    }
+
+    fn projected(self, columns: &[Column]) -> Result<LogicalPlan> {
+        let exprs = self.exprs.into_iter().zip(columns).map(|(expr, name)| named(expr, name));
+        nodes::project(self.plan, exprs.collect())
+    }
+}
+
+/// A column of the union.
+type Slot = (Column, DataType);
+
+/// Those of a result whose values are columns.
+pub fn slots_of(columns: &[Output]) -> Vec<Slot> {
+    let slot = |Output { value, .. }: &Output| {
+        (value.expr.try_as_col().expect("it is a column").clone(), value.sql_type.arrow())
+    };
+    columns.iter().map(slot).collect()
+}
+
+/// Whether a query reads no table but in subqueries, and so gives its rows in their written order.
+#[recursive::recursive]
+pub fn is_list(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::Values(_) => true,
+        SetExpr::Select(select) => select.from.is_empty(),
+        SetExpr::Query(query) => is_list(&query.body),
+        SetExpr::SetOperation { left, right, .. } => is_list(right) && is_list(left),
+        _ => false,
+    }
+}
+
+/// A plan of rows that need no input.
+pub fn constant_rows(rows: Vec<Vec<Expr>>, columns: &[Slot]) -> Result<LogicalPlan> {
+    let field = |(column, data_type): &Slot| Field::new(&column.name, data_type.clone(), true);
+    let schema = Schema::new(Vec::from_iter(columns.iter().map(field)));
+    Ok(LogicalPlan::Values(Values { schema: Arc::new(schema.try_into()?), values: rows }))
+}
+
+/// The parts' rows in any order.
+pub fn unordered(parts: Vec<Part>, columns: &[Slot]) -> Result<LogicalPlan> {
+    let names = names_of(columns);
+    nodes::union_all(parts.into_iter().map(|part| part.projected(&names)).collect::<Result<_>>()?)
+}
+
+impl Binder<'_> {
+    /// The parts' rows, one part after another.
+    pub(super) fn listed(&mut self, mut parts: Vec<Part>, columns: &[Slot]) -> Result<LogicalPlan> {
+        // Correlated rows get their order when they are decorrelated.
+        let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+        if parts.len() == 1 || parts.iter().any(|part| part.contains(is_reference)) {
+            return unordered(parts, columns);
+        }
+        let mut slots = Vec::from_iter(
+            columns.iter().map(|(name, data_type)| (self.fresh(&name.name), data_type.clone())),
+        );
+        let results = self.postpone_calls(&mut parts, &mut slots)?;
+        let keys = [self.fresh(KEPT_ORDER), self.fresh("position")];
+        slots.extend(keys.iter().map(|key| (key.clone(), DataType::UInt64)));
+        for (place, part) in parts.iter_mut().enumerate() {
+            let position = self.number_in_order(&mut part.plan)?;
+            part.exprs.extend([lit(place as u64), position]);
+        }
+        let order = keys.iter().map(|key| Expr::Column(key.clone()).sort(true, false));
+        let rows = sorted(with_constants_together(parts, &slots)?, order.collect())?;
+        let place = Expr::Column(keys[0].clone());
+        let result = |(runs, (name, _)): (&Vec<Run>, &Slot)| named(by_place(&place, runs), name);
+        with_effects_kept(nodes::project(rows, results.iter().zip(columns).map(result).collect())?)
+    }
+
+    /// Takes the calls of sequences out of the parts, and adds the slots for what those calls need.
+    /// Gives the runs of each of the list's columns.
+    fn postpone_calls(
+        &mut self,
+        parts: &mut [Part],
+        slots: &mut Vec<Slot>,
+    ) -> Result<Vec<Vec<Run>>> {
+        let may_postpone = !parts.iter().any(|part| nodes::plan_contains(&part.plan, is_draw));
+        let mut results: Vec<Vec<Run>> = vec![Vec::new(); slots.len()];
+        let mut answers = Vec::new();
+        for (place, part) in parts.iter_mut().enumerate() {
+            let mut filled: Vec<(Expr, Expr)> = Vec::new();
+            for (at, expr) in part.exprs.iter_mut().enumerate() {
+                let mut value = Expr::Column(slots[at].0.clone());
+                if may_postpone && calls_sequence(expr) {
+                    value = std::mem::replace(expr, null_in(&slots[at])?);
+                    for answer in nodes::find_all([&value], |it| it.try_as_col().is_some()) {
+                        if filled.iter().all(|(known, _)| *known != answer) {
+                            let data_type = answer.get_type(part.plan.schema())?;
+                            let slot = self.free_slot(slots, results.len(), &filled, data_type);
+                            filled.push((answer, slot));
+                        }
+                    }
+                    value = nodes::substitute(value, &filled)?;
+                }
+                if results[at].last().is_none_or(|run| run.value != value) {
+                    results[at].push(Run { first_place: place as u64, value });
+                }
+            }
+            answers.push(filled);
+        }
+        for (part, filled) in parts.iter_mut().zip(answers) {
+            for slot in &slots[results.len()..] {
+                let answer = filled.iter().find(|(_, it)| it.try_as_col() == Some(&slot.0));
+                part.exprs.push(answer.map_or_else(|| null_in(slot), |(it, _)| Ok(it.clone()))?);
+            }
+        }
+        Ok(results)
+    }
+
+    /// A slot after the list's own `width` which the row has not `filled` yet. Rows share them, so
+    /// that the union is no wider than its widest row needs.
+    fn free_slot(
+        &mut self,
+        slots: &mut Vec<Slot>,
+        width: usize,
+        filled: &[(Expr, Expr)],
+        data_type: DataType,
+    ) -> Expr {
+        let is_free = |name| filled.iter().all(|(_, it)| it.try_as_col() != Some(name));
+        let found = slots[width..].iter().find(|(name, it)| *it == data_type && is_free(name));
+        let name = found.map(|(name, _)| name.clone()).unwrap_or_else(|| {
+            let name = self.fresh("answer");
+            slots.push((name.clone(), data_type));
+            name
+        });
+        Expr::Column(name)
+    }
+}
+
+/// Consecutive places in which one expression gives a column's value.
+#[derive(Clone)]
+struct Run {
+    first_place: u64,
+    value: Expr,
+}
+
+/// A binary search, since there may be thousands of runs.
+fn by_place(place: &Expr, runs: &[Run]) -> Expr {
+    if let [only] = runs {
+        return only.value.clone();
+    }
+    let (earlier, later) = runs.split_at(runs.len() / 2);
+    let is_earlier = place.clone().lt(lit(later[0].first_place));
+    lazy_case(vec![(is_earlier, by_place(place, earlier))], by_place(place, later))
+}
+
+/// A union in which all the rows without subqueries are one input.
+fn with_constants_together(parts: Vec<Part>, slots: &[Slot]) -> Result<LogicalPlan> {
+    let (constants, mut parts): (Vec<_>, Vec<_>) =
+        parts.into_iter().partition(Part::is_constant_row);
+    if !constants.is_empty() {
+        let plan = constant_rows(constants.into_iter().map(|it| it.exprs).collect(), slots)?;
+        parts.push(Part { exprs: nodes::columns_of(&plan), plan });
+    }
+    unordered(parts, slots)
+}
+
+fn is_draw(part: &Expr) -> bool {
+    as_draw(part).is_some()
+}
+
+fn calls_sequence(expr: &Expr) -> bool {
+    nodes::contains(expr, |part| is_draw(part) || as_read(part).is_some())
+}
+
+fn names_of(slots: &[Slot]) -> Vec<Column> {
+    slots.iter().map(|(name, _)| name.clone()).collect()
+}
+
+fn null_in((_, data_type): &Slot) -> Result<Expr> {
+    Ok(lit(ScalarValue::try_from(data_type)?))
+}
