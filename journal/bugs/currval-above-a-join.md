@@ -56,6 +56,14 @@ VALUES` is computed in the table's order with its defaults, as it already was wi
 several rows, each now computes what it lists before its other defaults. Both are as in PostgreSQL.
 
 The cost is that some statements which got the right number by chance are refused, such as `SELECT
-nextval('s') UNION ALL SELECT currval('s')`. The refusals are in
+currval('s') FROM t UNION ALL SELECT nextval('s')`. The refusals are in
 `tests/sql/understudy_drawn_numbers.slt`, and their neighbours that must still be answered are at
 the end of `tests/sql/drawn_numbers.slt`.
+
+**A list with a subquery.** That rule also refused `VALUES (nextval('s')), (currval('s') + (SELECT
+..))`, since such a list is a union. Its rows now [make their calls in
+turn](returning-out-of-order.md), in one select list, and so are answered. So is a read within a
+subquery of the first row, such as a `WITH` query that takes `lastval()` for all the rows, if that
+row has no table, condition or draw of its own. Any other read within a subquery is still refused if
+the statement draws from that sequence, since it would be made before the earlier rows' draws. The
+test is `tests/sql/listed_rows.slt`.

@@ -21,19 +21,6 @@ OBJECTS = """
         pytest.param("SELECT setval('s', 42), lastval()", [(42, 42)], id="lastval after setval"),
         pytest.param("SELECT gap() FROM t", [(0,)] * 3, id="a body reads what its FROM drew"),
         pytest.param(
-            "INSERT INTO item (v) VALUES (nextval('s')), (currval('s') + (SELECT max(g) FROM t))"
-            " RETURNING v",
-            [(2,), (5,)],
-            id="a list with a subquery reads what an earlier row drew",
-        ),
-        pytest.param(
-            "WITH last AS (SELECT lastval() n)"
-            " INSERT INTO item (v) VALUES ((SELECT n FROM last)), ((SELECT n FROM last))"
-            " RETURNING v",
-            [(1,), (1,)],
-            id="rows with a serial share an earlier number",
-        ),
-        pytest.param(
             "ALTER TABLE t ADD id serial, ADD batch bigint DEFAULT currval('s')",
             "ALTER TABLE",
             id="two new columns use different sequences",

@@ -12,8 +12,9 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, JoinType, LogicalPlan, Values, lit};
 
 use super::Binder;
 use super::logic::lazy_case;
@@ -22,7 +23,7 @@ use super::query::{Output, sorted};
 use super::volatility::with_effects_kept;
 use crate::Result;
 use crate::ast::SetExpr;
-use crate::drawn_numbers::{KEPT_ORDER, as_draw, as_read};
+use crate::drawn_numbers::{KEPT_ORDER, WHOLE_FIRST_ROW, as_draw, as_read};
 
 /// Some of a list's rows, which are the values of `exprs` over `plan`.
 pub struct Part {
@@ -39,6 +40,32 @@ impl Part {
     fn contains(&self, test: impl Fn(&Expr) -> bool) -> bool {
         self.exprs.iter().any(|expr| nodes::contains(expr, &test))
             || nodes::plan_contains(&self.plan, &test)
+    }
+
+    /// Whether PostgreSQL computes all of its subqueries to their ends, before any other call of a
+    /// sequence.
+    fn is_computed_whole(&self) -> bool {
+        let is_conditional = |part: &Expr| {
+            matches!(part, Expr::Case(_))
+                || matches!(part, Expr::BinaryExpr(both) if both.op.is_logic_operator())
+        };
+        let may_skip = |node: &LogicalPlan| {
+            Ok(match node {
+                LogicalPlan::Join(join) => {
+                    join.join_type != JoinType::Inner || join.filter.is_some()
+                }
+                LogicalPlan::Aggregate(total) => !total.group_expr.is_empty(),
+                LogicalPlan::Filter(filter) => !is_always_true(&filter.predicate),
+                // A `WITH` query with effects has one that keeps all its rows.
+                LogicalPlan::Limit(limit) => limit.fetch.as_deref() != Some(&lit(i64::MAX)),
+                LogicalPlan::EmptyRelation(rows) => !rows.produce_one_row,
+                LogicalPlan::Projection(_) | LogicalPlan::Extension(_) => false,
+                _ => true,
+            })
+        };
+        !self.exprs.iter().any(calls_sequence)
+            && !self.contains(is_conditional)
+            && matches!(self.plan.exists(may_skip), Ok(false))
     }
 
     fn projected(self, columns: &[Column]) -> Result<LogicalPlan> {
@@ -94,8 +121,9 @@ impl Binder<'_> {
         let mut slots = Vec::from_iter(
             columns.iter().map(|(name, data_type)| (self.fresh(&name.name), data_type.clone())),
         );
+        let position = if parts[0].is_computed_whole() { WHOLE_FIRST_ROW } else { "position" };
         let results = self.postpone_calls(&mut parts, &mut slots)?;
-        let keys = [self.fresh(KEPT_ORDER), self.fresh("position")];
+        let keys = [self.fresh(KEPT_ORDER), self.fresh(position)];
         slots.extend(keys.iter().map(|key| (key.clone(), DataType::UInt64)));
         for (place, part) in parts.iter_mut().enumerate() {
             let position = self.number_in_order(&mut part.plan)?;
@@ -185,15 +213,22 @@ fn by_place(place: &Expr, runs: &[Run]) -> Expr {
     lazy_case(vec![(is_earlier, by_place(place, earlier))], by_place(place, later))
 }
 
-/// A union in which all the rows without subqueries are one input.
+/// A union in which all the rows without subqueries are one input. The first row is in the first.
 fn with_constants_together(parts: Vec<Part>, slots: &[Slot]) -> Result<LogicalPlan> {
+    let at = parts.iter().position(Part::is_constant_row);
     let (constants, mut parts): (Vec<_>, Vec<_>) =
         parts.into_iter().partition(Part::is_constant_row);
-    if !constants.is_empty() {
+    if let Some(at) = at {
         let plan = constant_rows(constants.into_iter().map(|it| it.exprs).collect(), slots)?;
-        parts.push(Part { exprs: nodes::columns_of(&plan), plan });
+        parts.insert(at, Part { exprs: nodes::columns_of(&plan), plan });
     }
     unordered(parts, slots)
+}
+
+/// Whether it is only there to keep some calls from being optimized away.
+fn is_always_true(condition: &Expr) -> bool {
+    matches!(condition, Expr::ScalarFunction(call)
+        if call.name() == "unchanged" && call.args[0] == lit(true))
 }
 
 fn is_draw(part: &Expr) -> bool {

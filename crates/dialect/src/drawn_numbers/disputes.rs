@@ -29,6 +29,9 @@ use crate::shared::Shared;
 pub(crate) const COMPUTED_ONCE: &str = "once";
 /// Likewise for the results of the window functions that a query calls.
 pub(crate) const WINDOW: &str = "window";
+/// Likewise for the last column of a list's union, if the calls in its first input are certain to
+/// be made before the list gives a row.
+pub(crate) const WHOLE_FIRST_ROW: &str = "position after a whole row";
 
 /// The same plan, with a check before each disputed read.
 pub(crate) fn with_disputes_refused(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -114,6 +117,7 @@ impl Disputes {
         if let (LogicalPlan::Join(join), [left, right]) = (plan, &mut inputs[..]) {
             join_sides(join, left, right);
         }
+        let first_reads = take_first_reads(plan, &mut inputs);
         let mut calls = Calls::default();
         for Calls { draws, reads, rivals } in inputs {
             draws.into_iter().for_each(|draw| add(&mut calls.draws, draw));
@@ -128,6 +132,7 @@ impl Disputes {
             call.shared.extend(Shared::of(plan).map(|shared| shared.id));
             call.answer.retain(|column| plan.schema().has_column(column));
         }
+        calls.reads.extend(first_reads);
         if ends_calls(plan) {
             calls.rivals.clear();
         }
@@ -225,6 +230,21 @@ impl Disputes {
         }
         own
     }
+}
+
+/// The reads in the subqueries of a list's [first row](WHOLE_FIRST_ROW). A later row that names the
+/// same `WITH` query does not make them again.
+fn take_first_reads(plan: &LogicalPlan, inputs: &mut [Calls]) -> Vec<Call> {
+    let (LogicalPlan::Union(union), [first, later @ ..]) = (plan, inputs) else {
+        return Vec::new();
+    };
+    if !union.schema.fields().last().is_some_and(|it| it.name().starts_with(WHOLE_FIRST_ROW)) {
+        return Vec::new();
+    }
+    let is_over = |read: &mut Call| read.timing == Timing::BeforeAllRows;
+    let reads = Vec::from_iter(first.reads.extract_if(.., is_over));
+    later.iter_mut().for_each(|calls| calls.reads.retain(|read| !read.is_copied_in(&reads)));
+    reads
 }
 
 /// Whether `read` is certain to give the number of `draw`, or of a later one, if it follows that.

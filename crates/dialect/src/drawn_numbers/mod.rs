@@ -26,7 +26,7 @@ use datafusion::logical_expr::{
 };
 
 use self::disputes::with_disputes_refused;
-pub(crate) use self::disputes::{COMPUTED_ONCE, WINDOW};
+pub(crate) use self::disputes::{COMPUTED_ONCE, WHOLE_FIRST_ROW, WINDOW};
 use crate::functions::call;
 use crate::lists::map_named;
 use crate::other_mentions::{Mention, OtherMentions};
