@@ -41,9 +41,28 @@ Without that, `ON UPDATE` changed a new row's reference where PostgreSQL always 
 rows now have their order wherever the upsert may call for an action on its own table. They are
 then numbered in one place, as a list of `VALUES` is. The same file tests it.
 
-**What is left.** The standard lets an action reach only the rows that referred to the key before
-the statement. Here it also reaches a reference that the statement has written, in an `UPDATE`, a
-bulk `MERGE` that does not delete, and an upsert from a table. PostgreSQL does that only if the
-key's row comes first. Refusing them all would fail statements that PostgreSQL accepts, and the
-order in which it would scan a table cannot be known. The cases are in
-`tests/open_bugs/test_order_within_a_statement.py`.
+## An action changed a reference that its own change had written
+
+**How it showed.** In a table that refers to itself, `UPDATE node SET k = k + 1, up = up + 1` left
+each row under the wrong parent. A row that was given a reference to a key which the statement took
+away had it rewritten, where the standard gives `23503`.
+
+**Cause.** An action found its rows by the references that they had after the change. The standard
+lets it reach only those that referred to the key before. PostgreSQL has the same flaw: it always
+damages that tree, and in the second case it gives `23503` only if it meets the new reference first.
+Checking earlier, as the fixes above do, cannot help when another row has taken over the key.
+
+**Fix.** The action passes over a row whose reference the change has altered or inserted. The check
+at the end then finds a parent or gives `23503`. A reference that is written back unchanged, as an
+ORM does, is not new. If a new reference has no parent, and PostgreSQL takes the action first
+however it scans, the action still takes the row. That is so if the key was the row's own, or an
+earlier row's in a list, or if the constraint is deferred. The parts of `WITH` are separate changes,
+and meet in PostgreSQL's order as before.
+
+**Test.** `tests/sql/actions_spare_new_references.slt`. Random updates, upserts and merges of a
+small tree were also compared with a model of this rule, and with PostgreSQL.
+
+**Cost.** Such an action has up to two more joins, if its change wrote references and some row
+refers to a key that was taken. Not measured. Where a key passes to another row, the result is the
+standard's and not PostgreSQL's. A change without an order gets `23503` where PostgreSQL might have
+met the parent first.

@@ -32,25 +32,3 @@ def test_changes_meet_as_in_postgresql(statement, expected):
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute(TABLES)
         assert lab.outcome(client, statement) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "UPDATE node SET k = k * 10, up = CASE k WHEN 1 THEN 2 END",
-        "INSERT INTO node TABLE source ON CONFLICT (k) DO UPDATE SET k = 20",
-        "MERGE INTO node USING source s ON node.k = s.k"
-        " WHEN MATCHED THEN UPDATE SET k = 20 WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.up)",
-    ],
-)
-def test_a_new_reference_to_a_key_that_its_statement_changes_is_refused(statement):
-    """The standard refuses it in any order of the rows, and PostgreSQL in this one."""
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("""
-            CREATE TABLE node (k int PRIMARY KEY, up int REFERENCES node ON UPDATE SET NULL);
-            CREATE TABLE source (k int PRIMARY KEY, up int);
-            INSERT INTO node VALUES (1), (2);
-            INSERT INTO source VALUES (0, 2), (2, NULL)
-        """)
-        assert lab.outcome(client, statement) == "23503"

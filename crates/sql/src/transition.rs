@@ -17,7 +17,14 @@ use crate::catalog::Table;
 use crate::scope::Scope;
 use crate::syntax::build;
 
-const NAME: &str = "transition";
+/// What an internal statement calls a transition table.
+#[derive(Clone, Copy)]
+pub struct TransitionName(&'static str);
+
+/// The table with the keys that were taken away.
+pub const TAKEN: TransitionName = TransitionName("taken");
+/// The table with the references that were written.
+pub const WRITTEN: TransitionName = TransitionName("written");
 
 /// A row for each row that was deleted or updated.
 #[derive(Clone)]
@@ -25,6 +32,14 @@ pub struct Transition {
     /// Whether the row was deleted, and then the old and the new value of each of `columns`.
     pub rows: LogicalPlan,
     pub columns: Vec<ColumnId>,
+}
+
+/// The rows to which a statement may have given a reference.
+#[derive(Clone)]
+pub struct NewReferences {
+    pub rows: Transition,
+    /// Whether the statement gave its rows an order, which PostgreSQL would follow too.
+    pub are_ordered: bool,
 }
 
 impl Transition {
@@ -61,7 +76,7 @@ impl Transition {
     }
 
     /// Lets statements that are planned in `scope` read it. `table` is the one that was changed.
-    pub fn provide(&self, scope: &Scope, table: &Table) {
+    pub fn provide(&self, scope: &Scope, name: TransitionName, table: &Table) {
         let column =
             |name, sql_type| RelationColumn { name, sql_type, hidden: false, precision: None };
         let pairs = self.columns.iter().flat_map(|&id| {
@@ -69,7 +84,7 @@ impl Transition {
             ["old", "new"].map(|age| column(name_of(age, id), sql_type))
         });
         let columns = [column("deleted".to_owned(), SqlType::Bool)].into_iter().chain(pairs);
-        scope.provide(NAME, self.rows.clone(), columns.collect());
+        scope.provide(name.0, self.rows.clone(), columns.collect());
     }
 }
 
@@ -77,19 +92,21 @@ fn name_of(age: &str, id: ColumnId) -> String {
     format!("{age} {}", id.0)
 }
 
-/// The transition table as an item of `FROM`. The next three functions name its columns.
-pub fn reference() -> ast::TableWithJoins {
-    build::table(&build::provided(NAME), None)
-}
+impl TransitionName {
+    /// The table as an item of `FROM`. The next three methods name its columns.
+    pub fn reference(self) -> ast::TableWithJoins {
+        build::table(&build::provided(self.0), None)
+    }
 
-pub fn is_deleted() -> ast::Expr {
-    build::column(NAME, "deleted")
-}
+    pub fn is_deleted(self) -> ast::Expr {
+        build::column(self.0, "deleted")
+    }
 
-pub fn old(id: ColumnId) -> ast::Expr {
-    build::column(NAME, &name_of("old", id))
-}
+    pub fn old_value(self, id: ColumnId) -> ast::Expr {
+        build::column(self.0, &name_of("old", id))
+    }
 
-pub fn new(id: ColumnId) -> ast::Expr {
-    build::column(NAME, &name_of("new", id))
+    pub fn new_value(self, id: ColumnId) -> ast::Expr {
+        build::column(self.0, &name_of("new", id))
+    }
 }

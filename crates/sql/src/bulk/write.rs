@@ -15,7 +15,7 @@ use super::layout::{Lowered, column_at, project};
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::query::Query;
-use crate::transition::Transition;
+use crate::transition::{NewReferences, Transition};
 
 #[derive(Debug)]
 pub struct BulkWrite {
@@ -48,8 +48,8 @@ impl BulkWrite {
 
     /// The old and new references in the staged rows, if the change may have set any. A row is
     /// marked as deleted unless it is to be checked [before the actions](Self::early_rows).
-    pub fn references(&self, staged: &LogicalPlan) -> Result<Option<Transition>> {
-        let Lowered { table, references, .. } = &self.lowered;
+    pub fn references(&self, staged: &LogicalPlan) -> Result<Option<NewReferences>> {
+        let Lowered { table, references, place, .. } = &self.lowered;
         if references.is_empty() {
             return Ok(None);
         }
@@ -63,7 +63,8 @@ impl BulkWrite {
             values.extend([old.map_or(lit(null), column_at), column_at(new)]);
         }
         let columns = columns.into_keys().collect();
-        Ok(Some(Transition { rows: project(rows, values)?, columns }))
+        let rows = Transition { rows: project(rows, values)?, columns };
+        Ok(Some(NewReferences { rows, are_ordered: place.is_some() }))
     }
 
     /// The staged rows, and whether one comes before an action on this table that could reach it.

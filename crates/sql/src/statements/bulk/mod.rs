@@ -33,7 +33,7 @@ use crate::context::StatementContext;
 use crate::error::{UPSERT, affected_twice, failed};
 use crate::query::Query;
 use crate::results::Batches;
-use crate::transition::Transition;
+use crate::transition::{NewReferences, Transition};
 
 /// Up to this many rows of `RETURNING` that have no order of their own are sorted into the one in
 /// which they were staged.
@@ -58,7 +58,7 @@ pub struct Written {
     pub returned: Option<Batches>,
     pub transition: Option<Transition>,
     /// Kept if the rows were staged, as they are wherever the change may call for an action.
-    pub references: Option<Transition>,
+    pub references: Option<NewReferences>,
     /// Its rows, if they were staged.
     pub staged: Option<Staged>,
 }

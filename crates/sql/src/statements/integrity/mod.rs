@@ -117,20 +117,28 @@ pub async fn enforce_constraints(
             let Some(bounds) = table_change.lost_referents(&key) else { continue };
             let references =
                 References { child: &child, key: &key, parent: table, bounds: &bounds };
+            let written = || match child.oid == table.oid {
+                true => table_change.references_to_itself(&key),
+                false => Ok(None),
+            };
             for (event, reaction) in table_change.events(&key) {
                 if reaction != ReferentialAction::NoAction {
                     // Looking first spares the usual case, of no such rows, a write and its locks.
                     let transition = table_change.transition(&key)?;
-                    let search =
-                        references.affected(&transition, event, ReferentialAction::Restrict)?;
+                    let search = references.affected(
+                        &transition,
+                        None,
+                        event,
+                        ReferentialAction::Restrict,
+                    )?;
                     let Some(values) = first_text(context, search).await? else { continue };
                     if reaction == ReferentialAction::Restrict {
                         return Err(still_referenced(context, &references, &values));
                     }
                     watch_during_outage(context, &child);
-                    let mut action =
-                        run_action(context, references.affected(&transition, event, reaction)?)
-                            .await?;
+                    let action =
+                        references.affected(&transition, written()?.as_ref(), event, reaction)?;
+                    let mut action = run_action(context, action).await?;
                     locate(context, &mut action).await?;
                     enforce_unique(context, &action).await?;
                     if action.moves_rows() {
@@ -147,8 +155,12 @@ pub async fn enforce_constraints(
                     // an error at once. Any other default is a new reference, with its own check.
                     ReferentialAction::SetDefault if key.is_deferred => {
                         let transition = table_change.transition(&key)?;
-                        let search =
-                            references.affected(&transition, event, ReferentialAction::Restrict)?;
+                        let search = references.affected(
+                            &transition,
+                            written()?.as_ref(),
+                            event,
+                            ReferentialAction::Restrict,
+                        )?;
                         first_text(context, search).await?.is_none()
                     }
                     ReferentialAction::SetDefault => false,

@@ -23,7 +23,7 @@ use crate::statements::execute::run_query;
 use crate::syntax::{
     Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build,
 };
-use crate::transition::{self, Transition};
+use crate::transition::{NewReferences, TAKEN, Transition, TransitionName, WRITTEN};
 
 const CHILD: &str = "child";
 const PARENT: &str = "parent";
@@ -35,8 +35,8 @@ pub(super) struct Statement {
     /// It runs as the owner of this table, who wrote the defaults and checks that it evaluates.
     table: Oid,
     privileges: Vec<(Oid, Privileges)>,
-    /// If it reads one, with the table that was changed.
-    transition: Option<(Transition, Arc<Table>)>,
+    /// Those that it reads, each with the table that was changed.
+    transitions: Vec<(TransitionName, Transition, Arc<Table>)>,
 }
 
 #[derive(Default)]
@@ -110,7 +110,7 @@ pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Resul
         parameters,
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
-        transition: None,
+        transitions: Vec::new(),
     })
 }
 
@@ -132,7 +132,7 @@ pub(super) fn distinct(table: &Table, column: ColumnId, bounds: &Bounds) -> Resu
         parameters,
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
-        transition: None,
+        transitions: Vec::new(),
     })
 }
 
@@ -187,62 +187,108 @@ impl References<'_> {
         )
     }
 
-    /// Returns the text of one reference to a row that does not exist. With `written`, which is of
-    /// the child's own columns, it must be one that a row has newly been given.
-    pub fn orphans(&self, written: Option<&Transition>) -> Result<Statement> {
-        let (mut parameters, theirs) =
-            (Parameters::default(), |id| self.parent.column_with_id(PARENT, id));
-        let mut tests: Vec<_> =
-            self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
+    /// Whether no row of the parent has the key that a child within the bounds refers to.
+    fn has_no_parent(&self, parameters: &mut Parameters) -> Result<Expr> {
+        let theirs = |id| self.parent.column_with_id(PARENT, id);
         let mut matches: Vec<_> = self
             .pairs()
             .map(|pair| build::binary(theirs(pair.1), BinaryOperator::Eq, self.referring(pair)))
             .collect();
         for bound in self.usable_bounds() {
-            let list = parameters.add_all(bound)?;
-            let referenced = self.pairs().filter(|(id, _)| *id == bound.column);
-            matches.extend(referenced.map(|(_, other)| build::is_in(theirs(other), list.clone())));
-            tests.push(build::is_in(self.ours(bound.column), list));
+            for (_, other) in self.pairs().filter(|(id, _)| *id == bound.column) {
+                matches.push(build::is_in(theirs(other), parameters.add_all(bound)?));
+            }
         }
-        tests.push(build::not_exists(self.parent.reference(PARENT), build::all(matches)));
+        Ok(build::not_exists(self.parent.reference(PARENT), build::all(matches)))
+    }
+
+    /// The tests that a row of [`WRITTEN`] gave the child the reference that it now has.
+    fn is_newly_written(&self) -> impl Iterator<Item = Expr> {
+        let same = |id| build::binary(self.ours(id), BinaryOperator::Eq, WRITTEN.new_value(id));
+        let columns = self.key.columns.iter().copied().chain(self.child.identifying_columns());
+        let differs = any_differs(WRITTEN, &self.key.columns);
+        BTreeSet::from_iter(columns).into_iter().map(same).chain(differs)
+    }
+
+    /// Whether an action may reach a child, after a change that also wrote references.
+    ///
+    /// By the standard it reaches only those that were there before. PostgreSQL has no such rule,
+    /// and is followed only where the reference would otherwise be an error, and the outcome does
+    /// not depend on the order in which a table is scanned.
+    fn is_within_reach(
+        &self,
+        written: &NewReferences,
+        event: Event,
+        parameters: &mut Parameters,
+    ) -> Result<Expr> {
+        let is_old = build::not_exists(WRITTEN.reference(), build::all(self.is_newly_written()));
+        let mut follows = Vec::new();
+        if !written.are_ordered && !self.key.is_deferred {
+            if event == Event::Delete {
+                return Ok(is_old);
+            }
+            // A row's own action comes before its check, in any order of the rows.
+            let same = |&id| build::binary(self.ours(id), BinaryOperator::Eq, TAKEN.new_value(id));
+            follows.extend(self.key.referenced.iter().map(same));
+        }
+        follows.push(self.has_no_parent(parameters)?);
+        Ok(build::binary(is_old, BinaryOperator::Or, build::all(follows).expect("there is a test")))
+    }
+
+    /// Returns the text of one reference to a row that does not exist. With `written`, which is of
+    /// the child's own columns, it must be one that a row has newly been given.
+    pub fn orphans(&self, written: Option<&Transition>) -> Result<Statement> {
+        let mut parameters = Parameters::default();
+        let mut tests: Vec<_> =
+            self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
+        for bound in self.usable_bounds() {
+            tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
+        }
+        tests.push(self.has_no_parent(&mut parameters)?);
         if written.is_some() {
-            let same = |id| build::binary(self.ours(id), BinaryOperator::Eq, transition::new(id));
-            let columns = self.key.columns.iter().copied().chain(self.child.identifying_columns());
-            tests.extend(BTreeSet::from_iter(columns).into_iter().map(same));
-            tests.extend(any_differs(&self.key.columns));
+            tests.extend(self.is_newly_written());
         }
         Ok(Statement {
-            command: self.first(written.map(|_| transition::reference()), tests),
+            command: self.first(written.map(|_| WRITTEN.reference()), tests),
             parameters,
             table: self.child.oid,
             privileges: vec![
                 (self.child.oid, Privileges::SELECT),
                 (self.parent.oid, Privileges::SELECT),
             ],
-            transition: written.map(|written| (written.clone(), self.child.clone())),
+            transitions: Vec::from_iter(
+                written.map(|it| (WRITTEN, it.clone(), self.child.clone())),
+            ),
         })
     }
 
     /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
-    /// text of one, and otherwise it carries out the action.
+    /// text of one, and otherwise it carries out the action. It passes over those of `written` that
+    /// are not [within reach](Self::is_within_reach).
     pub fn affected(
         &self,
         transition: &Transition,
+        written: Option<&NewReferences>,
         event: Event,
         reaction: ReferentialAction,
     ) -> Result<Statement> {
         let mut parameters = Parameters::default();
         let same =
-            |pair| build::binary(self.referring(pair), BinaryOperator::Eq, transition::old(pair.1));
+            |pair| build::binary(self.referring(pair), BinaryOperator::Eq, TAKEN.old_value(pair.1));
         let mut tests: Vec<_> = self.pairs().map(same).collect();
         for bound in self.usable_bounds() {
             tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
         }
         if event == Event::Delete {
-            tests.push(transition::is_deleted());
+            tests.push(TAKEN.is_deleted());
         } else {
-            tests.push(Expr::IsFalse(Box::new(transition::is_deleted())));
-            tests.extend(any_differs(&self.key.referenced));
+            tests.push(Expr::IsFalse(Box::new(TAKEN.is_deleted())));
+            tests.extend(any_differs(TAKEN, &self.key.referenced));
+        }
+        let mut transitions = vec![(TAKEN, transition.clone(), self.parent.clone())];
+        if let Some(written) = written {
+            tests.push(self.is_within_reach(written, event, &mut parameters)?);
+            transitions.push((WRITTEN, written.rows.clone(), self.child.clone()));
         }
         let assign = |value: fn(ColumnId) -> Expr| {
             let column = |id| self.child.definition.name_of(id).to_owned();
@@ -255,19 +301,19 @@ impl References<'_> {
         let effect = match (reaction, event) {
             (ReferentialAction::NoAction | ReferentialAction::Restrict, _) => None,
             (ReferentialAction::Cascade, Event::Delete) => Some(Effect::Delete),
-            (ReferentialAction::Cascade, Event::Update) => Some(assign(transition::new)),
+            (ReferentialAction::Cascade, Event::Update) => Some(assign(|id| TAKEN.new_value(id))),
             (ReferentialAction::SetNull, _) => Some(assign(|_| build::null())),
             (ReferentialAction::SetDefault, _) => Some(assign(|_| build::default())),
         };
         let command = match effect {
-            None => self.first(Some(transition::reference()), tests),
+            None => self.first(Some(TAKEN.reference()), tests),
             Some(effect) => Command::Change(Box::new(Change {
                 with: None,
                 table: self.child.full_name(),
                 alias: CHILD.to_owned(),
                 action: Action::Search {
                     effect,
-                    from: vec![transition::reference()],
+                    from: vec![TAKEN.reference()],
                     condition: build::all(tests),
                 },
                 returning: Vec::new(),
@@ -281,15 +327,15 @@ impl References<'_> {
             command,
             parameters,
             table: self.child.oid,
-            transition: Some((transition.clone(), self.parent.clone())),
+            transitions,
         })
     }
 }
 
-/// Whether a row of the transition table has a new value in one of the columns.
-fn any_differs(columns: &[ColumnId]) -> Option<Expr> {
+/// Whether a row of a transition table has a new value in one of the columns.
+fn any_differs(table: TransitionName, columns: &[ColumnId]) -> Option<Expr> {
     let differs =
-        |&id| Expr::IsDistinctFrom(Box::new(transition::old(id)), Box::new(transition::new(id)));
+        |&id| Expr::IsDistinctFrom(Box::new(table.old_value(id)), Box::new(table.new_value(id)));
     columns.iter().map(differs).reduce(|one, other| build::binary(one, BinaryOperator::Or, other))
 }
 
@@ -302,15 +348,15 @@ async fn plan_internal(
         parameters: Parameters { types, values },
         table,
         privileges,
-        transition,
+        transitions,
     } = statement;
     context.next_statement().await?;
     let scope = context.scope();
-    let changed = transition.iter().map(|(_, changed)| changed.oid);
+    let changed = transitions.iter().map(|(.., changed)| changed.oid);
     privileges.iter().map(|(oid, _)| *oid).chain(changed).for_each(|oid| scope.note_access_to(oid));
     let scope = scope.as_owner_of(&scope.relation_of(table)?)?.confined_to(privileges);
-    if let Some((transition, changed)) = transition {
-        transition.provide(&scope, &changed);
+    for (name, transition, changed) in transitions {
+        transition.provide(&scope, name, &changed);
     }
     let planning = move || Ok((Plan::general(&scope, &command, &types, Some(&values))?, command));
     let (plan, command) = context.services.on_planning_thread(planning).await?;

@@ -11,7 +11,7 @@ use crate::catalog::{ForeignKey, Index, IndexKey, Table};
 use crate::context::{Bound, Bounds};
 use crate::keyed::ChangedRows;
 use crate::syntax::{Action, Change, Effect, ReferentialAction};
-use crate::transition::Transition;
+use crate::transition::{NewReferences, Transition};
 
 /// More values than this are no quicker to look for than all.
 pub(super) const MAX_VALUES: usize = 2000;
@@ -26,7 +26,7 @@ pub struct TableChange {
     /// Kept by a bulk statement if a foreign key has an action to take.
     transition: Option<Transition>,
     /// Kept by a staged change, of the columns by which its own rows refer to others.
-    references: Option<Transition>,
+    references: Option<NewReferences>,
     /// What is known of where the changed rows were and are, if `rows` are not.
     pub(super) written: Bounds,
     /// For some columns of foreign keys, all but null of what the written rows now hold, which may
@@ -74,7 +74,7 @@ impl TableChange {
     }
 
     /// Adds what a staged change kept of the references that it wrote.
-    pub fn referring(self, references: Option<Transition>) -> TableChange {
+    pub fn referring(self, references: Option<NewReferences>) -> TableChange {
         TableChange { references, ..self }
     }
 
@@ -90,7 +90,7 @@ impl TableChange {
     ) -> Result<Option<Transition>> {
         let Some(rows) = &self.rows else {
             let has_key = |it: &Transition| key.columns.iter().all(|id| it.columns.contains(id));
-            let all = self.references.clone().filter(has_key);
+            let all = self.references.clone().map(|it| it.rows).filter(has_key);
             return match turn {
                 Turn::BeforeActions => all.map(Transition::unmarked).transpose(),
                 Turn::AfterActions => Ok(all),
@@ -122,7 +122,24 @@ impl TableChange {
         };
         let written =
             rows.iter().enumerate().filter(|(nth, (_, new))| new.is_some() && is_due(*nth));
-        let written = Vec::from_iter(written.map(|(_, pair)| pair));
+        self.references_in(written.map(|(_, pair)| pair).collect(), key)
+    }
+
+    /// The references that it may have written under a key of its table to itself.
+    pub(super) fn references_to_itself(&self, key: &ForeignKey) -> Result<Option<NewReferences>> {
+        if !self.inserts && !self.assigns(&key.columns) {
+            return Ok(None);
+        }
+        let Some(changed) = self.changed(&key.columns) else { return Ok(self.references.clone()) };
+        let rows = self.references_in(changed.filter(|(_, new)| new.is_some()).collect(), key)?;
+        Ok(rows.map(|rows| NewReferences { rows, are_ordered: self.has_early_rows() }))
+    }
+
+    fn references_in(
+        &self,
+        written: Vec<&(Option<Row>, Option<Row>)>,
+        key: &ForeignKey,
+    ) -> Result<Option<Transition>> {
         let columns = key.columns.iter().copied().chain(self.table.identifying_columns());
         let columns = Vec::from_iter(BTreeSet::from_iter(columns));
         (!written.is_empty())
