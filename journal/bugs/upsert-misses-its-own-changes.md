@@ -23,7 +23,14 @@ other.
 **Cost.** A bulk upsert that assigns a column of its arbiter, other than by `c = excluded.c`, takes
 up to five more windows. Not measured.
 
-**What is left.** With `WHERE`, the row that updates is known only after the join, so the condition
-and `SET` are still computed for a row that is then inserted. `DO UPDATE` of a key that another part
-of `WITH` has inserted fails with `23505` where PostgreSQL gives `21000`. The cases are in
-`tests/open_bugs/test_order_within_a_statement.py`.
+**Later still.** A `WHERE` that only compares columns of the existing row is the same for all the
+rows that meet it, so there too `SET` is computed only for the first. `DO UPDATE` of a key that an
+earlier part of `WITH` had inserted got `23505` for `21000`. If the upsert leaves its arbiter's key
+alone, a duplicate under that arbiter can have no other cause, and now gets `21000`. That costs one
+more query if the arbiter is not the primary key and an earlier part has written the same table.
+
+**What is left.** With any other `WHERE`, the row that updates is known only after the join, so the
+condition and `SET` are still computed for a row that is then inserted. An upsert that may change
+its key still gets `23505` for `21000`. Joining the proposed rows to the earlier part's was tried.
+It gave the right code, but changed the order in which `SET` drew numbers in statements that
+succeed. The cases are in `tests/open_bugs/test_order_within_a_statement.py`.

@@ -16,13 +16,13 @@ TABLES = """
     [
         pytest.param(
             "WITH i AS (INSERT INTO tree VALUES (2, 2) RETURNING u)"
-            " INSERT INTO tree SELECT 3, u FROM i ON CONFLICT (u) DO UPDATE SET k = 4",
+            " INSERT INTO tree SELECT 3, u FROM i ON CONFLICT (u) DO UPDATE SET u = 4",
             "21000",
-            id="an upsert meets a row that another part has inserted",
+            id="an upsert that changes its key meets a row that another part has inserted",
         ),
         pytest.param(
             "INSERT INTO tree VALUES (1, 2), (1, 0)"
-            " ON CONFLICT (k) DO UPDATE SET k = 9, u = 8 / excluded.u WHERE tree.u > 0",
+            " ON CONFLICT (k) DO UPDATE SET k = 9, u = 8 / excluded.u WHERE tree.u <> excluded.u",
             "INSERT 0 2",
             id="an upsert computes SET for a row that it inserts",
         ),

@@ -86,7 +86,7 @@ pub struct Arbitration<'c> {
 }
 
 /// A constraint whose violation `ON CONFLICT` averts.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub enum Arbiter {
     PrimaryKey,
     Index(Index),

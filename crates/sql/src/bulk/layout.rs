@@ -21,12 +21,11 @@ use understudy_transaction::BulkAction;
 use super::conflicts::{Conflicts, key_of, numbered};
 use super::returning::{Returning, by_position};
 use crate::catalog::Table;
-use crate::error::UPSERT;
 use crate::exchanges::{self, UniqueKey};
 use crate::expression::Compiler;
 use crate::scope::Scope;
 use crate::syntax::ReferentialAction;
-use crate::targets::RowPattern;
+use crate::targets::{Arbiter, RowPattern};
 use crate::transition::Transition;
 
 /// A change as a plan that is not yet optimized, and what to do with its rows.
@@ -41,8 +40,9 @@ pub struct Lowered {
     pub moves_keys: bool,
     /// Whether it has an arm that deletes rows.
     pub deletes: bool,
-    /// Whether `ON CONFLICT` leaves it to the slices to notice two rows with one primary key.
-    pub is_arbitrated_by_key: bool,
+    /// The arbiters of a `DO UPDATE` that leaves their keys as they are. The table is searched for
+    /// each such key, so a duplicate can only be of a row that the statement itself has written.
+    pub kept_arbiters: Vec<Arbiter>,
     pub returning: Option<Returning>,
     /// The column by which the rows of `RETURNING` are sorted, if they were proposed in an order.
     pub ordinal: Option<usize>,
@@ -120,6 +120,7 @@ pub struct Selected {
     pub carried_ordinal: Option<usize>,
     /// Present if the rows of an `ON CONFLICT` must be compared with each other.
     pub conflicts: Option<Conflicts>,
+    pub kept_arbiters: Vec<Arbiter>,
 }
 
 /// The lists pair a position in the table with the query's column that holds its new value.
@@ -152,7 +153,7 @@ impl Lowered {
             repeated_key: RepeatedKey::Duplicate,
             moves_keys: false,
             deletes: false,
-            is_arbitrated_by_key: false,
+            kept_arbiters: Vec::new(),
             transition: None,
             place: None,
             updated_keys: Vec::new(),
@@ -301,8 +302,7 @@ impl Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
             deletes: selected.arms.iter().any(|arm| matches!(arm, SelectedArm::Delete)),
-            is_arbitrated_by_key: repeated_key == RepeatedKey::Fail(UPSERT)
-                && selected.conflicts.is_none(),
+            kept_arbiters: selected.kept_arbiters,
             transition,
             updated_keys,
             references,

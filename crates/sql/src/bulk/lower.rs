@@ -60,6 +60,7 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
         arms,
         repeated_key,
         arbiters: Vec::new(),
+        kept_arbiters: Vec::new(),
         is_source_ordered: false,
     };
     match &change.action {
@@ -140,7 +141,9 @@ fn lower_within_with(compiler: &mut Compiler, change: &Change) -> Result<Lowered
             };
             let repeated_key =
                 if does_nothing { RepeatedKey::InsertOne } else { RepeatedKey::Fail(UPSERT) };
+            let keeps_keys = !does_nothing && !may_vacate(&table, arm, &arbiters);
             Lowering {
+                kept_arbiters: if keeps_keys { arbiters.clone() } else { Vec::new() },
                 arbiters: if compares_rows { arbiters } else { Vec::new() },
                 is_source_ordered,
                 ..lowering(vec![from], condition, vec![arm.clone(), insert], repeated_key)
@@ -211,15 +214,36 @@ fn acts_on_itself(table: &Table, arm: &Arm) -> bool {
     referenced.any(|&id| assignments.iter().any(|it| it.column == table.definition.name_of(id)))
 }
 
-/// Whether `SET` must be computed only for the first row with each key. Without `WHERE`, a later
-/// one is either inserted in the place that the first has vacated, or is an error.
+/// Whether `SET` must be computed only for the first row with each key. Unless `WHERE` can tell
+/// them apart, a later one is inserted in the place that the first has vacated, or is an error, or
+/// is passed over like the first.
 fn sets_once(table: &Table, arm: &Arm, arbiters: &[Arbiter]) -> bool {
     let computes = |it: &Assignment| {
         !it.keeps_proposed_value() && !matches!(build::unnested(&it.value), Expr::Value(_))
     };
-    arm.condition.is_none()
+    arm.condition.as_ref().is_none_or(tests_only_existing_row)
         && may_vacate(table, arm, arbiters)
         && matches!(&arm.effect, Effect::Update(assignments) if assignments.iter().any(computes))
+}
+
+/// Whether the `WHERE` of `DO UPDATE` is sure to give the same for all the rows that meet one row.
+fn tests_only_existing_row(condition: &Expr) -> bool {
+    let visit = |part: &Expr| match part {
+        Expr::CompoundIdentifier(parts) if identifier(&parts[0]) != EXCLUDED => {
+            ControlFlow::Continue(())
+        }
+        Expr::Value(_)
+        | Expr::Nested(_)
+        | Expr::Cast { .. }
+        | Expr::UnaryOp { .. }
+        | Expr::BinaryOp { .. }
+        | Expr::Between { .. }
+        | Expr::InList { .. }
+        | Expr::IsNull(_)
+        | Expr::IsNotNull(_) => ControlFlow::Continue(()),
+        _ => ControlFlow::Break(()),
+    };
+    ast::visit_expressions(condition, visit).is_continue()
 }
 
 fn hidden(name: String, sql_type: SqlType) -> RelationColumn {
@@ -297,6 +321,8 @@ struct Lowering<'c> {
     repeated_key: RepeatedKey,
     /// The unique indexes under which the proposed rows must be compared with each other.
     arbiters: Vec<Arbiter>,
+    /// See [`Lowered::kept_arbiters`].
+    kept_arbiters: Vec<Arbiter>,
     is_source_ordered: bool,
 }
 
@@ -353,8 +379,15 @@ impl Lowering<'_> {
             Some(conflicts) => conflicts.with_comparable_keys(planned)?,
             None => planned.plan,
         };
-        let selected =
-            Selected { plan, arms, arm_number, first_carried, carried_ordinal, conflicts };
+        let selected = Selected {
+            plan,
+            arms,
+            arm_number,
+            first_carried,
+            carried_ordinal,
+            conflicts,
+            kept_arbiters: self.kept_arbiters,
+        };
         Lowered::changing(compiler, self.table, selected, self.repeated_key, returning)
     }
 

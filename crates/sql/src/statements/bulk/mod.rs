@@ -33,6 +33,7 @@ use crate::context::StatementContext;
 use crate::error::{UPSERT, affected_twice, failed};
 use crate::query::Query;
 use crate::results::Batches;
+use crate::targets::Arbiter;
 use crate::transition::{NewReferences, Transition};
 
 /// Up to this many rows of `RETURNING` that have no order of their own are sorted into the one in
@@ -206,10 +207,8 @@ fn explain_failure(
         (WriteError::Transaction(ChangedTwice { .. }), RepeatedKey::Fail(command)) => {
             affected_twice(command)
         }
-        // The table was locked and searched for each key, so a duplicate can only be the
-        // statement's own.
-        (WriteError::Transaction(DuplicateKey { .. }), RepeatedKey::Fail(UPSERT))
-            if !write.lowered.moves_keys && write.lowered.is_arbitrated_by_key =>
+        (WriteError::Transaction(DuplicateKey { .. }), _)
+            if write.lowered.kept_arbiters.iter().any(|it| matches!(it, Arbiter::PrimaryKey)) =>
         {
             affected_twice(UPSERT)
         }

@@ -28,7 +28,8 @@ use crate::results::Batches;
 use crate::scope::Scope;
 use crate::statements::execute::run_query;
 use crate::statements::integrity::{
-    TableChange, enforce_constraints, enforce_unique, locate, note_referred, watch_during_outage,
+    TableChange, enforce_constraints, enforce_unique, locate, note_referred, refuse_own_conflicts,
+    watch_during_outage,
 };
 use crate::syntax::Command;
 
@@ -84,7 +85,7 @@ pub async fn run_modifying_with(
             _ => return Err(SqlError::internal("a part of WITH was left unbound")),
         }
     }
-    let mut table_changes = Vec::new();
+    let mut table_changes = Vec::<TableChange>::new();
     for index in with.order() {
         let Some((write, staged)) = writes.remove(&index) else { continue };
         if staged.count > 0 {
@@ -100,6 +101,9 @@ pub async fn run_modifying_with(
             .referring(write.references(&staged.scan)?);
         locate(context, &mut table_change).await?;
         note_referred(context, &write, &staged, &mut table_change).await?;
+        if table_changes.iter().any(|earlier| earlier.table.oid == write.table().oid) {
+            refuse_own_conflicts(context, &table_change, &write.lowered.kept_arbiters).await?;
+        }
         // A later part cannot make room for this one's unique values.
         if writes.values().any(|(later, _)| later.table().oid == write.table().oid) {
             enforce_unique(context, &table_change).await?;

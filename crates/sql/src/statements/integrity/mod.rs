@@ -29,8 +29,9 @@ use table_change::{Turn, can_be_bounded, useful_bound};
 use super::outage::is_outage;
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
-use crate::error::failed;
+use crate::error::{UPSERT, affected_twice, failed};
 use crate::syntax::{Privileges, ReferentialAction};
+use crate::targets::Arbiter;
 
 /// Beyond this many deferred checks, each is widened to its whole table, so that duplicates can be
 /// merged.
@@ -260,6 +261,28 @@ pub async fn enforce_unique(
     for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
         if let Some(bounds) = table_change.new_in_index(index) {
             ensure_unique(context, table, index, &bounds).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if an upsert has inserted a row that conflicts, under one of these of its arbiters, with
+/// one from an earlier part of its statement. The slices themselves watch the primary key.
+pub async fn refuse_own_conflicts(
+    context: &mut StatementContext<'_>,
+    upsert: &TableChange,
+    arbiters: &[Arbiter],
+) -> Result<()> {
+    for arbiter in arbiters {
+        if let Arbiter::Index(index) = arbiter
+            && let Some(bounds) = upsert.new_in_index(index)
+        {
+            match ensure_unique(context, &upsert.table, index, &bounds).await {
+                Err(error) if error.state == SqlState::UNIQUE_VIOLATION => {
+                    return Err(affected_twice(UPSERT));
+                }
+                other => other?,
+            }
         }
     }
     Ok(())
