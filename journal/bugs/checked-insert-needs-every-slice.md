@@ -49,6 +49,14 @@ leaves out the slices that seem down.
 change writes its rows twice. With all workers up, a bulk change looks at the map ten times a second
 for its first 10 s, which was not measured.
 
+## Upserts that sort their rows, or leave references alone
+
+An upsert with `ORDER BY` locked its whole table, because its keys were not followed down through
+the sort. They now are, unless the sort has a limit. With all workers up, that costs the passes over
+the source that an unsorted upsert makes too. An upsert or a `MERGE` also needed the parents of all
+the rows that it met. Only the staged rows with a changed reference now count. Both are tested by
+`with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_names`.
+
 ## What is left
 
 A change is still refused in these ways. Each has a case in `tests/open_bugs`.
@@ -58,7 +66,6 @@ A change is still refused in these ways. Each has a case in `tests/open_bugs`.
 - It is the first to meet the outage and cannot be run again, because it is a `COPY` or a later
   statement of its transaction. A transaction that has asked a slice for a lock cannot commit
   without that slice.
-- It is an upsert that locks its whole table, because it sorts its rows or has two unique keys to
-  try.
-- It is an upsert or a `MERGE` that meets rows whose parents are down. Their references are among
-  the staged rows, although it leaves them alone.
+- It is an upsert with two unique keys to try. It scans its table twice, and so locks all of it.
+- It is an upsert or a `MERGE` that meets rows whose parents are down, in a table with a deferred
+  key. Their references may not have been checked yet, so none is left out.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
-    Expr, JoinType, LogicalPlan, LogicalPlanBuilder, ident, lit, try_cast,
+    Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, ident, lit, try_cast,
 };
 use understudy_dialect::Result;
 use understudy_transaction::BulkAction;
@@ -65,6 +65,19 @@ impl BulkWrite {
         let columns = columns.into_keys().collect();
         let rows = Transition { rows: project(rows, values)?, columns };
         Ok(Some(NewReferences { rows, are_ordered: place.is_some() }))
+    }
+
+    /// False for a staged row whose references are all as they were, and have been checked.
+    pub fn may_refer_anew(&self) -> Expr {
+        let Lowered { table, references, .. } = &self.lowered;
+        if table.definition.foreign_keys.iter().any(|key| key.is_deferred) {
+            return lit(true);
+        }
+        let differs = |&(id, old): &(_, Option<usize>)| {
+            let new = column_at(table.definition.position_of(id));
+            old.map_or(lit(true), |old| binary_expr(column_at(old), Operator::IsDistinctFrom, new))
+        };
+        references.iter().map(differs).reduce(Expr::or).unwrap_or(lit(true))
     }
 
     /// The staged rows, and whether one comes before an action on this table that could reach it.

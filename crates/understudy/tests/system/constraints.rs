@@ -299,6 +299,19 @@ async fn with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_name
         WHERE id = {one} AND n = twice / 2"
     );
     assert_eq!(client.execute(&twice, &[]).await.unwrap(), 3000);
+    // These meet the rows that refer to every slice, and leave their references alone.
+    let keep = |to: &str, order: &str| {
+        format!(
+            "INSERT INTO sale SELECT {one}, n FROM generate_series(-40, 30000) n {order}
+            ON CONFLICT (id, n) DO UPDATE SET seller = CASE WHEN sale.n < 0 THEN sale.seller
+            ELSE {to} END"
+        )
+    };
+    for order in ["", "ORDER BY n DESC"] {
+        assert_eq!(refusal(&client, &keep(&orphan, order)).await.0, "23503");
+        rows(&client, &keep(&one.to_string(), order)).await;
+        assert_eq!(rows(&client, &named).await, [one.to_string()]);
+    }
     // A parent that is down cannot be taken on trust.
     assert_eq!(refusal(&client, &update("n % 40 + 1")).await.0, "58000");
 }

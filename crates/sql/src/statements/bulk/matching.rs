@@ -88,7 +88,11 @@ fn repeatable_origin<'p>(plan: &'p LogicalPlan, expr: &Expr) -> Option<(&'p Logi
     if is_cheap_to_repeat(plan) {
         return is_repeatable_expression(expr).then(|| (plan, expr.clone()));
     }
-    let (input, expr) = one_step_down(plan, expr.try_as_col()?)?;
+    let (input, expr) = match plan {
+        // With a limit, its input could have far more values than are used.
+        LogicalPlan::Sort(sort) if sort.fetch.is_none() => (&*sort.input, expr.clone()),
+        _ => one_step_down(plan, expr.try_as_col()?)?,
+    };
     repeatable_origin(input, &expr)
 }
 

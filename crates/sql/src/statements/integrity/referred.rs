@@ -31,7 +31,8 @@ pub async fn write_for_checks(
     Ok(written)
 }
 
-/// Adds to `change` the values of each referring column that has few in the staged rows.
+/// Adds to `change` the values of each referring column that has few in the staged rows. A
+/// row that keeps its references needs no check, and is left out.
 pub async fn note_referred(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
@@ -44,7 +45,7 @@ pub async fn note_referred(
         let [source] = Vec::from_iter(sources)[..] else { continue };
         let value = Expr::Column(staged.scan.schema().columns().swap_remove(source));
         let distinct = LogicalPlanBuilder::new(staged.scan.clone())
-            .filter(value.clone().is_not_null())?
+            .filter(value.clone().is_not_null().and(write.may_refer_anew()))?
             .project([value])?
             .distinct()?
             .limit(0, Some(MAX_VALUES + 1))?;

@@ -29,8 +29,8 @@ pub struct TableChange {
     references: Option<NewReferences>,
     /// What is known of where the changed rows were and are, if `rows` are not.
     pub(super) written: Bounds,
-    /// For some columns of foreign keys, all but null of what the written rows now hold, which may
-    /// be nothing.
+    /// For some columns of foreign keys, all but null of what the rows with new references now
+    /// hold, which may be nothing.
     pub(super) referred: Vec<Bound>,
 }
 
