@@ -65,4 +65,5 @@ small tree were also compared with a model of this rule, and with PostgreSQL.
 **Cost.** Such an action has up to two more joins, if its change wrote references and some row
 refers to a key that was taken. Not measured. Where a key passes to another row, the result is the
 standard's and not PostgreSQL's. A change without an order gets `23503` where PostgreSQL might have
-met the parent first.
+met the parent first. So does a list, if equal values of the two columns can be stored differently,
+as those of an integer and a `numeric` are: its early rows are found by their stored values.

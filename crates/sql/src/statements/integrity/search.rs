@@ -13,7 +13,7 @@ use understudy_dialect::ast::{self, BinaryOperator, Expr};
 use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_rows::{ColumnId, Value, array_of};
 
-use super::table_change::{Event, MAX_VALUES, TableChange};
+use super::table_change::{Event, MAX_VALUES, TableChange, can_be_bounded};
 use super::{redact_detail, write_for_checks};
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
@@ -157,6 +157,18 @@ impl References<'_> {
         is_padded(self.child, id) != is_padded(self.parent, other)
     }
 
+    /// Whether equal values of a pair of columns are also stored alike.
+    fn is_stored_alike(&self, (id, other): (ColumnId, ColumnId)) -> bool {
+        let stored =
+            |table: &Table, id| match table.columns[table.definition.position_of(id)].sql_type {
+                SqlType::Int2 | SqlType::Int4 => SqlType::Int8,
+                SqlType::Varchar(_) => SqlType::Text,
+                other => other,
+            };
+        let ours = stored(self.child, id);
+        can_be_bounded(ours) && ours == stored(self.parent, other)
+    }
+
     /// A referring value is compared in the type of the column that it refers to. Converting text
     /// to or from `character(n)` makes its trailing spaces count for nothing.
     fn referring(&self, pair: (ColumnId, ColumnId)) -> Expr {
@@ -223,7 +235,10 @@ impl References<'_> {
     ) -> Result<Expr> {
         let is_old = build::not_exists(WRITTEN.reference(), build::all(self.is_newly_written()));
         let mut follows = Vec::new();
-        if !written.are_ordered && !self.key.is_deferred {
+        // The rows that come before their parent have been checked, if they could be told by their
+        // stored values.
+        let is_ordered = written.are_ordered && self.pairs().all(|it| self.is_stored_alike(it));
+        if !is_ordered && !self.key.is_deferred {
             if event == Event::Delete {
                 return Ok(is_old);
             }
