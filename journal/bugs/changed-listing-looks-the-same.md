@@ -10,12 +10,17 @@ the catalog.
 are compared. The order counted only if the outermost query had the `ORDER BY`. The values were
 hashed by DataFusion, which may give unequal arrays the same hash, as a hash table allows.
 
-**Fix.** The order counts if the plan sorts anywhere, or makes rows of an array. At first only sorts
-counted, which missed `unnest(array_agg(.. ORDER BY ..))`. Rows are hashed in Arrow's row format, in
+**Fix.** The order counts if the plan sorts anywhere, makes rows of an array, or has a list of
+`VALUES`, a union of single rows, a window or a recursion. Rows are hashed in Arrow's row format, in
 which unequal rows have unequal bytes.
+
+**Failed attempts.** At first only sorts counted, which missed `unnest(array_agg(.. ORDER BY ..))`.
+Sorts and arrays then missed `SELECT to_regclass(name) IS NULL FROM (VALUES ('old'), ('new'))
+list (name)`, whose two answers change places when `old` is renamed to `new`.
 
 **Test.** `an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed`. Earlier tests changed
 which rows there were.
 
-**Cost.** A listing that sorts only in a subquery, or that makes rows of an array, can conflict with
-DDL that merely reorders its rows.
+**Cost.** A listing that has one of those only in a subquery can conflict with DDL that merely
+reorders its rows. Eleven listings of the kinds that tools send were each run 40 times beside
+unrelated DDL, and none did.

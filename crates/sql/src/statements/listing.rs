@@ -73,12 +73,21 @@ pub fn explain_listing(
 }
 
 /// The `ORDER BY` may be in parentheses, or in a view or a subquery whose order is passed on. The
-/// elements of an array come in order too.
+/// rows of an array, a list, a window or a recursion come in order too.
 fn has_order(plan: &LogicalPlan) -> bool {
-    let orders = |plan: &LogicalPlan| {
-        plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Unnest(_))))
-            .unwrap_or(true)
+    let gives_order = |node: &LogicalPlan| match node {
+        LogicalPlan::Values(list) => list.values.len() > 1,
+        // A union of single rows is a list too.
+        LogicalPlan::Union(union) => {
+            union.inputs.iter().all(|branch| branch.max_rows().is_some_and(|rows| rows <= 1))
+        }
+        LogicalPlan::Sort(_)
+        | LogicalPlan::Unnest(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::RecursiveQuery(_) => true,
+        _ => false,
     };
+    let orders = |plan: &LogicalPlan| plan.exists(|node| Ok(gives_order(node))).unwrap_or(true);
     orders(plan) || Materialization::all_in(plan).iter().any(|it| orders(it.plan()))
 }
 

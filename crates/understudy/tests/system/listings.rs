@@ -76,11 +76,22 @@ async fn an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed() {
     let (_system, [tool, other]) = start().await;
     let names = "SELECT relname FROM pg_class WHERE relname IN ('source', 'theirs')
         ORDER BY relnatts, relname";
+    let width = "(SELECT relnatts FROM pg_class WHERE relname = 'source')";
     for look in [
         format!("({names})"),
         format!("SELECT * FROM ({names}) s"),
         "SELECT unnest(array_agg(relname ORDER BY relnatts, relname)) FROM pg_class
             WHERE relname IN ('source', 'theirs')"
+            .to_owned(),
+        format!("SELECT n = {width} FROM (VALUES (2), (3)) list (n)"),
+        format!("VALUES ({width} = 2), ({width} = 3)"),
+        format!("SELECT {width} = 2 UNION ALL SELECT {width} = 3"),
+        format!(
+            "WITH RECURSIVE r (n, round) AS (SELECT {width}::int, 1
+                UNION ALL SELECT 5 - n, round + 1 FROM r WHERE round < 2) SELECT n FROM r"
+        ),
+        "SELECT first_value(relname) OVER (ORDER BY relnatts, relname ROWS CURRENT ROW)
+            FROM pg_class WHERE relname IN ('source', 'theirs')"
             .to_owned(),
         "SELECT CASE relnatts WHEN 2 THEN '{}'::int[] END FROM pg_class WHERE relname = 'source'"
             .to_owned(),
