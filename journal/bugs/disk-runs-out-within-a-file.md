@@ -18,4 +18,5 @@ has more room or 5 s have passed. A peer with more room takes over, and the writ
 
 **A flaw in the first attempt.** It also blamed a lack of inodes on the free bytes, so such a disk
 refused writes for 5 s after it had been mended. About one seed in 1,000 showed that. The bytes are
-now blamed only if the trial file could be written.
+now blamed only if the trial file could be written. The test is
+`a_last_copy_that_lacked_only_inodes_has_room_as_soon_as_it_is_mended`.

@@ -24,9 +24,10 @@ over answers pings even if it seems stuck, and replay yields after 256 KiB.
 **Test.** `requests_wait_for_a_takeover_whose_every_step_is_slow`,
 `requests_wait_for_a_takeover_by_a_worker_that_is_mostly_paused`,
 `requests_wait_while_a_long_record_that_ends_in_damage_is_tried`, and for the other side
-`requests_do_not_wait_for_slow_attempts_that_get_no_further`. The simulator cannot hold a thread,
-so that cause was checked only by hand, with the second cycle above. The last cause was found by
-reading, and has no test.
+`requests_do_not_wait_for_slow_attempts_that_get_no_further`. A held thread has
+`requests_wait_for_a_takeover_that_holds_the_workers_thread`, and for the other side
+`requests_do_not_wait_for_a_last_copy_whose_thread_is_stuck`. The last cause was found by reading,
+and has no test.
 
 **Cost.** If a takeover cannot succeed, the refusal comes later by up to two attempts. If one step
 hangs while the worker, its disk and the third worker all answer, it comes after 120 s, and so it

@@ -1,14 +1,18 @@
 //! Damage to one disk never costs the good copy on another.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Positions;
-use understudy_fallback::{FilePath, Pinned, Role, Settings, SliceCopy, Ticket, directory_of};
+use understudy_fallback::{
+    DiskFull, FilePath, Pinned, Role, Settings, SliceCopy, Ticket, directory_of, fail_over_from,
+    note_failed_write,
+};
 use understudy_host::TAKEOVER_TIMEOUT;
 use understudy_host::simulated::{DiskFaults, DiskImage, Scheduling};
-use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
+use understudy_placement::{Epoch, Layout, NodeId, SliceId, WorkerId};
 
 use crate::ledger::{FILES_KEPT, Ledger, Line, contents_of};
 use crate::system::{System, milliseconds, run_with, seconds, small_settings};
@@ -1068,6 +1072,60 @@ fn requests_wait_for_a_takeover_by_a_worker_that_is_mostly_paused() {
         }
         system.world.resume(B);
     });
+}
+
+/// A worker that seems stuck answers no pings, unless it is taking over.
+#[test]
+fn requests_wait_for_a_takeover_that_holds_the_workers_thread() {
+    idle(3, async |system| {
+        fold_a_file(&system, true).await;
+        system.boot_slow_and_apart(TAKEOVER_TIMEOUT).await;
+        system.world.kill(A);
+        system.world.heal();
+        let hold = async {
+            sleep(seconds(5)).await;
+            system.world.hold(B);
+            sleep(seconds(30)).await;
+            system.world.resume(B);
+        };
+        let (took, ()) = tokio::join!(system.assert_requests_wait(), hold);
+        assert!(took > seconds(35), "it took only {took:?}");
+    });
+}
+
+#[test]
+fn requests_do_not_wait_for_a_last_copy_whose_thread_is_stuck() {
+    idle(2, async |system| {
+        system.world.kill(B);
+        sleep(seconds(5)).await;
+        let observer = system.world.boot(NodeId::Operator);
+        system.world.hold(A);
+        for tenth in 0..200 {
+            let is_down = observer.is_slice_down(&system.council().map(), SLICE);
+            assert!(is_down || tenth < 150, "not refused after {} s", tenth / 10);
+            assert!(!is_down || tenth > 80, "refused after {} s", tenth / 10);
+            sleep(milliseconds(100)).await;
+        }
+        system.world.resume(A);
+    });
+}
+
+/// Only a disk that had too few free bytes for a write must first get more of them.
+#[test]
+fn a_last_copy_that_lacked_only_inodes_has_room_as_soon_as_it_is_mended() {
+    for creating_fails in [Some(ErrorKind::StorageFull), None] {
+        idle(2, async |system| {
+            system.world.kill(B);
+            sleep(seconds(5)).await;
+            let (copy, disk) = (system.copy_on(A), system.world.disk(A));
+            disk.set_faults(DiskFaults { creating_fails, ..DiskFaults::default() });
+            assert!(note_failed_write(&copy, &ErrorKind::StorageFull.into()));
+            disk.set_faults(DiskFaults::default());
+            sleep(seconds(1)).await;
+            let has_room = fail_over_from(&copy, DiskFull(A)).await.is_ok();
+            assert_eq!(has_room, creating_fails.is_some());
+        });
+    }
 }
 
 #[test]

@@ -183,6 +183,11 @@ impl World {
         self.process(node.into()).inspect(|process| process.pause());
     }
 
+    /// Like a pause, but the heartbeats go on, as when one long step holds the main thread.
+    pub fn hold(&self, node: impl Into<NodeId>) {
+        self.process(node.into()).inspect(|process| process.hold());
+    }
+
     pub fn resume(&self, node: impl Into<NodeId>) {
         self.process(node.into()).inspect(|process| process.resume());
     }

@@ -182,9 +182,13 @@ async fn carry(
         match listener.handler(service) {
             Some(handler) => {
                 let replying = listener.enter(|| handler(from, request));
-                listener.spawn(Box::pin(async move {
+                let answering = Box::pin(async move {
                     drop(caller.send(replying.await.ok_or(NetworkError::Garbled(to))));
-                }));
+                });
+                match service {
+                    Service::Ping => listener.spawn_heartbeats(answering),
+                    _ => listener.spawn(answering),
+                };
             }
             None if listener.is_alive() => drop(caller.send(Err(NetworkError::Starting(to)))),
             None => drop(caller),

@@ -67,10 +67,18 @@ pub fn reporting(panics: Panics, task: impl Future<Output = ()>) -> impl Future<
     AssertUnwindSafe(task).catch_unwind().unwrap_or_else(move |panic| _ = panics.try_send(panic))
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Thread {
+    Main,
+    Heartbeats,
+}
+
 #[derive(Default)]
 struct State {
     dead: bool,
     paused: bool,
+    /// Only the heartbeats' tasks run.
+    held: bool,
     clock_error_seconds: i64,
     frozen: Vec<Waker>,
     tasks: Vec<AbortHandle>,
@@ -119,16 +127,21 @@ impl Process {
         self.state.lock().paused = true;
     }
 
+    pub fn hold(&self) {
+        self.state.lock().held = true;
+    }
+
     pub fn resume(&self) {
         let mut state = self.state.lock();
-        state.paused = false;
+        (state.paused, state.held) = (false, false);
         state.frozen.drain(..).for_each(Waker::wake);
     }
 
     pub async fn unpaused(&self) {
-        poll_fn(
-            |context| if self.freezes(context.waker()) { Poll::Pending } else { Poll::Ready(()) },
-        )
+        poll_fn(|context| match self.freezes(Thread::Heartbeats, context.waker()) {
+            true => Poll::Pending,
+            false => Poll::Ready(()),
+        })
         .await;
     }
 
@@ -137,12 +150,39 @@ impl Process {
         (percent > 0 && self.dice.roll(1..=100) <= percent).then(|| self.dice.delay(1..=4))
     }
 
-    fn freezes(&self, waker: &Waker) -> bool {
+    fn freezes(&self, thread: Thread, waker: &Waker) -> bool {
         let mut state = self.state.lock();
-        if state.paused {
+        let freezes = state.paused || (state.held && thread == Thread::Main);
+        if freezes {
             state.frozen.push(waker.clone());
         }
-        state.paused
+        freezes
+    }
+
+    fn spawn_on(self: &Arc<Self>, thread: Thread, mut task: BoxFuture<'static, ()>) -> AbortHandle {
+        let process = self.clone();
+        let mut held: Option<Pin<Box<Sleep>>> = None;
+        let gated = poll_fn(move |context| {
+            held = held.take().or_else(|| process.lateness().map(|delay| Box::pin(sleep(delay))));
+            if let Some(delay) = &mut held {
+                ready!(delay.poll_unpin(context));
+                held = None;
+            }
+            match process.is_alive() {
+                false => Poll::Ready(()),
+                true if process.freezes(thread, context.waker()) => Poll::Pending,
+                true => process.enter(|| task.as_mut().poll(context)),
+            }
+        });
+        let handle = tokio::spawn(reporting(self.panics.clone(), gated)).abort_handle();
+        let mut state = self.state.lock();
+        if state.tasks.len() == state.tasks.capacity() {
+            state.tasks.retain(|task| !task.is_finished());
+            let live = state.tasks.len();
+            state.tasks.reserve(live);
+        }
+        state.tasks.push(handle.clone());
+        handle
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
@@ -162,30 +202,12 @@ impl Tasks for Arc<Process> {
         self.epoch.elapsed().as_micros() as i64 + self.state.lock().clock_error_seconds * 1_000_000
     }
 
-    fn spawn(&self, mut task: BoxFuture<'static, ()>) -> AbortHandle {
-        let process = self.clone();
-        let mut held: Option<Pin<Box<Sleep>>> = None;
-        let gated = poll_fn(move |context| {
-            held = held.take().or_else(|| process.lateness().map(|delay| Box::pin(sleep(delay))));
-            if let Some(delay) = &mut held {
-                ready!(delay.poll_unpin(context));
-                held = None;
-            }
-            match process.is_alive() {
-                false => Poll::Ready(()),
-                true if process.freezes(context.waker()) => Poll::Pending,
-                true => process.enter(|| task.as_mut().poll(context)),
-            }
-        });
-        let handle = tokio::spawn(reporting(self.panics.clone(), gated)).abort_handle();
-        let mut state = self.state.lock();
-        if state.tasks.len() == state.tasks.capacity() {
-            state.tasks.retain(|task| !task.is_finished());
-            let live = state.tasks.len();
-            state.tasks.reserve(live);
-        }
-        state.tasks.push(handle.clone());
-        handle
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.spawn_on(Thread::Main, task)
+    }
+
+    fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.spawn_on(Thread::Heartbeats, task)
     }
 
     /// The work takes a moment, so that other things can happen between its start and its end.
