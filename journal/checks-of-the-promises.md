@@ -175,6 +175,28 @@ same two records keep every promise.
 `plant.py` then had 28 of its 29 errors caught. The other was none: it delayed a read of a table
 that never changed again. It now picks a read whose table did, and that is caught.
 
+### At `964e7cd`
+
+All thirteen were run once with seed 9473, one at a time on four cores that a build shared. The
+machine's load average was over 100 when they began. Every promise that they judge was kept. Of
+169,661 transactions, 151,143 committed and 159 were left in doubt. The longest small writes took
+2.6 s in `hung-disk`, 2.4 s in `secure`, 2.1 s in `clocks` and `requests`, and 2.0 s in `one-port`.
+
+Some faults that no scenario has were then aimed at the latest fixes, once each, under the same
+workloads and judge. They are not in the repository. No answer was wrong, no commit was lost, and
+nothing hung.
+
+| fault | what happened |
+| --- | --- |
+| Six times, nobody can call a gateway, which then pauses. | No error that is not excused. |
+| Of three workers, one dies while another returns, and that one mostly pauses, dies or stops. | The same. |
+| One worker is dead and one is full, and the other two are cut off from each other. | The judge reported 918 errors, having no excuse for two such faults at once. Of the small requests, only writes to the rows of the dead worker and the full one failed, with `53100`, which is right. |
+| All threads but the heartbeats' are starved for 15 s, in workers or in the leader. Then every node pauses for 5 s. | No worker was evicted, so none was taken for one whose disk hangs. |
+
+Without load, `salvage --yes` was run nine times while the only worker with the rows came back. It
+spared them whenever that worker answered before it acted. Once it finished before a killed worker
+had started, and gave the rows up as it had warned.
+
 ## A starved run of `bench faults`
 
 `the_record_of_clients_under_faults_keeps_every_promise` failed once at a load average of 900.

@@ -131,3 +131,12 @@ commit or a wrong answer pass that failed before.
 | `49262a5` | It replaces an open case, which passes as it was, with four of what is left. |
 | `fa49eb0`, `1c2422f` | Stricter. They only add tests. The old tests of hung disks still have three workers. |
 | `85011c4` | It only adds a test. That accepts `58000`, so it shows nothing on a machine where the salvage comes later than the refusal. |
+
+So were those from `1c2422f` to `70c0e8d`. The simulator's checks, the benchmark and the check of
+the promises did not change, and nor did any limit, timing, workload or seed of an existing test.
+
+| commit | verdict |
+| --- | --- |
+| `4c97a93`, `56c7bfb`, `75075e7` | As strict. Each moves an existing test's steps into a function, in the same order, for a new test to share. |
+| `836d9c9` | As strict in what it asserts, but **narrower**. An open case of real processes gives way to a test of the store alone. The case passes as it was. |
+| the others | They only add tests or assertions. |
