@@ -8,18 +8,17 @@ statement had been stopped every lookup failed, so it tried all numbers. Any DDL
 could meet this. DataFusion derives an order from each such window aggregate, and compares all pairs
 of orders each time, in one call.
 
-**Fix.** The search passes errors on, and has a checkpoint. A plan whose rows pass through more than
-400 aggregates over unbounded frames gets `54001`.
+**Fix.** The search passes errors on, and has a checkpoint. If rows pass through more than 32 window
+aggregates that give an order, those are computed 32 at a time. The answers of each step pass
+through a function that DataFusion knows nothing of, so it forgets their orders. The steps share one
+sort, and so see peers in the same order.
 
-**Test.** `the_search_for_a_free_name_stops` and
-`windows_whose_planning_could_not_be_stopped_are_refused`.
+**Test.** `the_search_for_a_free_name_stops` and `hundreds_of_window_aggregates_are_planned`.
 
-**Cost.** That limit, which PostgreSQL does not have.
+**Cost.** Each step carries the answers of those before it, so planning still takes time and memory
+in the square of the calls. It can be stopped. In a debug build 450 calls take half a second and
+1,600 take 5 s, and 4,500 get `53200` on a gateway of 1 GiB.
 
-**A flaw in the fix.** The limit also refused aggregates that give no order, such as a running `sum`
-or any `OVER ()`, of which a thousand are planned in under a second. An `avg` of floats is made of
-four aggregates, so 101 of them were refused. Now only those that give an order count.
-
-**What is left.** Aggregates over the whole of each partition are slow to plan well within the
-limit. Fifty calls of `avg(..) OVER (PARTITION BY ..)` take 2 s, and a hundred over 8 s. A lower
-limit would refuse queries that do finish. The cure is to keep DataFusion from deriving the orders.
+**A failed attempt.** At first a plan with more than 400 such aggregates got `54001`. That refused
+queries which had been answered, and left others slow to plan well within the limit: a hundred calls
+of `avg(..) OVER (PARTITION BY ..)` took over 8 s.

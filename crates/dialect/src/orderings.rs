@@ -7,15 +7,15 @@
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion::arrow::datatypes::FieldRef;
-use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{Expr, LogicalPlan, SetMonotonicity, WindowFunctionDefinition};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, SetMonotonicity, WindowFunctionDefinition,
+};
 
 use crate::{Result, SqlState};
 
 const MAX_ORDERINGS: usize = 1024;
-const MAX_OPEN_FRAMES: usize = 400;
 
 /// For each column that may rise or fall with a sort key, that key's place, and which form of the
 /// key it is.
@@ -26,40 +26,32 @@ pub fn check_orderings(plan: &LogicalPlan) -> Result<()> {
     if plan.exists(|node| Ok(sort_keys(node).len() > 1))? {
         forms_in(plan)?;
     }
-    if open_frames(plan) > MAX_OPEN_FRAMES {
-        let message =
-            format!("more than {MAX_OPEN_FRAMES} aggregates over unbounded window frames");
-        return Err(SqlState::STATEMENT_TOO_COMPLEX.error(message));
-    }
     Ok(())
 }
 
-/// The most window aggregates that give the rows another order, of those that any row passes
-/// through. At each of them DataFusion compares all pairs of the orders that it knows.
+/// Whether DataFusion may derive an order of the rows from this window call over `input`.
+pub(crate) fn gives_order(call: &Expr, input: &DFSchema) -> bool {
+    let Expr::WindowFunction(window) = unaliased(call) else { return false };
+    let WindowFunctionDefinition::AggregateUDF(function) = &window.fun else { return false };
+    let frame = &window.params.window_frame;
+    if frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() {
+        // Without partitions it is merely a constant.
+        return !window.params.partition_by.is_empty();
+    }
+    let is_monotonic = |it| function.inner().set_monotonicity(&it) != SetMonotonicity::NotMonotonic;
+    call.get_type(input).is_ok_and(is_monotonic)
+}
+
+/// The most window calls that give an order, of those that any row of the plan passes through.
 #[recursive::recursive]
-fn open_frames(node: &LogicalPlan) -> usize {
-    let gives_order = |(call, field): &(&Expr, &FieldRef)| {
-        let Expr::WindowFunction(call) = unaliased(call) else { return false };
-        let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return false };
-        let frame = &call.params.window_frame;
-        match (frame.start_bound.is_unbounded(), frame.end_bound.is_unbounded()) {
-            // Without partitions it is merely a constant.
-            (true, true) => !call.params.partition_by.is_empty(),
-            (false, false) => false,
-            _ => {
-                function.inner().set_monotonicity(field.data_type())
-                    != SetMonotonicity::NotMonotonic
-            }
-        }
-    };
+pub(crate) fn calls_giving_order(node: &LogicalPlan) -> usize {
     let own = match node {
         LogicalPlan::Window(window) => {
-            let fields = &window.schema.fields()[window.input.schema().fields().len()..];
-            window.window_expr.iter().zip(fields).filter(gives_order).count()
+            window.window_expr.iter().filter(|it| gives_order(it, window.input.schema())).count()
         }
         _ => 0,
     };
-    own + node.inputs().into_iter().map(open_frames).max().unwrap_or(0)
+    own + node.inputs().into_iter().map(calls_giving_order).max().unwrap_or(0)
 }
 
 fn sort_keys(node: &LogicalPlan) -> Vec<&Expr> {

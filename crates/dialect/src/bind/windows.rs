@@ -17,6 +17,7 @@ use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed, nodes};
 use crate::drawn_numbers::WINDOW;
 use crate::functions::{Exclusion, excluding};
+use crate::orderings::{calls_giving_order, gives_order};
 use crate::parse::EXCLUSION_MARK;
 use crate::values::interval::Interval;
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
@@ -26,6 +27,9 @@ const MAX_NAMED_WINDOWS: usize = 200;
 
 /// DataFusion plans a window in a time that grows as the cube of these, and cannot be stopped.
 const MAX_PARTITION_KEYS: usize = 16;
+
+/// Likewise for the calls from which it derives an order of the rows.
+const MAX_CALLS_GIVING_ORDER: usize = 32;
 
 pub fn is_window_function(name: &str) -> bool {
     "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value \
@@ -391,7 +395,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Computes the window functions in `exprs`, with one node for each distinct partitioning and
+    /// Computes the window functions in `exprs`, with a node for each distinct partitioning and
     /// order.
     pub(super) fn compute_windows(
         &mut self,
@@ -408,10 +412,17 @@ impl Binder<'_> {
         };
         let mut computed = Vec::new();
         while let Some(first) = calls.first().map(arrangement) {
+            let alike = Vec::from_iter(calls.extract_if(.., |call| arrangement(call) == first));
+            let giving = alike.iter().filter(|call| gives_order(call, plan.schema())).count();
+            let are_many =
+                giving > 0 && giving + calls_giving_order(&plan) > MAX_CALLS_GIVING_ORDER;
             // DataFusion cannot always tell that rows which are sorted by an expression are
-            // partitioned by it.
-            let (mut partition, mut keys) = (first.clone().unwrap_or_default().0, Vec::new());
-            for key in partition.iter_mut().filter(|key| key.try_as_col().is_none()) {
+            // partitioned by it. And several nodes share one sort, and so one order among peers,
+            // only if its keys are columns.
+            let ((mut partition, mut order), mut keys) = (first.unwrap_or_default(), Vec::new());
+            let sort_keys = order.iter_mut().map(|key| &mut key.expr).filter(|_| are_many);
+            for key in partition.iter_mut().chain(sort_keys).filter(|it| it.try_as_col().is_none())
+            {
                 let column = self.fresh("partition");
                 keys.push(nodes::named(
                     std::mem::replace(key, Expr::Column(column.clone())),
@@ -419,15 +430,17 @@ impl Binder<'_> {
                 ));
             }
             let mut named = Vec::new();
-            for call in calls.extract_if(.., |call| arrangement(call) == first) {
+            for call in alike {
                 let (column, mut by_columns) = (self.fresh(WINDOW), call.clone());
                 if let Expr::WindowFunction(by_columns) = &mut by_columns {
                     by_columns.params.partition_by.clone_from(&partition);
+                    by_columns.params.order_by.clone_from(&order);
                 }
                 named.push(nodes::named(by_columns, &column));
                 computed.push((call, Expr::Column(column)));
             }
-            plan = window_node(nodes::extend(plan, keys)?, named)?;
+            plan = nodes::extend(plan, keys)?;
+            plan = if are_many { in_steps(plan, named)? } else { window_node(plan, named)? };
         }
         if !computed.is_empty() {
             nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &computed))?;
@@ -473,6 +486,23 @@ impl Binder<'_> {
         let call = window.over(datafusion::functions_window::rank::rank_udwf().into(), Vec::new());
         Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
     }
+}
+
+/// Computes the calls a few at a time. The answers of each step pass through a function, about
+/// whose order DataFusion knows nothing, so the orders that it has derived do not add up.
+fn in_steps(mut plan: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
+    let (giving, others): (Vec<_>, Vec<_>) =
+        calls.into_iter().partition(|call| gives_order(call, plan.schema()));
+    for step in giving.chunks(MAX_CALLS_GIVING_ORDER) {
+        plan = window_node(plan, step.to_vec())?;
+        let mut columns = nodes::columns_of(&plan);
+        for answer in columns.iter_mut().rev().take(step.len()) {
+            let name = answer.qualified_name().1;
+            *answer = crate::functions::call("unchanged", [answer.clone()]).alias(name);
+        }
+        plan = nodes::project(plan, columns)?;
+    }
+    if others.is_empty() { Ok(plan) } else { window_node(plan, others) }
 }
 
 /// The calls must all have one partitioning. If that has many keys, the later ones become a single

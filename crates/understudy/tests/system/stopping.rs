@@ -272,21 +272,28 @@ async fn the_search_for_a_free_name_stops() {
 }
 
 #[tokio::test]
-async fn windows_whose_planning_could_not_be_stopped_are_refused() {
+async fn hundreds_of_window_aggregates_are_planned() {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
-    let query = |count| {
-        let calls = crate::memory::list(count, |nth| format!("max(n + {nth}) OVER (ORDER BY n)"));
-        format!("SELECT {calls} FROM generate_series(1, 2) n")
-    };
-    assert_eq!(rows(&client, &query(50)).await.len(), 2);
-    assert_eq!(crate::support::refusal(&client, &query(401)).await.0, "54001");
-    // These give no order, and so are soon planned.
-    for (function, window) in [("max", ""), ("sum", "ORDER BY n")] {
+    let create = "CREATE TABLE t AS SELECT n, n % 2 g FROM generate_series(1, 4) n";
+    client.batch_execute(create).await.unwrap();
+    // Each call gives its number, and this much more for each row.
+    for (call, count, excess) in [
+        ("max(n + #) OVER (ORDER BY -n)", 450, [4, 4, 4, 4]),
+        ("min(n + #) OVER (PARTITION BY g ORDER BY n)", 450, [1, 2, 1, 2]),
+        ("avg(n::float8 + #) OVER (PARTITION BY g)", 120, [2, 3, 2, 3]),
+        // These give no order.
+        ("max(n + #) OVER ()", 500, [4, 4, 4, 4]),
+        ("sum(n + # * (n = 1)::int) OVER (ORDER BY n)", 500, [1, 3, 6, 10]),
+    ] {
         let calls =
-            crate::memory::list(500, |nth| format!("{function}(n + {nth}) OVER ({window})"));
-        let query = format!("SELECT {calls} FROM generate_series(1, 2) n");
-        assert_eq!(rows(&client, &query).await.len(), 2);
+            (0..count).map(|nth| format!("{} - {nth}", call.replace('#', &nth.to_string())));
+        let calls = Vec::from_iter(calls).join(", ");
+        let query = format!(
+            "SELECT (SELECT string_agg(DISTINCT a::text, ' ') FROM unnest(calls) a) FROM \
+             (SELECT n, ARRAY[{calls}] calls FROM t) s ORDER BY n"
+        );
+        assert_eq!(rows(&client, &query).await, excess.map(|it| it.to_string()), "{call}");
     }
 }
 
