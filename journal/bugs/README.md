@@ -308,6 +308,7 @@ issues](../../README.md#known-issues).
 | [A gateway's silence was held against a transaction that it had begun meanwhile](silence-is-held-against-a-later-transaction.md) |
 | [A write got `53100` although a possible third worker was up and had room](full-candidate-hides-an-unheard-one.md) |
 | [A write was refused while the copy that would give it a second disk was catching up](write-is-refused-during-a-catch-up.md) |
+| [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |
 | [A gateway whose connections all stall says that the council is down (open)](stalled-gateway-blames-the-council.md) |
 

@@ -17,5 +17,10 @@ have been rewritten as its arguments were.
 
 **Cost.** None.
 
-**Still open.** A key with `EXISTS` or `IN` is recognized only as a whole result or key. In
-`HAVING`, in `GROUPING` or within a larger result it gets `42803`.
+**A gap in the fix.** A key with `EXISTS`, `IN` or `ARRAY` was recognized only as a whole result or
+key, and got `42803` in `HAVING`, in `GROUPING` or within a larger result. Now a query that groups
+notes what it asks of each subquery, and a mention that asks what a key asks takes that key's
+markers. Other mentions keep their own, since each may have another guard.
+
+For a grouping set that lacks such a key, its other mentions are null, as with any key. PostgreSQL
+15 computes them again there from some row's columns, so its answers can differ.

@@ -6,14 +6,6 @@ import lab
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_having_may_repeat_a_key_that_tests_a_subquery():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE TABLE t AS SELECT generate_series(1, 3) n")
-        key = "n IN (SELECT n + 1 FROM t)"
-        assert lab.outcome(client, f"SELECT count(*) FROM t GROUP BY {key} HAVING {key}") == [(2,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_volatile_functions_that_read_tables_may_call_each_other_eight_deep():
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("CREATE TABLE t AS SELECT 1 n")

@@ -13,6 +13,7 @@ use super::nodes::{self, named};
 use super::query::{Output, sorted};
 use super::row_order::takes_rows_as_given;
 use super::scope::Clause;
+use super::subquery::Question;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed};
 use crate::functions::ANY_ARRAY;
@@ -390,17 +391,62 @@ impl Binder<'_> {
         ))
     }
 
-    /// Grouping by a table's primary key is grouping by each of its columns that is used.
+    /// Each mention of a subquery has markers of its own. Those that ask what a key asks are given
+    /// that key's, so that they equal it.
+    pub(super) fn match_questions_with_keys(
+        &mut self,
+        grouping: &mut Grouping,
+        exprs: &mut [Expr],
+    ) -> Result<()> {
+        let (mut asked, mut pairs) = (std::mem::take(&mut self.scope().questions), Vec::new());
+        for at in 0..asked.len() {
+            crate::checkpoint()?;
+            let (question, kept) = &asked[at];
+            if !grouping.keys.iter().any(|key| nodes::contains(&key.expr, |part| part == kept))
+                || pairs.iter().any(|(old, _)| old == kept)
+            {
+                continue;
+            }
+            let same = asked.iter().filter(|(other, _)| other == question);
+            let same = Vec::from_iter(same.map(|(_, answer)| (answer.clone(), kept.clone())));
+            // The answer may itself be compared with the rows of another subquery.
+            for (question, _) in &mut asked {
+                if let Question::Any(lefts, ..) = question {
+                    let lefts = lefts.iter_mut().map(|left| &mut left.expr);
+                    nodes::rewrite_each(lefts, |left| nodes::substitute(left, &same))?;
+                }
+            }
+            pairs.extend(same);
+        }
+        if pairs.is_empty() {
+            return Ok(());
+        }
+        // An aggregate's argument is computed for each row, under guards of its own.
+        let as_in_key = |part: &Expr| match part {
+            Expr::AggregateFunction(call) if call.func.name() != "grouping" => {
+                Ok(Some(part.clone()))
+            }
+            _ => Ok(pairs.iter().find(|(old, _)| old == part).map(|(_, new)| new.clone())),
+        };
+        let keys = grouping.keys.iter_mut().map(|key| &mut key.expr);
+        nodes::rewrite_each(exprs.iter_mut().chain(keys), |expr| nodes::replace(expr, as_in_key))
+    }
+
+    /// Grouping by a table's primary key is grouping by each of its columns that is used. Where
+    /// there are several sets, all must have the key.
     fn add_dependent_columns(&self, grouping: &mut Grouping, exprs: &[Expr]) {
-        let Some(scope) = self.scopes.last().filter(|_| grouping.sets.is_none()) else { return };
+        let Some(scope) = self.scopes.last() else { return };
         let is_key = |expr: &Expr| grouping.keys.iter().any(|key| key.expr == *expr);
         let loose = nodes::find_all(exprs, |part| {
             is_aggregate(part) || is_key(part) || matches!(part, Expr::Column(_))
         });
+        let is_in_every_set = |column: &Column| {
+            let position = grouping.keys.iter().position(|it| it.expr.try_as_col() == Some(column));
+            position.is_some_and(|at| grouping.sets.iter().flatten().all(|set| set.contains(&at)))
+        };
         let is_determined = |column: &Column| {
-            scope.keys.iter().any(|(key, all)| {
-                all.contains(column) && key.iter().all(|part| is_key(&Expr::Column(part.clone())))
-            })
+            (scope.keys.iter())
+                .any(|(key, all)| all.contains(column) && key.iter().all(is_in_every_set))
         };
         let dependent = scope.columns.iter().filter(|known| {
             let is_used = || {
@@ -409,11 +455,12 @@ impl Binder<'_> {
             };
             is_determined(&known.column) && is_used()
         });
-        dependent
-            .map(|known| known.value())
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|value| _ = grouping.position(value));
+        let dependent = Vec::from_iter(dependent.map(|known| known.value()));
+        // One that is a key already stays null for the sets that lack it.
+        let written = grouping.keys.len();
+        dependent.into_iter().for_each(|value| _ = grouping.position(value));
+        let added = written..grouping.keys.len();
+        grouping.sets.iter_mut().flatten().for_each(|set| set.extend(added.clone()));
     }
 }
 

@@ -32,6 +32,20 @@ fn written_order(plan: &LogicalPlan) -> Vec<SortExpr> {
     keys
 }
 
+/// The clauses of a query in parentheses are also those of the query around it, which cannot then
+/// have a second limit.
+fn has_order_by(query: &ast::Query) -> bool {
+    let has_limit = |query: &ast::Query| {
+        query.fetch.is_some()
+            || matches!(
+                query.limit_clause,
+                Some(ast::LimitClause::LimitOffset { limit: Some(_), .. })
+            )
+    };
+    query.order_by.is_some()
+        || matches!(&*query.body, ast::SetExpr::Query(it) if !has_limit(it) && has_order_by(it))
+}
+
 impl Binder<'_> {
     /// The `results` are computed above the plan that this gives.
     pub(super) fn limit(
@@ -64,7 +78,7 @@ impl Binder<'_> {
         };
         let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
         let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
-        if with_ties && query.order_by.is_none() {
+        if with_ties && !has_order_by(query) {
             return Err(SqlError::syntax("WITH TIES cannot be specified without ORDER BY clause"));
         } else if with_ties || fetch.iter().chain(&skip).any(has_subquery) {
             return self.limit_by_numbering(input, skip, fetch, with_ties);

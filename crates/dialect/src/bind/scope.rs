@@ -35,6 +35,8 @@ pub struct Scope {
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
     /// Likewise its calls of functions that have become subqueries.
     pub calls: Vec<(super::sql_functions::CallKey, Typed)>,
+    /// In such a query, its other uses of subqueries so far. Each has a value of its own.
+    pub questions: Vec<(super::subquery::Question, Expr)>,
     /// Its results and keys so far that have subqueries of any kind, as written and as bound.
     pub keys_with_subqueries: Vec<(ast::Expr, Typed)>,
     /// The aggregates in its subqueries that belong to this query, each under a name. `None` where

@@ -232,7 +232,9 @@ impl Binder<'_> {
                 nodes::contains(expr, |part| matches!(part, Expr::AggregateFunction(_)))
             })
         {
-            plan = self.group(plan, grouping.unwrap_or_default(), &mut exprs)?;
+            let mut grouping = grouping.unwrap_or_default();
+            self.match_questions_with_keys(&mut grouping, &mut exprs)?;
+            plan = self.group(plan, grouping, &mut exprs)?;
             self.scope().is_grouped = true;
             tie_breakers.clear();
         }

@@ -50,6 +50,16 @@ const VALUE: &str = "subquery_value";
 /// doubles the plan. More than so many are [answered apart](Binder::answer_apart).
 const MAX_CALLS_IN_A_CHAIN: usize = 4;
 
+/// What an expression asks of a subquery, other than its only value.
+#[derive(Clone, PartialEq)]
+pub enum Question {
+    Exists(ast::Query),
+    Array(ast::Query),
+    Any(Vec<Typed>, Operator, ast::Query),
+    /// One of several values of its only row.
+    Field(usize, ast::Query),
+}
+
 fn marker(name: &str, number: usize, argument: Expr) -> Expr {
     functions::named(name).unfolded(vec![lit(number as u64), argument])
 }
@@ -87,7 +97,16 @@ impl Binder<'_> {
         for output in &rows.columns {
             self.known(output.value.clone())?;
         }
-        Ok(marker(EXISTS, self.remember(rows), lit(true)))
+        let answer = marker(EXISTS, self.remember(rows), lit(true));
+        self.note_question(|| Question::Exists(query.clone()), &answer);
+        Ok(answer)
+    }
+
+    /// Keeps it in case it is part of a grouping key, or repeats one.
+    fn note_question(&mut self, question: impl FnOnce() -> Question, answer: &Expr) {
+        if self.scope().subqueries.is_some() {
+            self.scope().questions.push((question(), answer.clone()));
+        }
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
@@ -120,12 +139,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Typed>> {
-        let mut rows = self.subquery(query)?;
-        // Each value is joined to the outer rows separately.
-        if rows.columns.len() > 1 {
-            rows = self.shared_rows(rows)?;
+        let rows = self.subquery(query)?;
+        if rows.columns.len() <= 1 {
+            return self.values_of_only_row(rows);
         }
-        self.values_of_only_row(rows)
+        // Each value is joined to the outer rows separately.
+        let rows = self.shared_rows(rows)?;
+        let values = self.values_of_only_row(rows)?;
+        for (nth, value) in values.iter().enumerate() {
+            self.note_question(|| Question::Field(nth, query.clone()), &value.expr);
+        }
+        Ok(values)
     }
 
     /// Markers for the values of a subquery that must not give more than one row.
@@ -255,10 +279,10 @@ impl Binder<'_> {
         let (plan, mut results) =
             self.aggregate_node(plan, Vec::new(), vec![Expr::AggregateFunction(gathered)])?;
         let sql_type = element.sql_type.array();
-        Ok(self.value_of(
-            plan,
-            Typed::new(nodes::coalesce(results.remove(0), nodes::witness(sql_type)), sql_type),
-        ))
+        let array = nodes::coalesce(results.remove(0), nodes::witness(sql_type));
+        let answer = self.value_of(plan, Typed::new(array, sql_type));
+        self.note_question(|| Question::Array(query.clone()), &answer.expr);
+        Ok(answer)
     }
 
     /// `left operator ANY (query)`.
@@ -298,7 +322,9 @@ impl Binder<'_> {
             }
             _ => marker(EXISTS, number, test.clone().is_null()),
         };
-        Ok(marker(EXISTS, number, test).or(unknown.and(lit(SqlType::Bool.null()))))
+        let answer = marker(EXISTS, number, test).or(unknown.and(lit(SqlType::Bool.null())));
+        self.note_question(|| Question::Any(lefts, operator, query.clone()), &answer);
+        Ok(answer)
     }
 
     /// Keeps the rows for which `condition` is true. Tests without subqueries come first.
