@@ -10,7 +10,9 @@ use datafusion::logical_expr::Volatility;
 use understudy_dialect::SqlType::{
     self, Bool, Int4, Int8, Name, RegClass, RegNamespace, RegProc, RegRole, RegType, Text,
 };
-use understudy_dialect::{ForeignFunction, Result, SqlState, parse_name, quote_identifier};
+use understudy_dialect::{
+    ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier,
+};
 
 use crate::inventory::Class;
 use crate::privileges::default_acl;
@@ -124,6 +126,10 @@ const DEFINITIONS: &[Definition] = &[
         // PostgreSQL answers so for a number that is none of its encodings.
         answer(if it.integer(0) == Some(tables::UTF8) { "UTF8" } else { "" })
     }),
+    Definition("pg_char_to_encoding", &[Name], 0, Int4, |_, it| match it.text(0) {
+        name if name.eq_ignore_ascii_case("UTF8") => answer(tables::UTF8),
+        name => Err(SqlError::unsupported(format!("the encoding \"{name}\""))),
+    }),
     Definition("getdatabaseencoding pg_client_encoding", &[], 0, Name, |_, _| answer("UTF8")),
     Definition("pg_tablespace_location", &[OID], 0, Text, |_, _| answer("")),
     Definition("obj_description", &[OID, Name], 1, Text, |all, it| answer(object_comment(all, it))),
@@ -196,7 +202,15 @@ const DEFINITIONS: &[Definition] = &[
         nothing,
     ),
     // No object of these kinds exists.
-    Definition("pg_statistics_obj_is_visible", &[OID], 0, Bool, nothing),
+    Definition(
+        "pg_statistics_obj_is_visible pg_conversion_is_visible pg_operator_is_visible \
+         pg_opclass_is_visible pg_opfamily_is_visible pg_ts_config_is_visible \
+         pg_ts_dict_is_visible pg_ts_parser_is_visible pg_ts_template_is_visible",
+        &[OID],
+        0,
+        Bool,
+        nothing,
+    ),
     Definition("pg_partition_ancestors", &[RegClass], 0, RegClass, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(

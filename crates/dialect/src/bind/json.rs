@@ -22,6 +22,7 @@ pub fn columns_made(name: &str) -> Option<&'static [&'static str]> {
         "json_object_keys" => Some(&[]),
         "aclexplode" => Some(&["grantor", "grantee", "privilege_type", "is_grantable"]),
         "pg_options_to_table" => Some(&["option_name", "option_value"]),
+        "pg_partition_tree" => Some(&["relid", "parentrelid", "isleaf", "level"]),
         _ => None,
     }
 }

@@ -52,6 +52,17 @@ impl Binder<'_> {
                 .into_iter()
                 .map(|part| of_array(self.call(part, arguments)?))
                 .collect(),
+            // No table is partitioned, so it has no rows.
+            ("pg_partition_tree", [table]) => {
+                use SqlType::{Bool, Int4, Oid, RegClass};
+                self.coerce(table.clone(), RegClass)?;
+                let empty = |(held, given): (SqlType, SqlType)| Set {
+                    array: lit(held.array().null()),
+                    held,
+                    given,
+                };
+                Ok([(Oid, RegClass), (Oid, RegClass), (Bool, Bool), (Int4, Int4)].map(empty).into())
+            }
             (_, [json]) if super::json::columns_made(name).is_some() => {
                 let json = [self.coerce(json.clone(), super::json::type_in(name))?];
                 let value = if name.ends_with("text") { SqlType::Text } else { json[0].sql_type };

@@ -152,7 +152,7 @@ fn psql_describes_as_it_does_postgresql() {
 #[test]
 fn psql_lists_what_is_particular_to_understudy() {
     let system = System::start(&["--workers", "2"]);
-    let shown = |command| succeed(&mut psql(&system.url(), &[command]));
+    let shown = |command: &str| succeed(&mut psql(&system.url(), &[command]));
     shown("CREATE TABLE item (id int); CREATE VIEW low AS SELECT id FROM item WHERE id < 3");
     assert!(shown("\\l").starts_with("understudy|understudy|UTF8|C|C|"));
     assert_eq!(shown("\\dn"), "public|understudy\nunderstudy|understudy\n");
@@ -163,6 +163,10 @@ fn psql_lists_what_is_particular_to_understudy() {
     );
     for command in ["\\d+ low", "\\dn+", "\\l+", "\\du", "\\dp", "\\dx", "\\df", "\\d pg_class"] {
         shown(command);
+    }
+    // These list kinds of object of which there are none.
+    for kind in "Ac Af Ap c d F Fd Fp Ft o O P P+ Pn+".split(' ') {
+        assert_eq!(shown(&format!("\\d{kind}")), "", "{kind}");
     }
 }
 
