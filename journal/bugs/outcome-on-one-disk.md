@@ -18,8 +18,13 @@ orphan. The list is replicated, so the council's own failures change nothing.
   request. Otherwise it could commit the entry after an eviction that the gateway had not heard of.
 - A commit that is decided while the copy is away does not wait. That bounds the list: only the
   commits that were under way at the eviction stay on it, however long the absence.
-- A gateway that adopts the commits of a dead one cannot tell the two kinds apart, and makes both
-  wait. Each such death can add to the list, so only the oldest 4,096 do.
+- A gateway that adopts the commits of a dead one asks the council where their writes are. A commit
+  does not wait for a slice with one copy if it wrote nothing there, or wrote in the slice's present
+  epoch and so was decided while the copy was away. All the others wait.
+
+**A first fix that fell short.** At first an adopter made both kinds wait. Each death of a gateway
+then added to the list, so only the oldest 4,096 were kept, and a salvage could lose the rest. Just
+lifting that limit would have let a gateway that keeps crashing lengthen every read without bound.
 
 **Tests.** The transcripts in `evicted_copies.rs`, and on real processes
 `in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario
@@ -27,7 +32,10 @@ orphan. The list is replicated, so the council's own failures change nothing.
 
 **Cost.** While a worker is away, reads carry the commits that were under way when it stopped, which
 are about as many as they carry anyway. A settlement that meets a change of roles is sent twice.
-This fix changes no format.
+An adoption while a worker is away takes one more question to the council, which is a new kind of
+message. No file changes its format. If a slice changes its third worker between a commit's writes
+and its adoption, that commit waits needlessly. So a gateway that dies at such a change still adds
+the commits that it had under way, until the worker is back.
 
 **Limits.** A disk that is put back to an old image [still loses](cache-keeps-salvaged-rows.md) the
 commits that were unsettled when the image was taken.

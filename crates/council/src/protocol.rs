@@ -103,6 +103,8 @@ pub(crate) enum Question {
     TimeOfDay,
     /// Gives the id of each unsettled commit that has a write on the slice after this position.
     CommitsBeyond(SliceId, Position),
+    /// Gives a `BTreeMap<TransactionId, Positions>`, of those commits that are unsettled.
+    WritesOf(Vec<TransactionId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

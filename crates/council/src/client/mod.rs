@@ -13,6 +13,7 @@ mod reservations;
 mod seen;
 mod watched;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -306,6 +307,14 @@ impl Client {
         last: Position,
     ) -> Result<Vec<TransactionId>, CouncilError> {
         self.ask(Question::CommitsBeyond(slice, last)).await
+    }
+
+    /// Where the writes of these commits are. One that has been settled is left out.
+    pub async fn writes_of(
+        &self,
+        commits: Vec<TransactionId>,
+    ) -> Result<BTreeMap<TransactionId, Positions>, CouncilError> {
+        self.ask(Question::WritesOf(commits)).await
     }
 
     /// Whether the gateway process that began this transaction has died, been replaced, or been

@@ -263,6 +263,10 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().unsettled_writes.beyond(slice, last)))
             }
+            Question::WritesOf(ref commits) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().unsettled_writes.of(commits)))
+            }
             Question::Outcome(transaction) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().decisions.of(transaction)))

@@ -49,6 +49,12 @@ impl Positions {
         self.0.is_empty()
     }
 
+    /// The epoch of the last write on the slice, if there is any.
+    pub fn last_epoch(&self, slice: SliceId) -> Option<Epoch> {
+        let mut writes = self.0.range((slice, Epoch::default())..=(slice, Epoch(u64::MAX)));
+        writes.next_back().map(|(&(_, epoch), _)| epoch)
+    }
+
     fn iter(&self) -> impl Iterator<Item = (SliceId, Position)> {
         self.0.iter().map(|(&(slice, epoch), &index)| (slice, Position { epoch, index }))
     }
@@ -89,6 +95,10 @@ impl UnsettledWrites {
 
     pub fn remove(&mut self, commit: TransactionId) {
         self.0.remove(&commit);
+    }
+
+    pub fn of(&self, commits: &[TransactionId]) -> BTreeMap<TransactionId, Positions> {
+        commits.iter().filter_map(|commit| Some((*commit, self.0.get(commit)?.clone()))).collect()
     }
 
     /// The commits of which a log that ends at `last` lacks some write.

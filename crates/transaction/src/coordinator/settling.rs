@@ -40,11 +40,6 @@ const BATCH_DELAY: Duration = Duration::from_millis(20);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const ADOPT_EVERY: Duration = Duration::from_secs(1);
 
-/// An adopter cannot tell which commits an evicted copy has, so it makes all of them wait for that
-/// copy. Every read carries the list, and each death of a gateway adds to it, so only this many of
-/// the oldest do.
-const MAX_ADOPTED_WAITING: usize = 4096;
-
 /// How rarely a settlement carries the list of all open transactions. A slice remembers about this
 /// many batches of finished ones for each gateway, however long another stays open.
 const COMPLETE_WATERMARK_ONE_IN: u64 = 64;
@@ -67,6 +62,20 @@ pub struct SecondCopies {
     excused: Vec<SliceId>,
     /// Each participant that is left has logged it on one copy, and must still do so on two.
     are_awaited: bool,
+}
+
+impl SecondCopies {
+    /// An adopter did not see the decision, so it judges by the commit's writes. One in a slice's
+    /// present epoch shows that the decision came in that epoch too. `map` must be as new as the
+    /// decision, and `slices` may include some that the commit never wrote to.
+    fn of_adopted(map: &Map, slices: &[SliceId], writes: &Positions) -> SecondCopies {
+        let is_excused = |&slice: &SliceId| {
+            !has_two_copies(map, slice)
+                && writes.last_epoch(slice).is_none_or(|epoch| epoch == map.roles(slice).epoch)
+        };
+        let excused = slices.iter().copied().filter(is_excused).collect();
+        SecondCopies { excused, are_awaited: false }
+    }
 }
 
 fn has_two_copies(map: &Map, slice: SliceId) -> bool {
@@ -173,19 +182,30 @@ impl Coordinator {
             sleep(ADOPT_EVERY).await;
             let mut listed = self.council().commits_to_adopt(gateway);
             listed.sort_by_key(|(_, timestamp, _)| *timestamp);
+            let map = self.council().map();
+            let doubtful = listed.iter().filter(|(id, _, slices)| {
+                !left.contains_key(id) && !slices.iter().all(|&it| has_two_copies(&map, it))
+            });
+            let doubtful = Vec::from_iter(doubtful.map(|(id, ..)| *id));
+            let writes = match doubtful.is_empty() {
+                true => Ok(BTreeMap::new()),
+                false => self.council().writes_of(doubtful).await,
+            };
+            let Ok(writes) = writes else { continue };
             let mut batch = Batch::new();
             for (id, timestamp, participants) in listed {
-                let mut completion = left.remove(&id).unwrap_or(Completion {
-                    id,
-                    participants,
-                    is_urgent: false,
-                    is_listed: true,
-                    second_copies: SecondCopies::default(),
+                let completion = left.remove(&id).unwrap_or_else(|| {
+                    let second_copies = writes.get(&id).map_or_else(SecondCopies::default, |it| {
+                        SecondCopies::of_adopted(&map, &participants, it)
+                    });
+                    Completion {
+                        id,
+                        participants,
+                        is_urgent: false,
+                        is_listed: true,
+                        second_copies,
+                    }
                 });
-                if batch.len() >= MAX_ADOPTED_WAITING {
-                    let excused = completion.participants.clone();
-                    completion.second_copies = SecondCopies { excused, are_awaited: false };
-                }
                 batch.push((completion, Outcome::Committed(timestamp)));
             }
             if !batch.is_empty() {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{CouncilId, GatewayId, Slice, Timestamp, WorkerId};
@@ -111,6 +112,55 @@ fn the_commits_that_an_evicted_copy_misses_do_not_stay_listed() {
         system.await_serving().await;
         sleep(Duration::from_secs(5)).await;
         assert_eq!(listed(&system).await, 0);
+    });
+}
+
+/// Commits the writers at once, and kills their gateway before it can tell a slice the outcomes.
+async fn commit_and_die(system: &System, writers: Vec<Transaction>) {
+    (0..WORKERS).for_each(|n| system.world.cut(GatewayId(0), WorkerId(n)));
+    for committed in join_all(writers.into_iter().map(Transaction::commit)).await {
+        committed.unwrap();
+    }
+    system.world.kill(GatewayId(0));
+    system.world.heal();
+}
+
+/// Gives a writer for each account, which has added to it and needs only the council to commit.
+async fn prepare(system: &System, ids: impl Iterator<Item = i64>) -> Vec<Transaction> {
+    let prepare = async |id| {
+        let mut writer = system.begin(0).await;
+        assert_eq!(deposit(&mut writer, &[(id, 5)]).await, Some(1));
+        writer
+    };
+    join_all(ids.map(prepare)).await
+}
+
+#[test]
+fn a_salvage_keeps_the_last_of_thousands_of_commits_of_a_gateway_that_died() {
+    transcript(async |system| {
+        system.open(0..5_000).await;
+        sleep(Duration::from_secs(2)).await;
+        let slice = system.slice_of(0);
+        commit_and_die(&system, prepare(&system, (0..5_000).rev()).await).await;
+        system.world.cut_power(slice.fallback);
+        system.start_gateway(0).await;
+        sleep(Duration::from_secs(20)).await;
+        lose_the_others(&system, slice, slice.fallback).await;
+    });
+}
+
+#[test]
+fn gateways_that_die_while_a_copy_is_away_do_not_lengthen_the_list() {
+    transcript(async |system| {
+        let slice = commit(&system).await;
+        system.world.cut_power(slice.fallback);
+        sleep(Duration::from_secs(5)).await;
+        for _ in 0..3 {
+            commit_and_die(&system, prepare(&system, 0..10).await).await;
+            system.start_gateway(0).await;
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(listed(&system).await, 1);
+        }
     });
 }
 
