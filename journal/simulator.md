@@ -184,7 +184,7 @@ Only the last row ran on the final protocols, and that is too few seeds for a ra
 | `56c7bfb3`, before a rebase | 8,800,000 | 540 | 120 | 120 | 120 | 120 | 120 | 1 |
 | `15373d51`, before a rebase | 8,900,000 | 2,160 | 480 | 480 | 480 | 480 | 360 | 1 |
 
-The seeds of each kind are consecutive. All of these failures but the last have been fixed.
+The seeds of each kind are consecutive. All of these failures have been fixed.
 
 | seeds | what happened |
 | --- | --- |

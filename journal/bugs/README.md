@@ -311,7 +311,7 @@ issues](../../README.md#known-issues).
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |
-| [A gateway whose connections all stall says that the council is down (open)](stalled-gateway-blames-the-council.md) |
+| [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |
 
 ## Tests that could not fail
 

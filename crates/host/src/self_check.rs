@@ -52,7 +52,7 @@ fn is_within(moment: Option<Instant>, period: Duration) -> bool {
 
 impl Host {
     /// Whether this node's own network seems to lose packets. Asking keeps the findings fresh.
-    pub(crate) fn doubts_own_network(&self) -> bool {
+    pub fn doubts_own_network(&self) -> bool {
         let mut findings = self.self_check.0.lock();
         self.start_checking(&mut findings);
         is_within(findings.late_answer_at, DOUBTED_FOR)
@@ -64,6 +64,11 @@ impl Host {
     pub(crate) fn may_refuse(&self) -> bool {
         let unheard_since = self.self_check.0.lock().unheard_since;
         !is_within(unheard_since, UNHEARD_GRACE) && !self.doubts_own_network()
+    }
+
+    /// Whether no other machine has answered the checks that are under way.
+    pub fn hears_no_other_machine(&self) -> bool {
+        self.self_check.0.lock().unheard_since.is_some()
     }
 
     /// `node` has answered a ping, but only after a stall.

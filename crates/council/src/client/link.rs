@@ -249,7 +249,16 @@ impl Link {
 
     pub fn outage(&self) -> Option<CouncilError> {
         let down = self.members_down();
-        (2 * down.len() >= self.members as usize).then_some(CouncilError::Unavailable { down })
+        let is_down = 2 * down.len() >= self.members as usize && !self.may_be_at_fault();
+        is_down.then_some(CouncilError::Unavailable { down })
+    }
+
+    /// Whether this node's own network may explain the members' silence. One that hears no other
+    /// machine cannot tell, so it waits for as long as it may. That counts from the council's last
+    /// answer, since a real outage began later.
+    fn may_be_at_fault(&self) -> bool {
+        let was_answered_lately = self.route.lock().answered_at.elapsed() < GIVE_UP_AFTER;
+        self.host.doubts_own_network() || was_answered_lately && self.host.hears_no_other_machine()
     }
 
     /// See [`Client::can_call_nobody`](super::Client::can_call_nobody).

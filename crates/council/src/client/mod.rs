@@ -433,7 +433,7 @@ impl Client {
     }
 
     /// The error to give if no majority has answered pings for some seconds, counted from the first
-    /// asking.
+    /// asking, and this node's own network is not to blame.
     pub fn outage(&self) -> Option<CouncilError> {
         self.link.outage()
     }

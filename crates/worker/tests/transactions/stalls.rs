@@ -193,10 +193,7 @@ fn a_write_with_no_second_disk_leaves_time_for_the_waits_before_it() {
     });
 }
 
-/// An open bug, which the README lists. Such a gateway checks its own network twice before it takes
-/// a slice for down, but not before it takes the council for down.
 #[test]
-#[should_panic(expected = "the write is refused: Council(Unavailable")]
 fn a_gateway_whose_connections_all_stall_for_a_while_does_not_blame_the_council() {
     transcript_with(spread(), async |system| {
         system.open(0..3).await;
@@ -207,6 +204,21 @@ fn a_gateway_whose_connections_all_stall_for_a_while_does_not_blame_the_council(
         sleep(Duration::from_millis(6_500)).await;
         system.world.heal();
         commit.join().await.expect("the write is refused");
+    });
+}
+
+#[test]
+fn a_gateway_that_hears_no_other_machine_still_refuses_in_time() {
+    transcript_with(spread(), async |system| {
+        system.open(0..3).await;
+        let mut writer = system.begin(0).await;
+        writer.add(&[(1, 1)]).await.unwrap();
+        system.world.isolate(GatewayId(0));
+        let began = Instant::now();
+        let mut reader = system.gateway(0).begin();
+        let (written, read) = futures::join!(writer.commit(), reader.next_statement());
+        assert_eq!([sqlstate(written), sqlstate(read)], ["58000"; 2]);
+        assert!(began.elapsed() < Duration::from_secs(9), "{:?}", began.elapsed());
     });
 }
 
