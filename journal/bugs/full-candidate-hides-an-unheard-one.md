@@ -12,8 +12,8 @@ members cannot reach the unheard candidates either.
 
 **Test.** `a_write_waits_for_a_third_worker_that_only_the_survivor_cannot_hear`, and
 `a_write_is_refused_once_the_only_third_worker_with_room_is_down_for_all`. Both take their lock
-before the faults. A request for a lock does not ask for room, so scenarios that locked later passed
-without the fix.
+before the faults. A request for a lock [did not ask for room](lock-does-not-ask-for-room.md), so
+scenarios that locked later passed without the fix.
 
 **Cost.** If that link stays cut, the write waits for two minutes and gets `58000`, as it would if
 no disk were full.

@@ -182,7 +182,7 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// A worker whose lack of room keeps the slice from having a third copy.
-    fn third_worker_without_room(&self) -> Option<WorkerId> {
+    pub fn third_worker_without_room(&self) -> Option<WorkerId> {
         let is_held_up = self.state.lock().primary.as_ref().is_some_and(|primary| {
             primary.redundancy == Redundancy::Awaited || primary.third_worker.has_no_room
         });

@@ -4,11 +4,11 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_host::simulated::DiskFaults;
 use understudy_placement::WorkerId;
 use understudy_rows::batch_of;
-use understudy_transaction::{BulkAction, Transaction, TransactionError};
+use understudy_transaction::{BulkAction, LockMode, Transaction, TransactionError};
 
 use crate::bulk::many;
 use crate::system::*;
@@ -125,7 +125,7 @@ fn a_disk_that_runs_out_in_the_middle_of_a_file_is_left_behind() {
 /// the other.
 async fn leave_no_third_worker_in_sight(system: &System) -> (Transaction, WorkerId, WorkerId) {
     system.open(0..10).await;
-    // A lock would wait for a second disk, and never ask for room.
+    // The lock is taken first, so that it is the write that meets the faults.
     let mut writer = system.begin(0).await;
     writer.lock(&accounts(), &[key(1)]).await.unwrap();
     writer.put(&accounts(), account(1, 0));
@@ -165,9 +165,7 @@ fn a_write_is_refused_once_the_only_third_worker_with_room_is_down_for_all() {
     });
 }
 
-/// An open bug, which the README lists: a request for a lock does not ask for room.
 #[test]
-#[should_panic(expected = "the refusal does not blame a full disk")]
 fn a_write_that_locks_first_is_told_that_no_third_worker_has_room() {
     transcript(async |system| {
         system.open(0..10).await;
@@ -178,8 +176,17 @@ fn a_write_that_locks_first_is_told_that_no_third_worker_has_room() {
         let full = DiskFaults { capacity_bytes: 0, ..DiskFaults::default() };
         disks.iter().for_each(|disk| disk.set_faults(full.clone()));
         sleep(Duration::from_secs(5)).await;
-        let outcome = add_and_commit(system.begin(0).await, vec![(1, 1)]).await;
-        assert_eq!(sqlstate(outcome), "53100", "the refusal does not blame a full disk");
+        let began = Instant::now();
+        assert_eq!(sqlstate(add_and_commit(system.begin(0).await, vec![(1, 1)]).await), "53100");
+        let mut writer = system.begin(0).await;
+        let locked = writer.lock_where(&accounts(), &in_branch(1), LockMode::Exclusive).await;
+        assert_eq!(sqlstate(locked), "53100");
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+        drop(writer);
+        assert_eq!(system.balances(&[1]).await, [100]);
+
         disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        sleep(Duration::from_secs(5)).await;
+        add_and_commit(system.begin(0).await, vec![(1, 1)]).await.unwrap();
     });
 }
