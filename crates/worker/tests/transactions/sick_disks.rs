@@ -190,3 +190,26 @@ fn a_write_that_locks_first_is_told_that_no_third_worker_has_room() {
         add_and_commit(system.begin(0).await, vec![(1, 1)]).await.unwrap();
     });
 }
+
+/// An open bug, which the README lists: what a worker knows of the others' disks has no age.
+#[test]
+#[should_panic(expected = "the write is refused: DiskFull")]
+fn a_survivor_that_wakes_does_not_refuse_a_write_for_disks_that_have_room_again() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let slice = system.slice_of(1);
+        system.world.kill(slice.fallback);
+        let others = (0..WORKERS).map(WorkerId).filter(|it| *it != slice.primary);
+        let disks = Vec::from_iter(others.map(|it| system.world.disk(it)));
+        let full = DiskFaults { capacity_bytes: 0, ..DiskFaults::default() };
+        disks.iter().for_each(|disk| disk.set_faults(full.clone()));
+        sleep(Duration::from_secs(5)).await;
+        system.world.pause(slice.primary);
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        sleep(Duration::from_secs(20)).await;
+        let writer = system.spawn(0, |writer| add_and_commit(writer, vec![(1, 1)]));
+        sleep(Duration::from_millis(100)).await;
+        system.world.resume(slice.primary);
+        writer.join().await.expect("the write is refused");
+    });
+}
