@@ -33,4 +33,6 @@ An insert from an array, a series or a list also counted as unordered if a subqu
 Its plan is now asked whether the rows have a written order.
 
 The test is `tests/sql/listed_rows.slt`. The cost is one sort of the list at the gateway, and that
-the branches of a union that calls `nextval` no longer overlap. Neither was measured.
+the branches of a union that calls `nextval` no longer overlap. Neither was measured. The sort also
+needs every row, so under a `LIMIT` a later row's subquery may fail, or its `nextval` leave a gap,
+where PostgreSQL would have stopped before it.

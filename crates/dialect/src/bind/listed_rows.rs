@@ -24,6 +24,7 @@ use super::volatility::with_effects_kept;
 use crate::Result;
 use crate::ast::SetExpr;
 use crate::drawn_numbers::{KEPT_ORDER, WHOLE_FIRST_ROW, as_draw, as_read};
+use crate::failing_tests::can_fail;
 
 /// Some of a list's rows, which are the values of `exprs` over `plan`.
 pub struct Part {
@@ -32,9 +33,10 @@ pub struct Part {
 }
 
 impl Part {
+    /// Such rows are all computed when the query is planned, even those that a condition rejects.
     fn is_constant_row(&self) -> bool {
         matches!(&self.plan, LogicalPlan::EmptyRelation(rows) if rows.produce_one_row)
-            && !self.contains(is_draw)
+            && !self.contains(|part| is_draw(part) || can_fail(part))
     }
 
     fn contains(&self, test: impl Fn(&Expr) -> bool) -> bool {
@@ -213,7 +215,7 @@ fn by_place(place: &Expr, runs: &[Run]) -> Expr {
     lazy_case(vec![(is_earlier, by_place(place, earlier))], by_place(place, later))
 }
 
-/// A union in which all the rows without subqueries are one input. The first row is in the first.
+/// A union in which all the constant rows are one input. The first row is in the first.
 fn with_constants_together(parts: Vec<Part>, slots: &[Slot]) -> Result<LogicalPlan> {
     let at = parts.iter().position(Part::is_constant_row);
     let (constants, mut parts): (Vec<_>, Vec<_>) =
