@@ -18,7 +18,6 @@ OBJECTS = """
 @pytest.mark.parametrize(
     "statement, expected",
     [
-        pytest.param("SELECT setval('s', 42), lastval()", [(42, 42)], id="lastval after setval"),
         pytest.param("SELECT gap() FROM t", [(0,)] * 3, id="a body reads what its FROM drew"),
         pytest.param(
             "ALTER TABLE t ADD id serial, ADD batch bigint DEFAULT currval('s')",
@@ -40,10 +39,3 @@ def test_a_column_that_changes_its_type_reads_what_an_earlier_part_drew():
         parts = "ALTER b TYPE bigint USING nextval('s'), ALTER a TYPE bigint USING currval('s')"
         lab.outcome(client, f"ALTER TABLE t {parts}")
         assert lab.outcome(client, "SELECT a, b FROM t") == [(2, 2)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_lastval_forgets_a_sequence_that_is_dropped():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE SEQUENCE s; SELECT nextval('s'); DROP SEQUENCE s")
-        assert lab.outcome(client, "SELECT lastval()") == "55000"

@@ -11,7 +11,7 @@ use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name
 use understudy_introspection::{Table, function};
 
 use super::Scope;
-use crate::catalog::{Oid, Relation};
+use crate::catalog::{Oid, Relation, relation_key};
 use crate::sequences::{Sequence, wait_for};
 use crate::syntax::{Kind, Privileges};
 
@@ -19,13 +19,14 @@ use crate::syntax::{Kind, Privileges};
 #[derive(Debug, Default)]
 pub struct LastSequenceValues {
     by_sequence: HashMap<Oid, i64>,
-    last: Option<i64>,
+    /// The sequence that `lastval` reads. A `setval` can change its number, but not choose it.
+    last: Option<Oid>,
 }
 
 impl LastSequenceValues {
     pub fn note(&mut self, sequence: Oid, value: i64) {
         self.by_sequence.insert(sequence, value);
-        self.last = Some(value);
+        self.last = Some(sequence);
     }
 }
 
@@ -75,11 +76,7 @@ impl Scope {
             })),
             _ => {
                 with_probe(function(name, (&[Text; 2], 2), Int8, Volatile, move |it| match caller
-                    .scope
-                    .identity
-                    .last_values
-                    .lock()
-                    .last
+                    .last()
                 {
                     _ if it.count() > 1 => Err(disputed("lastval")),
                     None if it.count() == 0 => Err(undefined("lastval".to_owned())),
@@ -153,6 +150,14 @@ fn disputed(name: &str) -> SqlError {
 impl Caller {
     fn last_of(&self, sequence: Oid) -> Option<i64> {
         self.scope.identity.last_values.lock().by_sequence.get(&sequence).copied()
+    }
+
+    /// The catalog tells whether the sequence still exists, since a drop may be another session's,
+    /// or be rolled back.
+    fn last(&self) -> Option<i64> {
+        let sequence = self.scope.identity.last_values.lock().last?;
+        self.scope.entry(relation_key(sequence))?;
+        self.last_of(sequence)
     }
 
     /// The last number of the sequence `read`, unless `drawn` names another. It may be empty.
