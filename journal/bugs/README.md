@@ -162,6 +162,7 @@ issues](../../README.md#known-issues).
 | [Twelve nested coalesces ran out of memory](nested-forms-double.md) |
 | [`OFFSET 0` and `MATERIALIZED` did not hold back a reader's test](offset-0-is-no-fence.md) |
 | [lastval ignored setval, and gave a number of a sequence that was gone](lastval-ignores-setval-and-drop.md) |
+| [ALTER TABLE computed its USING expressions in the table's order](using-in-the-tables-order.md) |
 | [Rows skipped by OFFSET drew no numbers from a sequence](offset-draws-no-numbers.md) |
 | [Under OR or in a select list, a test of another column did not protect a cast](or-does-not-guard.md) |
 | [A constant on the padded side of an outer join was counted once for each batch](padded-constant-believed-constant.md) |

@@ -30,12 +30,3 @@ def test_a_statement_reads_the_number_that_postgresql_would(statement, expected)
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute(OBJECTS)
         assert lab.outcome(client, statement) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_column_that_changes_its_type_reads_what_an_earlier_part_drew():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE SEQUENCE s; SELECT nextval('s'); CREATE TABLE t AS SELECT 0 a, 0 b")
-        parts = "ALTER b TYPE bigint USING nextval('s'), ALTER a TYPE bigint USING currval('s')"
-        lab.outcome(client, f"ALTER TABLE t {parts}")
-        assert lab.outcome(client, "SELECT a, b FROM t") == [(2, 2)]

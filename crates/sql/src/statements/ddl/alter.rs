@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
 use understudy_dialect::{
     Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, name_parts, pack_column,
-    round_microseconds,
+    round_microseconds, with_effects_kept,
 };
 use understudy_rows::{ColumnId, Value, value_at};
 use understudy_transaction::LockMode;
@@ -32,8 +32,7 @@ use super::sequences::{
     default_for, restart_sequence, retype_sequence, sequence_owner, sequences_of,
 };
 use super::{ensure_free, new_table_id, store_relation};
-use crate::bulk::by_position;
-use crate::bulk::checked;
+use crate::bulk::{by_position, checked, project};
 use crate::catalog::{self, Body, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler, Inputs};
@@ -500,7 +499,8 @@ async fn set_types(
     expect_plain_table(relation)?;
     let (before, old) = (Table::new(before.clone())?, Table::new(relation.clone())?);
     let (scope, mut table) = (context.scope(), old.definition.clone());
-    let mut converted = BTreeMap::new();
+    // The new values in the statement's order, and which of them each position takes.
+    let (mut values, mut converted) = (Vec::new(), BTreeMap::new());
     for part in parts {
         let Alteration::SetType { column: name, sql_type, precision, using } = part else {
             unreachable!("the parts are of one pass")
@@ -541,7 +541,8 @@ async fn set_types(
             Compiler::new(&scope, &[]).binder.expression(&written, &tables, Some(&target))?;
         let scanned =
             |at: usize| Expr::Column(Column::new(Some("altered"), &before.columns[at].name));
-        converted.insert(position, by_position(value.expr, &tables, scanned)?);
+        converted.insert(position, values.len());
+        values.push(by_position(value.expr, &tables, scanned)?);
     }
 
     // The literals that are compared with the columns may now have other types.
@@ -561,12 +562,16 @@ async fn set_types(
         }
     }
 
-    let value = |(nth, at): (usize, usize)| {
-        let kept = || Expr::Column(Column::new(Some("altered"), &old.columns[at].name));
-        converted.remove(&at).unwrap_or_else(kept).alias(nth.to_string())
+    let place = |at: usize| {
+        converted.remove(&at).unwrap_or_else(|| {
+            values.push(Expr::Column(Column::new(Some("altered"), &old.columns[at].name)));
+            values.len() - 1
+        })
     };
-    let values = old.positions(&[])?.into_iter().enumerate().map(value);
-    let rows = LogicalPlanBuilder::new(before.scan("altered")?).project(values)?.build()?;
+    let places = Vec::from_iter(old.positions(&[])?.into_iter().map(place));
+    // The optimizer would merge the two projections, and so make the calls in the table's order.
+    let rows = with_effects_kept(project(before.scan("altered")?, values)?)?;
+    let rows = LogicalPlanBuilder::new(rows).select(places)?.build()?;
     table.id = new_table_id(context, &old.schema).await?;
     relation.body = Body::Table(table);
     fill(context, Table::new(relation.clone())?, rows).await?;
