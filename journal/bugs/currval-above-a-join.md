@@ -67,3 +67,9 @@ subquery of the first row, such as a `WITH` query that takes `lastval()` for all
 row has no table, condition or draw of its own. Any other read within a subquery is still refused if
 the statement draws from that sequence, since it would be made before the earlier rows' draws. The
 test is `tests/sql/listed_rows.slt`.
+
+**A number drawn in a body's `FROM`.** A function gives its body's first row, which is found by
+numbering the rows of each call. No number was carried through that numbering, although the rule
+above took it to be. So every call read the last call's number. It is now carried. If the body
+sorts, groups or has a window above the draw, PostgreSQL gives the last number of that call. No
+column holds that, so the statement gets `0A000` unless it is certain to make one call.

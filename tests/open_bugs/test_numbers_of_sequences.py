@@ -8,8 +8,6 @@ OBJECTS = """
     CREATE SEQUENCE s;
     CREATE TABLE t AS SELECT generate_series(1, 3) g;
     CREATE TABLE item (id serial PRIMARY KEY, v bigint);
-    CREATE FUNCTION gap() RETURNS bigint LANGUAGE sql
-        AS 'SELECT currval(''s'') - n FROM nextval(''s'') n';
     SELECT nextval('s')
 """
 
@@ -18,7 +16,6 @@ OBJECTS = """
 @pytest.mark.parametrize(
     "statement, expected",
     [
-        pytest.param("SELECT gap() FROM t", [(0,)] * 3, id="a body reads what its FROM drew"),
         pytest.param(
             "ALTER TABLE t ADD id serial, ADD batch bigint DEFAULT currval('s')",
             "ALTER TABLE",

@@ -26,7 +26,7 @@ use super::query::sorted;
 use super::scope::{Scope, ScopeColumn};
 use super::subquery::as_marker;
 use super::windows::window_node;
-use crate::drawn_numbers::KEPT_ORDER;
+use crate::drawn_numbers::{KEPT_ORDER, PLACE};
 use crate::functions::{EXCLUDING, GATHER, ROW_TAG};
 use crate::materialization::reads_last_round;
 use crate::other_mentions::is_subquery;
@@ -344,7 +344,7 @@ impl Binder<'_> {
     fn with_ordinals(&mut self, unnest: &Unnest, (input, mut order): Ordered) -> Result<Ordered> {
         let (mut arrays, mut computed) = (unnest.exec_columns.clone(), Vec::new());
         for array in &unnest.exec_columns {
-            let (column, array) = (self.fresh("ordinal"), Expr::Column(array.clone()));
+            let (column, array) = (self.fresh(PLACE), Expr::Column(array.clone()));
             computed.push(named(crate::functions::call("array_ordinals", [array]), &column));
             order.push(ascending(Expr::Column(column.clone())));
             arrays.push(column);
@@ -365,7 +365,7 @@ impl Binder<'_> {
 
     /// The branches come one after another.
     fn ordered_union(&mut self, union: &LogicalPlan, inputs: &[&LogicalPlan]) -> Result<Ordered> {
-        let (keys, mut branches) = ([self.fresh("branch"), self.fresh("position")], Vec::new());
+        let (keys, mut branches) = ([self.fresh(PLACE), self.fresh("position")], Vec::new());
         for (number, input) in inputs.iter().enumerate() {
             let mut branch = (*input).clone();
             let position = self.number_in_order(&mut branch)?;

@@ -18,8 +18,8 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan};
 
 use super::{
-    as_draw, as_read, first_present, is_fixed, is_for_each_outer_row, is_kept_order,
-    name_arguments, sequence_drawn,
+    KEPT_ORDER, OUTER_VALUE, as_draw, as_read, counts_for_each_outer_row, first_present, is_fixed,
+    is_for_each_outer_row, is_kept_order, is_outer_value, name_arguments, sequence_drawn,
 };
 use crate::lists::map_named;
 use crate::other_mentions::is_subquery;
@@ -74,6 +74,8 @@ struct Call {
     /// The columns with its subquery's answer, until a node uses them. PostgreSQL makes the call
     /// only at that point.
     answer: Vec<Column>,
+    /// Whether it is within a correlated subquery or a function's body that may run more than once.
+    is_repeated: bool,
 }
 
 impl Call {
@@ -178,6 +180,7 @@ impl Disputes {
                     timing,
                     shared: Vec::new(),
                     answer: Vec::from_iter(column.clone()),
+                    is_repeated: has_several_outer_rows(node),
                 };
                 if let Expr::Column(used) = part {
                     let calls = beneath.draws.iter_mut().chain(&mut beneath.reads);
@@ -301,6 +304,19 @@ fn is_single(plan: &LogicalPlan) -> bool {
     }
 }
 
+/// Whether its rows carry the values of outer rows, of which there may be more than one.
+fn has_several_outer_rows(node: &LogicalPlan) -> bool {
+    let carries = |node: &LogicalPlan| {
+        node.schema().fields().iter().any(|field| field.name().starts_with(OUTER_VALUE))
+    };
+    // The distinct outer values are found by an aggregation, and are then given those names.
+    let brings_several = |node: &LogicalPlan| {
+        let [LogicalPlan::Aggregate(distinct)] = node.inputs()[..] else { return Ok(false) };
+        Ok(carries(node) && distinct.aggr_expr.is_empty() && !is_single(&distinct.input))
+    };
+    carries(node) && node.exists(brings_several).expect("the visitor does not fail")
+}
+
 /// Whether the node takes in all its rows before it gives one, in PostgreSQL too.
 fn ends_calls(node: &LogicalPlan) -> bool {
     match node {
@@ -310,9 +326,31 @@ fn ends_calls(node: &LogicalPlan) -> bool {
     }
 }
 
+/// Whether PostgreSQL would take in the rows of one outer row, where this takes in those of all.
+/// No number is carried through it, and the last of all is not the one that is wanted.
+fn arranges_for_each_outer_row(node: &LogicalPlan) -> bool {
+    let arranges = |call: &Expr| {
+        let Expr::Alias(named) = call else { return false };
+        let Expr::WindowFunction(function) = &*named.expr else { return false };
+        function.params.partition_by.iter().any(is_outer_value)
+            && !named.name.starts_with(KEPT_ORDER)
+            && !counts_for_each_outer_row(call, node.inputs()[0])
+    };
+    match node {
+        LogicalPlan::Aggregate(it) => ends_calls(node) && it.group_expr.iter().any(is_outer_value),
+        LogicalPlan::Window(window) => window.window_expr.iter().any(arranges),
+        _ => false,
+    }
+}
+
 /// For a call in `node`, or beneath it.
 fn timing_above(node: &LogicalPlan, call: &Call) -> Timing {
     match (node, call.timing) {
+        (_, Timing::WithItsRow | Timing::Carried)
+            if call.is_repeated && arranges_for_each_outer_row(node) =>
+        {
+            Timing::Unknown
+        }
         _ if ends_calls(node) => Timing::BeforeAllRows,
         (LogicalPlan::RecursiveQuery(_), _) | (LogicalPlan::Union(_), Timing::BeforeAllRows) => {
             Timing::Unknown

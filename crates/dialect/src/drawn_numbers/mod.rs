@@ -36,6 +36,9 @@ use crate::shared::Shared;
 /// numbering that only records the order which rows have.
 pub const KEPT_ORDER: &str = "kept order";
 
+/// Likewise for the number of an element in its array, or of a branch in its union.
+pub(crate) const PLACE: &str = "place in its source";
+
 /// How the names begin of the columns in which a subquery carries the outer rows' values.
 pub(crate) const OUTER_VALUE: &str = "outer value";
 
@@ -212,14 +215,46 @@ fn drawing_before_grouping(node: LogicalPlan) -> Result<Transformed<LogicalPlan>
 
 /// Whether it gives the value of a correlated subquery or a function's body for each outer row.
 fn is_for_each_outer_row(grouping: &Aggregate) -> bool {
-    let is_outer = |key: &Expr| key.try_as_col().is_some_and(|it| it.name.starts_with(OUTER_VALUE));
     !grouping.aggr_expr.is_empty()
-        && grouping.group_expr.iter().all(is_outer)
+        && grouping.group_expr.iter().all(is_outer_value)
         && !grouping.group_expr.is_empty()
+}
+
+fn is_outer_value(key: &Expr) -> bool {
+    key.try_as_col().is_some_and(|it| it.name.starts_with(OUTER_VALUE))
 }
 
 pub(crate) fn is_kept_order(sort: &Sort) -> bool {
     sort.expr[0].expr.try_as_col().is_some_and(|key| key.name.starts_with(KEPT_ORDER))
+}
+
+/// Whether `key` is a [`KEPT_ORDER`] or [`PLACE`] column of `plan`, or a copy of one.
+#[recursive::recursive]
+fn records_order(key: &Expr, plan: &LogicalPlan) -> bool {
+    let Some(Column { name, .. }) = key.try_as_col() else { return false };
+    let copies_one = |node: &LogicalPlan| {
+        let LogicalPlan::Projection(Projection { expr, input, .. }) = node else {
+            return Ok(false);
+        };
+        Ok(expr.iter().any(|column| match column {
+            Expr::Alias(copy) => copy.name == *name && records_order(&copy.expr, input),
+            _ => false,
+        }))
+    };
+    name.starts_with(KEPT_ORDER)
+        || name.starts_with(PLACE)
+        || plan.exists(copies_one).expect("the visitor does not fail")
+}
+
+/// Whether it only numbers the rows of a correlated subquery or a function's body, as a `LIMIT`
+/// there needs. PostgreSQL has no such step, and takes those rows one by one.
+fn counts_for_each_outer_row(call: &Expr, input: &LogicalPlan) -> bool {
+    let Expr::Alias(named) = call else { return false };
+    let Expr::WindowFunction(call) = &*named.expr else { return false };
+    !named.name.starts_with(WINDOW)
+        && !call.params.partition_by.is_empty()
+        && call.params.partition_by.iter().all(is_outer_value)
+        && call.params.order_by.first().is_none_or(|key| records_order(&key.expr, input))
 }
 
 fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
@@ -330,7 +365,8 @@ impl Carrier<'_> {
                         if call.params.partition_by.len() + call.params.order_by.len() > 0))
                 };
                 let call = &window.window_expr[0];
-                let is_unasked = matches!(call, Expr::Alias(it) if it.name.starts_with(KEPT_ORDER));
+                let is_unasked = matches!(call, Expr::Alias(it) if it.name.starts_with(KEPT_ORDER))
+                    || counts_for_each_outer_row(call, &window.input);
                 usize::from(is_probe(read) || is_unasked || !call.exists(sorts)?)
             }
             LogicalPlan::Sort(sort) => usize::from(is_kept_order(sort)),
