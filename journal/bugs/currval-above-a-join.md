@@ -51,7 +51,7 @@ a time, and the inputs of a join or a union are read in any order.
 Now each `currval` and `lastval` is compared with each draw in its statement (`disputes.rs`).
 Unless the pair is of a kind whose order is known to be kept, the call gets `0A000` when it is
 reached and reads that sequence. `ALTER TABLE` fills each new column in a copy of its own, so it is
-refused if one column reads any sequence and another draws from any. A single row of `INSERT ..
+refused if one column reads a sequence and another draws from it. A single row of `INSERT ..
 VALUES` is computed in the table's order with its defaults, as it already was without a subquery. Of
 several rows, each now computes what it lists before its other defaults. Both are as in PostgreSQL.
 
@@ -73,3 +73,8 @@ numbering the rows of each call. No number was carried through that numbering, a
 above took it to be. So every call read the last call's number. It is now carried. If the body
 sorts, groups or has a window above the draw, PostgreSQL gives the last number of that call. No
 column holds that, so the statement gets `0A000` unless it is certain to make one call.
+
+**Columns that use different sequences.** `ALTER TABLE` was at first refused by its text, whichever
+sequences it named, and calls within a SQL function went unseen. Now the session records which
+sequences each part reads and draws from, and the parts are compared as each ends. So the refusal
+comes only after the copies have been made, and never for an empty table.

@@ -40,6 +40,7 @@ use understudy_transaction::{Catalog, Transaction};
 pub use checks::OWN_NAMES;
 pub use history::PastTimes;
 use sequence_functions::LastSequenceValues;
+pub use sequence_functions::SequenceUses;
 pub use stored_sql::next_value_of;
 
 use crate::access::RoleId;

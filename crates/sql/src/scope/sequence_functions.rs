@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility::Volatile;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use understudy_dialect::SqlType::{Bool, Int8, Text};
 use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name};
@@ -21,12 +21,40 @@ pub struct LastSequenceValues {
     by_sequence: HashMap<Oid, i64>,
     /// The sequence that `lastval` reads. A `setval` can change its number, but not choose it.
     last: Option<Oid>,
+    uses: SequenceUses,
+}
+
+/// What one step of a statement has done with sequences. Some statements finish each step for all
+/// rows before the next, where PostgreSQL takes each row through all the steps.
+#[derive(Debug, Default)]
+pub struct SequenceUses {
+    /// How often `nextval` or `setval` changed the last number of each.
+    drawn: HashMap<Oid, usize>,
+    read: HashSet<Oid>,
+    calls_lastval: bool,
+}
+
+impl SequenceUses {
+    /// Whether the order of the two steps could change what this one has read.
+    pub fn reads_draws_of(&self, other: &SequenceUses) -> bool {
+        other.drawn.keys().any(|sequence| self.calls_lastval || self.read.contains(sequence))
+    }
 }
 
 impl LastSequenceValues {
     pub fn note(&mut self, sequence: Oid, value: i64) {
-        self.by_sequence.insert(sequence, value);
+        self.set(sequence, value);
         self.last = Some(sequence);
+    }
+
+    fn set(&mut self, sequence: Oid, value: i64) {
+        self.by_sequence.insert(sequence, value);
+        *self.uses.drawn.entry(sequence).or_default() += 1;
+    }
+
+    /// What has been done since the last call.
+    pub fn take_uses(&mut self) -> SequenceUses {
+        std::mem::take(&mut self.uses)
     }
 }
 
@@ -149,13 +177,19 @@ fn disputed(name: &str) -> SqlError {
 
 impl Caller {
     fn last_of(&self, sequence: Oid) -> Option<i64> {
-        self.scope.identity.last_values.lock().by_sequence.get(&sequence).copied()
+        let mut values = self.scope.identity.last_values.lock();
+        values.uses.read.insert(sequence);
+        values.by_sequence.get(&sequence).copied()
     }
 
     /// The catalog tells whether the sequence still exists, since a drop may be another session's,
     /// or be rolled back.
     fn last(&self) -> Option<i64> {
-        let sequence = self.scope.identity.last_values.lock().last?;
+        let sequence = {
+            let mut values = self.scope.identity.last_values.lock();
+            values.uses.calls_lastval = true;
+            values.last?
+        };
         self.scope.entry(relation_key(sequence))?;
         self.last_of(sequence)
     }
@@ -199,12 +233,9 @@ impl Caller {
         wait_for(self.scope.services.counters().set(&sequence, next, author))?;
         // A statement that sets a sequence itself must not fail for that.
         self.scope.moments.draws.lock().clear();
-        self.scope
-            .identity
-            .last_values
-            .lock()
-            .by_sequence
-            .extend(is_used.then_some((sequence.oid, value)));
+        if is_used {
+            self.scope.identity.last_values.lock().set(sequence.oid, value);
+        }
         Ok(value)
     }
 }

@@ -7,7 +7,6 @@
 //! writers in progress finish instead of being overtaken.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::Column;
@@ -15,7 +14,7 @@ use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
 use understudy_dialect::{
-    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, name_parts, pack_column,
+    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, pack_column,
     round_microseconds, with_effects_kept,
 };
 use understudy_rows::{ColumnId, Value, value_at};
@@ -36,6 +35,7 @@ use crate::bulk::{by_position, checked, project};
 use crate::catalog::{self, Body, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler, Inputs};
+use crate::scope::SequenceUses;
 use crate::syntax::{
     Alteration, ColumnSpec, Constraint, Distribution, IndexKind, Kind, Name, build,
 };
@@ -68,7 +68,6 @@ pub(super) async fn alter(
     if kind != Kind::Table || relation.function().is_some() {
         relation.expect_kind(kind)?;
     }
-    refuse_reading_another_parts_draws(alterations)?;
     if relation.table().is_some() {
         context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
     }
@@ -84,17 +83,22 @@ pub(super) async fn alter(
     let retypes_new =
         |part: &mut _| matches!(part, Alteration::SetType { column, .. } if is_new(column));
     let of_new_columns = Vec::from_iter(pending.extract_if(.., retypes_new));
+    let mut earlier = Vec::new();
+    context.client.identity.last_values.lock().take_uses();
     for pass in Pass::ALL {
         let parts: Vec<_> = pending.extract_if(.., |part| Pass::of(part) == pass).collect();
         if pass == Pass::Types && !parts.is_empty() {
             set_types(context, &before, &mut relation, &parts).await?;
+            refuse_reading_another_parts_draws(context, &mut earlier)?;
             continue;
         }
         for part in &parts {
             pending.extend(apply(context, &mut relation, part).await?);
+            refuse_reading_another_parts_draws(context, &mut earlier)?;
         }
         if pass == Pass::Columns && !of_new_columns.is_empty() {
             set_types(context, &relation.clone(), &mut relation, &of_new_columns).await?;
+            refuse_reading_another_parts_draws(context, &mut earlier)?;
         }
     }
     Ok(())
@@ -102,34 +106,18 @@ pub(super) async fn alter(
 
 /// PostgreSQL fills all of a row's columns before it begins the next. Here each new column is
 /// filled in a copy of its own, and so cannot see the number that another drew for the same row.
-fn refuse_reading_another_parts_draws(alterations: &[Alteration]) -> Result<()> {
-    // For each part that calls such a function, the new column that it fills, if any.
-    let (mut draws, mut reads) = (Vec::new(), Vec::new());
-    for part in alterations {
-        let (filled, value) = match part {
-            Alteration::AddColumn { column, .. } => {
-                draws.extend(column.sequence.as_ref().map(|_| Some(&column.name)));
-                (Some(&column.name), column.default.as_ref().map(SqlText::expression).transpose()?)
-            }
-            Alteration::SetType { using, .. } => (None, using.as_deref().cloned()),
-            _ => continue,
-        };
-        let _ = ast::visit_expressions(&value, |part| {
-            if let ast::Expr::Function(call) = part {
-                match name_parts(&call.name).last().map(String::as_str) {
-                    Some("nextval" | "setval") => draws.push(filled),
-                    Some("currval" | "lastval") => reads.push(filled),
-                    _ => {}
-                }
-            }
-            ControlFlow::<()>::Continue(())
-        });
-    }
-    if reads.iter().any(|read| draws.iter().any(|draw| draw != read)) {
+/// This compares the part that has just ended with the `earlier` ones, and adds it to those.
+fn refuse_reading_another_parts_draws(
+    context: &StatementContext<'_>,
+    earlier: &mut Vec<SequenceUses>,
+) -> Result<()> {
+    let uses = context.client.identity.last_values.lock().take_uses();
+    if earlier.iter().any(|other| uses.reads_draws_of(other) || other.reads_draws_of(&uses)) {
         let what = "adding a column in an ALTER TABLE that fills one column by currval or lastval, \
                     and another by nextval";
         return Err(SqlError::unsupported(what).with_hint("Add the columns, and then update them."));
     }
+    earlier.push(uses);
     Ok(())
 }
 
