@@ -78,3 +78,11 @@ column holds that, so the statement gets `0A000` unless it is certain to make on
 sequences it named, and calls within a SQL function went unseen. Now the session records which
 sequences each part reads and draws from, and the parts are compared as each ends. So the refusal
 comes only after the copies have been made, and never for an empty table.
+
+**After a change in `WITH`.** Each change is staged whole before the next part is bound. So `WITH a
+AS (INSERT .. RETURNING id) SELECT currval(..) FROM a` gave every row the last number. A part also
+saw the number of a change that it does not read, which PostgreSQL makes afterwards. The last
+numbers of each staged part are now noted, and a call gets `0A000` if it would give one that
+PostgreSQL may not yet have drawn. The usual case, a parent row and then its children, is answered.
+Carrying each row's number would need every later part's calls to be staged with the change, for an
+order that PostgreSQL's manual calls unpredictable. That was not built.

@@ -318,7 +318,7 @@ fn has_several_outer_rows(node: &LogicalPlan) -> bool {
 }
 
 /// Whether the node takes in all its rows before it gives one, in PostgreSQL too.
-fn ends_calls(node: &LogicalPlan) -> bool {
+pub(super) fn ends_calls(node: &LogicalPlan) -> bool {
     match node {
         LogicalPlan::Aggregate(grouping) => !is_for_each_outer_row(grouping),
         LogicalPlan::Sort(sort) => !is_kept_order(sort),

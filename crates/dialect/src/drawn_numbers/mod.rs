@@ -25,8 +25,8 @@ use datafusion::logical_expr::{
     lit,
 };
 
-use self::disputes::with_disputes_refused;
 pub(crate) use self::disputes::{COMPUTED_ONCE, WHOLE_FIRST_ROW, WINDOW};
+use self::disputes::{ends_calls, with_disputes_refused};
 use crate::functions::call;
 use crate::lists::map_named;
 use crate::other_mentions::{Mention, OtherMentions};
@@ -154,6 +154,22 @@ pub fn numbers_to_carry(
         values.push(probe(read, None));
     }
     Ok(values)
+}
+
+/// The names of the relations in `plan` of which PostgreSQL may have read only some rows, when the
+/// plan calls `currval` or `lastval`.
+pub fn unfinished_at_reads(plan: &LogicalPlan) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    if makes_call(plan, as_read)? {
+        plan.apply(|node| {
+            if let LogicalPlan::SubqueryAlias(named) = node {
+                names.push(named.alias.table().to_owned());
+            }
+            let is_finished = ends_calls(node) && !makes_call(node, as_read)?;
+            Ok(if is_finished { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+        })?;
+    }
+    Ok(names)
 }
 
 /// For a plan that is about to be optimized.

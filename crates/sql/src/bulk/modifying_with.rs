@@ -6,7 +6,9 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, LogicalTableSource};
-use understudy_dialect::{BoundQuery, RelationColumn, Result, ResultColumn, SqlError};
+use understudy_dialect::{
+    BoundQuery, RelationColumn, Result, ResultColumn, SqlError, unfinished_at_reads,
+};
 use understudy_rows::TableId;
 
 use super::layout::{RepeatedKey, name_at};
@@ -24,6 +26,9 @@ pub struct ModifyingWith {
     pub searched: Vec<TableId>,
     /// For each part, those whose rows it reads, directly or not.
     sources: Vec<BTreeSet<usize>>,
+    /// Pairs of a part that calls `currval` or `lastval`, and a source that it may not yet have
+    /// read to the end by then.
+    unfinished: BTreeSet<(usize, usize)>,
     /// The table of each part that is a change, and what a repeated key means to it.
     changes: BTreeMap<usize, (TableId, RepeatedKey)>,
     /// The columns of each part that has a result, and a plan for them that cannot be run.
@@ -37,14 +42,15 @@ impl ModifyingWith {
         parts: &[Arc<Command>],
     ) -> Result<(ModifyingWith, Option<Arc<[ResultColumn]>>)> {
         let (readers, sources) = (vec![0; parts.len()], vec![BTreeSet::new(); parts.len()]);
-        let (searched, changes, stand_ins) = Default::default();
-        let mut with = ModifyingWith { readers, searched, sources, changes, stand_ins };
+        let (searched, unfinished, changes, stand_ins) = Default::default();
+        let mut with = ModifyingWith { readers, searched, sources, unfinished, changes, stand_ins };
         let mut columns = None;
         for (index, part) in parts.iter().enumerate() {
             match &**part {
                 Command::Change(change) => {
                     let lowered = super::lower(compiler, change)?;
                     with.note_reader(index, &lowered.plan)?;
+                    with.note_unfinished(index, &lowered.plan)?;
                     with.changes.insert(index, (lowered.table.shape.id, lowered.repeated_key));
                     if lowered.repeated_key != RepeatedKey::Duplicate {
                         // PostgreSQL does not say which of two changes to one row is made.
@@ -68,6 +74,7 @@ impl ModifyingWith {
                 Command::Select { query, .. } => {
                     let planned = compiler.binder.query(query)?;
                     with.note_reader(index, &planned.plan)?;
+                    with.note_unfinished(index, &planned.plan)?;
                     columns = Some(planned.columns.into());
                 }
                 _ => return Err(SqlError::internal("WITH holds only queries and changes")),
@@ -119,6 +126,11 @@ impl ModifyingWith {
         }
     }
 
+    /// Whether PostgreSQL may have made only some rows of `source`, when `reader` calls `currval`.
+    pub fn is_unfinished_for(&self, reader: usize, source: usize) -> bool {
+        self.unfinished.contains(&(reader, source))
+    }
+
     /// Lets a part be bound before those that are written ahead of it, if it does not read them.
     pub fn provide_stand_ins(&self, scope: &Scope) {
         for (index, rows, columns) in &self.stand_ins {
@@ -133,12 +145,20 @@ impl ModifyingWith {
         rows: LogicalPlan,
         columns: Vec<RelationColumn>,
     ) -> Result<()> {
+        self.note_unfinished(index, &rows)?;
         let types = rows.schema().fields().iter().enumerate();
         let fields = types.map(|(at, field)| field.as_ref().clone().with_name(name_at(at)));
         let source = LogicalTableSource::new(Arc::new(Schema::new(Vec::from_iter(fields))));
         let stand_in = LogicalPlanBuilder::scan("stand-in", Arc::new(source), None)?.build()?;
         self.stand_ins.push((index, stand_in, columns.clone()));
         scope.provide(&index.to_string(), labelled(index, rows)?, columns);
+        Ok(())
+    }
+
+    fn note_unfinished(&mut self, reader: usize, plan: &LogicalPlan) -> Result<()> {
+        let names = unfinished_at_reads(plan)?;
+        let sources = (0..reader).filter(|&source| names.contains(&label(source)));
+        self.unfinished.extend(sources.map(|source| (reader, source)));
         Ok(())
     }
 

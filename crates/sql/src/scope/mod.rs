@@ -40,7 +40,7 @@ use understudy_transaction::{Catalog, Transaction};
 pub use checks::OWN_NAMES;
 pub use history::PastTimes;
 use sequence_functions::LastSequenceValues;
-pub use sequence_functions::SequenceUses;
+pub use sequence_functions::{LastDraw, SequenceUses};
 pub use stored_sql::next_value_of;
 
 use crate::access::RoleId;
@@ -215,6 +215,9 @@ pub struct Notes {
     pub uses_sequences: bool,
     /// How many calls of `currval` and `lastval` have been bound.
     pub sequence_reads: usize,
+    /// Numbers that other parts of `WITH` have drawn, which PostgreSQL may not yet have drawn when
+    /// this part calls `currval` or `lastval`. A call that would give one is refused.
+    pub drawn_early: Vec<LastDraw>,
     /// The plan is generic, so `now()` is one of its parameters, even within a view.
     pub leaves_now_open: bool,
     pub purpose: Purpose,

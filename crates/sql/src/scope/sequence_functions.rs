@@ -56,10 +56,29 @@ impl LastSequenceValues {
     pub fn take_uses(&mut self) -> SequenceUses {
         std::mem::take(&mut self.uses)
     }
+
+    /// The last number of each sequence that has been drawn from, since `take_uses` was called.
+    pub fn last_drawn(&self) -> Vec<LastDraw> {
+        let last = |(&sequence, &count): (&Oid, &usize)| LastDraw {
+            sequence,
+            value: self.by_sequence[&sequence],
+            is_one_of_several: count > 1,
+        };
+        self.uses.drawn.iter().map(last).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct LastDraw {
+    sequence: Oid,
+    value: i64,
+    pub is_one_of_several: bool,
 }
 
 struct Caller {
     scope: Scope,
+    /// As the scope's [notes](super::Notes::drawn_early) had them when the call was bound.
+    drawn_early: Vec<LastDraw>,
     found: Mutex<HashMap<String, Arc<Sequence>>>,
 }
 
@@ -76,7 +95,8 @@ impl Scope {
         }
         self.notes.lock().uses_sequences = true;
         self.notes.lock().sequence_reads += usize::from(matches!(name, "currval" | "lastval"));
-        let caller = Caller { scope: self.fork(), found: Mutex::default() };
+        let drawn_early = self.notes.lock().drawn_early.clone();
+        let caller = Caller { scope: self.fork(), drawn_early, found: Mutex::default() };
         let undefined = |what| {
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                 .error(format!("{what} is not yet defined in this session"))
@@ -100,17 +120,15 @@ impl Scope {
                 }
                 let sequence = caller.scope.sequence_named(it.text(0))?;
                 let missing = || undefined(format!("currval of sequence \"{}\"", sequence.name));
-                caller.last_of(sequence.oid).ok_or_else(missing).map(Some)
+                caller.last_of(sequence.oid, "currval")?.ok_or_else(missing).map(Some)
             })),
-            _ => {
-                with_probe(function(name, (&[Text; 2], 2), Int8, Volatile, move |it| match caller
-                    .last()
-                {
-                    _ if it.count() > 1 => Err(disputed("lastval")),
-                    None if it.count() == 0 => Err(undefined("lastval".to_owned())),
-                    last => Ok(last),
-                }))
-            }
+            _ => with_probe(function(name, (&[Text; 2], 2), Int8, Volatile, move |it| {
+                match it.count() {
+                    0 => caller.last()?.ok_or_else(|| undefined("lastval".to_owned())).map(Some),
+                    1 => Ok(caller.last().ok().flatten()),
+                    _ => Err(disputed("lastval")),
+                }
+            })),
         }))
     }
 
@@ -176,27 +194,29 @@ fn disputed(name: &str) -> SqlError {
 }
 
 impl Caller {
-    fn last_of(&self, sequence: Oid) -> Option<i64> {
+    fn last_of(&self, sequence: Oid, function: &str) -> Result<Option<i64>> {
         let mut values = self.scope.identity.last_values.lock();
         values.uses.read.insert(sequence);
-        values.by_sequence.get(&sequence).copied()
+        let last = values.by_sequence.get(&sequence).copied();
+        let is_read = |draw: &LastDraw| draw.sequence == sequence && Some(draw.value) == last;
+        if self.drawn_early.iter().any(is_read) { Err(disputed(function)) } else { Ok(last) }
     }
 
     /// The catalog tells whether the sequence still exists, since a drop may be another session's,
     /// or be rolled back.
-    fn last(&self) -> Option<i64> {
-        let sequence = {
+    fn last(&self) -> Result<Option<i64>> {
+        let last = {
             let mut values = self.scope.identity.last_values.lock();
             values.uses.calls_lastval = true;
-            values.last?
+            values.last
         };
-        self.scope.entry(relation_key(sequence))?;
-        self.last_of(sequence)
+        let last = last.filter(|&sequence| self.scope.entry(relation_key(sequence)).is_some());
+        last.map_or(Ok(None), |sequence| self.last_of(sequence, "lastval"))
     }
 
     /// The last number of the sequence `read`, unless `drawn` names another. It may be empty.
     fn probe(&self, read: &str, drawn: &str) -> Option<i64> {
-        self.last_of(self.find_read(read, drawn)?)
+        self.last_of(self.find_read(read, drawn)?, "currval").ok()?
     }
 
     fn find_read(&self, read: &str, drawn: &str) -> Option<Oid> {

@@ -25,7 +25,7 @@ use crate::error::failed;
 use crate::expression::Compiler;
 use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::Batches;
-use crate::scope::Scope;
+use crate::scope::{LastDraw, Scope, SequenceUses};
 use crate::statements::execute::run_query;
 use crate::statements::integrity::{
     TableChange, enforce_constraints, enforce_unique, locate, note_referred, refuse_own_conflicts,
@@ -44,12 +44,15 @@ pub async fn run_modifying_with(
     let scope = Arc::new(context.scope());
     let (mut writes, mut count, mut rows) = (BTreeMap::new(), 0, None);
     with.provide_stand_ins(&scope);
+    let mut numbers = DrawnNumbers::new(with, &scope);
     for index in with.staging_order() {
         let part = &parts[index];
+        numbers.begin(index);
         if matches!(**part, Command::Select { .. }) && index + 1 < parts.len() {
             let mut query = bind_query(context, &scope, part, types, values).await?;
             if with.readers[index] > 1 && !is_repeatable(&query.plan) {
                 query.plan = stage_query(context, with, &query).await?;
+                numbers.end(index)?;
             }
             scope.provide(&index.to_string(), query.plan, described(query.columns));
             continue;
@@ -63,6 +66,7 @@ pub async fn run_modifying_with(
                     Some(write.table()),
                 )?;
                 let staged = stage_rows(context, &write).await?;
+                numbers.end(index)?;
                 match write.returning() {
                     Some(_) if index + 1 == parts.len() => {
                         rows = returned_rows(context, &write, &staged).await?
@@ -112,6 +116,55 @@ pub async fn run_modifying_with(
     }
     enforce_constraints(context, table_changes).await?;
     Ok((count, rows))
+}
+
+/// Refuses a `currval` or `lastval` that would show that the parts are staged whole, and not in the
+/// order in which PostgreSQL runs them.
+struct DrawnNumbers<'s> {
+    with: &'s ModifyingWith,
+    scope: &'s Scope,
+    order: Vec<usize>,
+    staged: Vec<(usize, Vec<LastDraw>, SequenceUses)>,
+}
+
+impl<'s> DrawnNumbers<'s> {
+    fn new(with: &'s ModifyingWith, scope: &'s Scope) -> Self {
+        scope.identity.last_values.lock().take_uses();
+        DrawnNumbers { with, scope, order: with.order(), staged: Vec::new() }
+    }
+
+    fn runs_before(&self, part: usize, other: usize) -> bool {
+        self.order.iter().find(|it| [part, other].contains(it)) == Some(&part)
+    }
+
+    /// For a part that is about to be bound.
+    fn begin(&self, part: usize) {
+        let mut early = Vec::new();
+        for (other, draws, _) in self.staged.iter().filter(|(_, draws, _)| !draws.is_empty()) {
+            let is_later = self.runs_before(part, *other);
+            let is_unfinished = self.with.is_unfinished_for(part, *other);
+            early.extend(
+                draws.iter().filter(|it| is_later || (is_unfinished && it.is_one_of_several)),
+            );
+        }
+        self.scope.notes.lock().drawn_early = early;
+    }
+
+    /// For a part that has just been staged, whose numbers may have come too late for another.
+    fn end(&mut self, part: usize) -> Result<()> {
+        let mut values = self.scope.identity.last_values.lock();
+        let (draws, uses) = (values.last_drawn(), values.take_uses());
+        let has_missed = |(other, _, theirs): &(usize, _, SequenceUses)| {
+            theirs.reads_draws_of(&uses) && self.runs_before(part, *other)
+        };
+        if self.staged.iter().any(has_missed) {
+            return Err(SqlError::unsupported(
+                "currval or lastval that may come before or after its statement's nextval",
+            ));
+        }
+        self.staged.push((part, draws, uses));
+        Ok(())
+    }
 }
 
 /// Lets an upsert find the rows that these inserts into its table have staged.
