@@ -1,7 +1,7 @@
 //! Reading a Parquet file's footer, none of whose claims is believed until it has been checked.
 //!
-//! The numbers of the fields are those of the format's `parquet.thrift`. Statistics and indexes are
-//! left out, since a load reads every row.
+//! The numbers of the fields are those of the format's `parquet.thrift`. Statistics and the column
+//! index are left out, since a load reads every row.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -61,7 +61,7 @@ const INTEGER: Shape = Struct(&[(1, Byte), (2, Bool)]);
 const CHUNKS: i16 = 1;
 const GROUP_ROWS: i16 = 3;
 const ROW_GROUP: Shape = Struct(&[
-    (CHUNKS, List(&Struct(&[(2, Long), (3, CHUNK_METADATA)]))),
+    (CHUNKS, List(&Struct(&[(2, Long), (3, CHUNK_METADATA), (4, Long), (5, Int)]))),
     (2, Long),
     (GROUP_ROWS, Long),
 ]);

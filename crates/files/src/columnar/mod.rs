@@ -3,6 +3,7 @@
 mod annotations;
 mod footer;
 mod long_pages;
+mod offset_index;
 mod pages;
 mod reader;
 mod thrift;

@@ -23,6 +23,7 @@ use understudy_dialect::{Result, SqlError, SqlState, checkpoint, reserve};
 
 use super::annotations::{Annotation, has_arrow_schema, with_intervals_as_bytes};
 use super::footer::read_footer;
+use super::offset_index;
 use super::pages::CheckedRowGroup;
 use crate::{Source, cut_by_size};
 
@@ -38,8 +39,8 @@ pub struct ParquetReader {
     footer: ArrowReaderMetadata,
     fields: Fields,
     is_backup: bool,
-    /// For each row group, if the caller knows its rows' sizes better than the footer does.
-    pub max_batch_rows: Vec<usize>,
+    /// For each row group of a backup, by its [offset index](super::offset_index).
+    pub(super) max_batch_rows: Vec<usize>,
 }
 
 /// Consecutive rows of a file.
@@ -82,13 +83,13 @@ impl ParquetReader {
             let options = ArrowReaderOptions::new().with_schema(schema.clone());
             ArrowReaderMetadata::try_new(footer.into(), options)
         })?;
-        Ok(ParquetReader {
-            source,
-            footer,
-            fields: schema.fields().clone(),
-            is_backup: true,
-            max_batch_rows: Vec::new(),
-        })
+        let max_batch_rows = decoding(&source, || {
+            let groups = footer.metadata().row_groups().iter();
+            let limits = groups.map(|group| offset_index::batch_rows(&source, group));
+            limits.collect::<Result<_>>().map_err(|error| source.fail(error))
+        })?;
+        let fields = schema.fields().clone();
+        Ok(ParquetReader { source, footer, fields, is_backup: true, max_batch_rows })
     }
 
     /// The file's columns.
@@ -296,6 +297,36 @@ mod tests {
             ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
         writer.write(&batch).unwrap();
         writer.into_inner().unwrap()
+    }
+
+    #[test]
+    fn a_forged_file_of_a_backup_is_not_believed() {
+        const ROWS: i32 = 77;
+        let values: ArrayRef = Arc::new(arrow::array::Int32Array::from_iter_values(0..ROWS));
+        let batch = RecordBatch::try_from_iter([("n", values)]).unwrap();
+        let mut sound = Vec::new();
+        let mut writer = ArrowWriter::try_new(&mut sound, batch.schema(), None).unwrap();
+        writer.write(&batch).unwrap();
+        let footer = writer.close().unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let open = |bytes: &[u8]| {
+            std::fs::write(file.path(), bytes).unwrap();
+            let source = Location::parse(file.path().to_str().unwrap()).unwrap().open().unwrap();
+            ParquetReader::with_schema(source, batch.schema()).err().map(|error| error.message)
+        };
+        assert_eq!(open(&sound), None);
+
+        let mut bytes = sound.clone();
+        let index = footer.row_group(0).column(0).offset_index_offset().unwrap() as usize;
+        bytes[index + 1..index + 7].copy_from_slice(&[0xfc, 0xff, 0xff, 0xff, 0xff, 0x07]);
+        assert!(open(&bytes).unwrap().contains("claims 2147483647 elements"));
+
+        let group = footer.row_group(0).clone().into_builder().set_num_rows(1 << 40);
+        let forged = footer.into_builder().set_row_groups(vec![group.build().unwrap()]);
+        let forged = forged.set_column_index(None).set_offset_index(None).build();
+        let mut bytes = sound.clone();
+        parquet::file::metadata::ParquetMetaDataWriter::new(&mut bytes, &forged).finish().unwrap();
+        assert!(open(&bytes).unwrap().contains("a row group claims"));
     }
 
     /// The fuzzer fails at any panic, and the library's are expected here.

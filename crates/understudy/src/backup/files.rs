@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader, RowGroupMetaData};
-use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -47,8 +45,7 @@ const SAVING_SHARE: usize = 4;
 const CODEC_BYTES: usize = 512 << 10;
 /// A row is large if it takes this fraction of the most that a restore accepts.
 const LARGE_ROW_SHARE: usize = 8;
-const BATCH_ROWS: usize = 8192;
-/// Wide rows are read in shorter batches.
+/// About the most that one batch of rows takes.
 const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -286,41 +283,12 @@ fn read(
         return Err(damaged(path, "does not match its checksum"));
     }
     let all = Vec::from_iter(0..columns.saved.len());
-    let mut reader = ParquetReader::with_schema(file.clone(), columns.schema())?;
-    let indexed = ParquetMetaDataReader::new().with_offset_index_policy(PageIndexPolicy::Optional);
-    let indexed = indexed.parse_and_finish(&file).map_err(|error| file.explain(error))?;
-    let limit = |(number, group): (usize, _)| {
-        let index = indexed.offset_index().and_then(|groups| groups.get(number));
-        batch_rows(group, index.map_or(&[], Vec::as_slice))
-    };
-    reader.max_batch_rows = indexed.row_groups().iter().enumerate().map(limit).collect();
-    drop(indexed);
+    let reader = ParquetReader::with_schema(file.clone(), columns.schema())?;
     reader.read(&all, 0..u64::MAX, buffer_bytes / 2, |batch| {
         outlet.send(columns.whole_rows(&batch.columns).at(path)?, batch.rows_before)
     })?;
     // Otherwise what was decoded may not be what matched the checksum.
     Ok(file.ensure_unchanged()?)
-}
-
-/// How many rows of a row group to decode at once. Its size says little, since it is compressed and
-/// its wide rows may all lie together. The offset index has the decoded size of each page of texts.
-fn batch_rows(group: &RowGroupMetaData, index: &[OffsetIndexMetaData]) -> usize {
-    const VALUE_BYTES: usize = 16;
-    let mut widths = vec![group.num_columns() * VALUE_BYTES; group.num_rows() as usize];
-    for column in index {
-        let starts = column.page_locations().iter().map(|page| page.first_row_index as usize);
-        let ends = starts.clone().skip(1).chain([widths.len()]);
-        let sizes = column.unencoded_byte_array_data_bytes().into_iter().flatten();
-        for ((start, end), &bytes) in starts.zip(ends).zip(sizes) {
-            let page = widths.get_mut(start..end).unwrap_or_default();
-            let each = bytes as usize / page.len().max(1);
-            page.iter_mut().for_each(|width| *width += each);
-        }
-    }
-    // One huge row has to be decoded anyway, and should not slow down all the others.
-    let limit = BATCH_BYTES + widths.iter().max().unwrap_or(&0);
-    let fits = |rows: &usize| widths.chunks(*rows).all(|it| it.iter().sum::<usize>() <= limit);
-    (0..=BATCH_ROWS.ilog2()).map(|halvings| BATCH_ROWS >> halvings).find(fits).unwrap_or(1)
 }
 
 impl Outlet {

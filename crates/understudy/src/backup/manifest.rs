@@ -1,8 +1,9 @@
 //! The file that makes a directory a backup. It vouches for every other file, and a checksum
 //! vouches for it.
 
+use std::collections::HashSet;
 use std::io::{BufReader, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub const FORMAT: u32 = 1;
 pub const NAME: &str = "manifest.json";
 /// Its name until it is whole.
 pub const TEMPORARY_NAME: &str = "manifest.json.new";
+/// More objects than any system has made. A restore must use up all the numbers below the backup's.
+const MAX_NEXT_ID: u64 = 1 << 44;
 
 #[derive(Serialize, Deserialize)]
 struct Sealed<T> {
@@ -111,7 +114,20 @@ impl Manifest {
         if manifest.checksum() != sealed.checksum {
             return Err(damaged(&path, "does not match its checksum"));
         }
-        Ok(manifest)
+        manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
+    }
+
+    /// Anybody can compute a checksum, so it shows only that there has been no accident.
+    fn flaw(&self) -> Option<String> {
+        let mut listed = HashSet::new();
+        for (file, _) in self.tables.iter().flat_map(|table| &table.files) {
+            if !file.components().all(|part| matches!(part, Component::Normal(_))) {
+                return Some(format!("lists {file:?}, which is outside the backup"));
+            } else if !listed.insert(file) {
+                return Some(format!("lists {file:?} twice"));
+            }
+        }
+        (self.next_id > MAX_NEXT_ID).then(|| format!("claims {} objects", self.next_id))
     }
 
     fn checksum(&self) -> String {
@@ -158,4 +174,30 @@ pub fn damaged(path: &Location, flaw: impl Into<String>) -> BackupError {
 
 fn hexadecimal(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn complaint(files: &[&str], next_id: u64) -> String {
+        let folder = tempfile::TempDir::new().unwrap();
+        let directory = Location::parse(folder.path().to_str().unwrap()).unwrap();
+        let summary = Summary { rows: 0, bytes: 0, sha256: String::new() };
+        let files = files.iter().map(|file| (file.into(), summary.clone())).collect();
+        let mut manifest = Manifest::new(Image { entries: Vec::new(), next_id });
+        manifest.tables.push(SavedTable { schema: "s".to_owned(), name: "t".to_owned(), files });
+        manifest.write(&directory).unwrap();
+        Manifest::read(&directory).err().map(|error| error.to_string()).unwrap_or_default()
+    }
+
+    #[test]
+    fn a_forged_manifest_is_refused_although_its_checksum_is_right() {
+        assert_eq!(complaint(&["tables/s.t/a", "tables/s.t/b"], 1 << 33), "");
+        for file in ["../a", "tables/../../a", "/a"] {
+            assert!(complaint(&[file], 1).contains("outside the backup"), "{file}");
+        }
+        assert!(complaint(&["tables/s.t/a", "tables//s.t/a"], 1).contains("twice"));
+        assert!(complaint(&[], u64::MAX).contains("objects"));
+    }
 }
