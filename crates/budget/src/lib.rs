@@ -29,6 +29,7 @@ pub mod blame;
 mod crowd;
 mod memory;
 mod scope;
+mod thread_shares;
 pub mod threads;
 
 use std::cell::Cell;
@@ -48,6 +49,7 @@ pub use memory::{
     Charge, KeptBytes, MemoryLimit, OutOfMemory, free_memory_bytes, set_memory_limit,
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
+use thread_shares::ThreadShare;
 
 /// A waiting budget of this size is compared with its share at this interval.
 const MIN_WATCHED_BYTES: usize = 4 << 20;
@@ -67,6 +69,9 @@ pub enum Stopped {
     /// It has recursed so deeply that little of the thread's stack is left.
     #[error("stack depth limit exceeded")]
     TooDeep,
+    /// It needs a thread of its own, and there is none to spare for its user.
+    #[error("too many of this user's statements are computing at once")]
+    OutOfThreads,
     #[error(transparent)]
     OutOfMemory(#[from] OutOfMemory),
 }
@@ -94,6 +99,7 @@ struct Shared {
     processor_nanoseconds: AtomicU64,
     watcher: Option<Watcher>,
     turnstile: OnceLock<Turnstile>,
+    thread_share: OnceLock<Arc<ThreadShare>>,
 }
 
 /// Stops the budget's work when it is dropped.
@@ -117,6 +123,7 @@ impl Budget {
 
     fn assemble(inherited_bytes: usize, watcher: Option<Watcher>) -> Budget {
         let (account, (is_abandoned, processor_nanoseconds)) = (Account::new(), Default::default());
+        let share = Budget::current().and_then(|outer| outer.0.thread_share.get().cloned());
         Budget(Arc::new(Shared {
             account,
             inherited_bytes,
@@ -128,6 +135,7 @@ impl Budget {
             processor_nanoseconds,
             watcher,
             turnstile: OnceLock::new(),
+            thread_share: share.map_or_else(OnceLock::new, OnceLock::from),
         }))
     }
 

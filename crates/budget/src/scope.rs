@@ -150,7 +150,7 @@ fn look(more_bytes: usize) -> Result<(), Stopped> {
                 return Err(reason);
             }
             scope.budget.0.times.worked.store(now, Ordering::Relaxed);
-            scope.turn.make_way(now);
+            scope.turn.make_way(now, scope.budget)?;
         }
         let for_copies =
             scope.account.bytes().saturating_add(more_bytes).saturating_mul(scope.copies);

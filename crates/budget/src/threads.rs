@@ -10,14 +10,16 @@
 //! Tokio reuses threads. Such threads are throttled instead: they sleep at their checkpoints, for
 //! long enough that all of them together keep to a share of the cores.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::allocator::charging;
+use crate::{Budget, Stopped};
 
 /// The processor time that a turn may take on a thread that also carries commits or short queries.
 const MAX_FOREGROUND_TURN: Duration = Duration::from_millis(2);
@@ -25,6 +27,8 @@ const MAX_FOREGROUND_TURN: Duration = Duration::from_millis(2);
 const MAX_BACKGROUND_TURN: Duration = Duration::from_millis(50);
 /// A throttled thread must still notice soon that its statement has been stopped.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// The processor time that a turn may take where it is, if its user may have no more threads.
+const MAX_CROWDED_TURN: Duration = Duration::from_millis(20);
 
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_HANDOVER_POLLS: usize = if cfg!(tokio_unstable) { 200 } else { 2 };
@@ -56,6 +60,9 @@ pub(crate) struct Turn {
     /// The thread's processor time at the turn's second tick, and at its latest.
     processor_times: Cell<Option<(Duration, Duration)>>,
     is_throttled: Cell<bool>,
+    /// Its place in its user's share. A refusal, which is `None`, lasts for the whole turn, since
+    /// some callers pass over an error and rely on the next checkpoint to repeat it.
+    thread: OnceCell<Option<OwnedSemaphorePermit>>,
 }
 
 impl Turn {
@@ -63,11 +70,11 @@ impl Turn {
         Duration::from_nanos(now - self.first_tick.get().unwrap_or(now))
     }
 
-    pub fn make_way(&self, now: u64) {
+    pub fn make_way(&self, now: u64, budget: &Budget) -> Result<(), Stopped> {
         let first_tick = self.first_tick.get().unwrap_or(now);
         self.first_tick.set(Some(first_tick));
         if now == first_tick {
-            return;
+            return Ok(());
         }
         // By the clock, a busy machine would make every turn seem long.
         let used = Duration::from_nanos(read_clock(libc::CLOCK_THREAD_CPUTIME_ID));
@@ -78,9 +85,25 @@ impl Turn {
                 detach();
             }
         } else if used - first > MAX_FOREGROUND_TURN {
-            detach();
-            self.throttle(used - previous);
+            if self.may_keep_thread(budget) {
+                detach();
+                self.throttle(used - previous);
+            } else if used - first > MAX_CROWDED_TURN {
+                self.thread.get_or_init(|| None);
+                return Err(Stopped::OutOfThreads);
+            }
         }
+        Ok(())
+    }
+
+    fn may_keep_thread(&self, budget: &Budget) -> bool {
+        let Some(share) = budget.0.thread_share.get() else { return true };
+        if self.thread.get().is_none()
+            && let Ok(thread) = share.throttled.clone().try_acquire_owned()
+        {
+            self.thread.get_or_init(|| Some(thread));
+        }
+        self.thread.get().is_some_and(Option::is_some)
     }
 
     fn throttle(&self, used: Duration) {

@@ -325,6 +325,7 @@ impl From<Stopped> for SqlError {
             Stopped::TooDeep => SqlState::STATEMENT_TOO_COMPLEX
                 .error(stopped.to_string())
                 .with_hint("Nest it less deeply."),
+            Stopped::OutOfThreads => SqlState::INSUFFICIENT_RESOURCES.error(stopped.to_string()),
             _ => SqlState::QUERY_CANCELED.error(stopped.to_string()),
         }
     }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
-use understudy_budget::{Budget, with_room_for_copies};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use understudy_budget::{Budget, StopOnDrop, with_room_for_copies};
 use understudy_council::Client;
 use understudy_dialect::{Result, SqlError};
 use understudy_files::Locations;
@@ -116,8 +116,12 @@ impl Services {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let stop = Budget::until_dropped();
+        // First, so that one user cannot fill the queue for the permits.
+        let thread = stop.budget().wait_for_thread().await;
         let permit = self.0.planners.acquire().await.map_err(SqlError::internal)?;
-        let mut planning = std::pin::pin!(run_blocking(|| with_room_for_copies(PLAN_COPIES, work)));
+        let work = || with_room_for_copies(PLAN_COPIES, work);
+        let mut planning = std::pin::pin!(run_on_thread(stop, thread, work));
         if let Ok(planned) = tokio::time::timeout(MAX_PLANNING_TURN, &mut planning).await {
             return planned;
         }
@@ -148,10 +152,21 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let stop = Budget::until_dropped();
+    let thread = stop.budget().wait_for_thread().await;
+    run_on_thread(stop, thread, work).await
+}
+
+async fn run_on_thread<T: Send + 'static>(
+    stop: StopOnDrop,
+    thread: Option<OwnedSemaphorePermit>,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     let budget = stop.budget();
-    let outcome =
-        tokio::task::spawn_blocking(move || MAY_WAIT.sync_scope((), || budget.run(work))).await;
-    outcome.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
+    let outcome = tokio::task::spawn_blocking(move || {
+        let _thread = thread;
+        MAY_WAIT.sync_scope((), || budget.run(work))
+    });
+    outcome.await.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
 }
 
 tokio::task_local! {

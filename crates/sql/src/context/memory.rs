@@ -30,6 +30,7 @@ impl Memory {
             true => Some(Stopped::Abandoned),
             false => interrupt.reason_to_stop(time_computing),
         });
+        budget.share_threads_of(activity.identity.role.oid.0);
         Memory { budget, trees: None, plan: None, queries: Vec::new(), kept: KeptBytes::default() }
     }
 

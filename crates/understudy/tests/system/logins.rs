@@ -242,10 +242,7 @@ fn is_closed(mut socket: &TcpStream) -> bool {
 
 #[test]
 fn sockets_that_never_log_in_make_way_for_those_that_do() {
-    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-    getrlimit(RLIMIT_NOFILE)
-        .and_then(|(soft, hard)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(16_384)), hard))
-        .unwrap();
+    crate::support::allow_many_sockets();
     let secured = Secured::start("--set=login_timeout=1h");
     for (port, cap) in [(secured.system.port, 2_048), (secured.console_port(), 256)] {
         // The second opening is the first byte of a message that never ends.

@@ -12,7 +12,8 @@ use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use tokio_postgres::{Client, NoTls};
 
-use crate::support::{System, rows, succeed, until};
+use crate::roles::url_for;
+use crate::support::{System, allow_many_sockets, connect, rows, succeed, until};
 
 /// The processor time by which a statement is taken to be under way.
 const UNDER_WAY: Duration = Duration::from_millis(400);
@@ -139,6 +140,46 @@ async fn all_stop(system: &System, nodes: &Nodes, setup: &str, statements: &[imp
 const NEVER: &str = "(a.i < b.i AND b.i < a.i)";
 /// Takes the product of two lengths of a million.
 const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000), '')";
+
+/// Each of these statements needs a thread of its own, and there are more of them than a gateway
+/// has threads. The first is slow to plan, and the others to run.
+#[tokio::test(flavor = "multi_thread")]
+async fn hundreds_of_slow_statements_leave_the_gateway_to_another_user() {
+    const SESSIONS: usize = 600;
+    allow_many_sockets();
+    let (system, root, nodes) = start().await;
+    let setup = "CREATE USER ann; CREATE SEQUENCE s; GRANT ALL ON kv, s TO ann";
+    rows(&root, setup).await;
+    let slow = |v| format!("translate(repeat({v}, 100000), repeat('é', 100000), '')");
+    for (turn, sql) in [
+        format!("SELECT count(*) FROM kv WHERE v = {}", slow("'a'")),
+        format!("SELECT {} FROM kv WHERE k = 1", slow("v")),
+        format!("INSERT INTO kv VALUES (2, {})", slow("chr(97 + nextval('s')::int % 2)")),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut clients = Vec::new();
+        for _ in 0..SESSIONS {
+            clients.push(connect(&url_for(&system, "ann")).await);
+        }
+        let mut running = tokio::task::JoinSet::new();
+        for client in clients {
+            let sql = sql.clone();
+            running.spawn(async move { client.batch_execute(&sql).await });
+        }
+        nodes.use_up(Duration::from_secs(8)).await;
+
+        let other = system.connect().await;
+        let unplanned = format!("SELECT count(*) AS turn_{turn} FROM kv WHERE v < 'b'");
+        assert_eq!(rows(&other, &unplanned).await, ["1"]);
+        let ann = "FROM pg_stat_activity WHERE usename = 'ann'";
+        rows(&other, &format!("SELECT pg_terminate_backend(pid) {ann}")).await;
+        while let Some(outcome) = running.join_next().await {
+            outcome.unwrap().expect_err(&sql);
+        }
+    }
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn joins_that_give_no_rows_stop() {

@@ -66,6 +66,13 @@ pub fn give_back(port: u16) {
     RESERVATIONS.lock().unwrap().remove(&port);
 }
 
+pub fn allow_many_sockets() {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    getrlimit(RLIMIT_NOFILE)
+        .and_then(|(soft, hard)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(16_384)), hard))
+        .unwrap();
+}
+
 pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
