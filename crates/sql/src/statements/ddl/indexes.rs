@@ -200,6 +200,10 @@ pub(super) async fn add_foreign_key(
     let test = build::all(columns.iter().zip(&referenced).map(equal)).expect("a key has columns");
     let tables = [ours.called("child"), theirs.called("parent")];
     Compiler::new(&context.scope(), &[]).condition(&test, &tables).map_err(|error| {
+        // Such as a timeout, which says nothing about the types.
+        if ["53", "57"].iter().any(|class| error.state.code().starts_with(class)) {
+            return error;
+        }
         SqlState::DATATYPE_MISMATCH
             .error(format!("foreign key constraint \"{name}\" cannot be implemented"))
             .with_detail(error.message)
