@@ -36,7 +36,7 @@ the large differences mean anything. The times are of Bob's join of 300,000 rows
 
 The medians did not make Bob queue in either run, so they show nothing.
 
-**What remains.** Each gateway has its own queues, so shares are by gateway. The quick pool and the
-planning threads are not shared by user, though no work stays there for more than a few
-milliseconds. A query that needs most of the memory pool can get `53200` if other users never leave
-it idle.
+**What remains.** Each gateway has its own queues, so shares are by gateway. The quick pool is not
+shared by user, though no work stays there for more than a few milliseconds, and the planning
+threads are only [limited by user](bugs/slow-statements-take-every-thread.md). A query that needs
+most of the memory pool can get `53200` if other users never leave it idle.

@@ -198,6 +198,8 @@ issues](../../README.md#known-issues).
 | what happened |
 | --- |
 | [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
+| [A forged backup killed workers, and could name files outside itself](forged-backup-kills-workers.md) |
+| [Hundreds of slow statements froze a gateway](slow-statements-take-every-thread.md) |
 | [Binding a view ran functions with the privileges of whoever caused it to be bound](binding-a-view-runs-its-functions.md) |
 | [A cast that failed in a cascade quoted a row to a user who may not read it](cascade-quotes-a-hidden-value.md) |
 | [A link out of `file_locations` told whether its target existed](dangling-link-tells-what-is-missing.md) |

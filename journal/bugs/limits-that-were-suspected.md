@@ -11,8 +11,8 @@ those that have no page of their own.
   `btrim`, overlapping arrays, sliding frames and joins on keys of 1 MB all stopped at once or soon
   ended. [Windows over one partition](window-answers-are-not-counted.md) did not, and now do.
 - **Running out of threads that plan.** It takes planning that cannot be stopped. [Two more such
-  statements](search-for-a-name-never-ends.md) were found and fixed. Hundreds at once were not
-  tried.
+  statements](search-for-a-name-never-ends.md) were found and fixed. [Hundreds at
+  once](slow-statements-take-every-thread.md) also did it, and no longer do.
 - **Decoders that are not fuzzed.** Of these, only Parquet's reads a client's bytes. It now gets
   20,000 damaged files in `a_damaged_file_gives_rows_or_an_error_that_blames_it`, which found
   nothing. Arrow's batches and plans come only from other nodes, and the topology and a manifest
