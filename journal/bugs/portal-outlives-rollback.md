@@ -12,4 +12,5 @@ its number on.
 **Test.** `a_portal_ends_with_the_changes_that_it_could_show`.
 
 **Cost.** A portal that is bound before a savepoint and first run after it is closed by a rollback
-to it. PostgreSQL keeps it, because it takes the snapshot when binding.
+to it. PostgreSQL keeps it, because it takes the snapshot when binding. A plain query [is now
+kept](bound-query-sees-later-changes.md) too.

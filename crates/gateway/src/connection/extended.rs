@@ -10,7 +10,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_sql::{Prepared, Response, SavepointNumber, TransactionStatus};
+use understudy_sql::{Parsed, Prepared, Response, SavepointNumber, TransactionStatus};
 
 use super::Connection;
 use super::results::{Unsent, row_description};
@@ -154,15 +154,10 @@ impl Connection<'_> {
         self.current = portal.excerpt.clone();
         let unsent = match portal.progress {
             Progress::Bound(values) => {
+                self.start_queries_before(portal.statement.parsed()).await?;
                 portal.savepoint = self.session.last_savepoint();
                 let response = self.session.execute(&portal.statement, &values).await?;
-                if let Response::Rows(rows) = &response
-                    && !same_types(rows.columns(), portal.statement.columns().unwrap_or_default())
-                {
-                    return Err(SqlState::FEATURE_NOT_SUPPORTED
-                        .error("cached plan must not change result type")
-                        .into());
-                }
+                check_types(&response, &portal.statement)?;
                 self.respond(response, portal.formats.clone(), limit).await?
             }
             _ if self.session.status() == TransactionStatus::Failed => {
@@ -182,6 +177,30 @@ impl Connection<'_> {
         };
         portal.progress = unsent.map_or(Progress::Ended, Progress::Suspended);
         self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// A query gives the rows as they were when it was bound, as a cursor does. It is otherwise
+    /// started only when it is executed, so it must be started before anything changes them.
+    pub async fn start_queries_before(&mut self, next: &Parsed) -> Result {
+        if self.portals.is_empty() || !next.affects_later_queries() {
+            return Ok(());
+        }
+        for portal in self.portals.values_mut() {
+            if let Progress::Bound(values) = &portal.progress
+                && portal.statement.parsed().is_plain_query()
+            {
+                let of_next = std::mem::replace(&mut self.current, portal.excerpt.clone());
+                portal.savepoint = self.session.last_savepoint();
+                let response = Box::pin(self.session.execute(&portal.statement, values)).await?;
+                check_types(&response, &portal.statement)?;
+                if let Response::Rows(rows) = response {
+                    let unsent = Unsent::new(rows, portal.formats.clone());
+                    portal.progress = Progress::Suspended(unsent);
+                }
+                self.current = of_next;
+            }
+        }
         Ok(())
     }
 
@@ -226,11 +245,16 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
 
 /// A table can change between a statement's description and its execution, and the client would
 /// then misread the rows.
-fn same_types(actual: &[ResultColumn], described: &[ResultColumn]) -> bool {
-    actual
-        .iter()
-        .map(|column| column.sql_type.oid())
-        .eq(described.iter().map(|column| column.sql_type.oid()))
+fn check_types(response: &Response, statement: &Prepared) -> Result {
+    let oid = |column: &ResultColumn| column.sql_type.oid();
+    let described = statement.columns().unwrap_or_default().iter().map(oid);
+    match response {
+        Response::Rows(rows) if !rows.columns().iter().map(oid).eq(described) => {
+            let complaint = "cached plan must not change result type";
+            Err(SqlState::FEATURE_NOT_SUPPORTED.error(complaint).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 fn describe_rows(

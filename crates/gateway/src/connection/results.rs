@@ -26,6 +26,12 @@ pub struct Unsent {
     remainder: Option<RecordBatch>,
 }
 
+impl Unsent {
+    pub fn new(rows: Rows, formats: Vec<Format>) -> Unsent {
+        Unsent { rows, formats, remainder: None }
+    }
+}
+
 fn code_of(format: Format) -> i16 {
     i16::from(format == Format::Binary)
 }
@@ -54,9 +60,7 @@ impl Connection<'_> {
         limit: Option<NonZeroU64>,
     ) -> Result<Option<Unsent>> {
         match response {
-            Response::Rows(rows) => {
-                return self.send_rows(Unsent { rows, formats, remainder: None }, limit).await;
-            }
+            Response::Rows(rows) => return self.send_rows(Unsent::new(rows, formats), limit).await,
             Response::Done(tag) => self.complete(tag).await?,
             Response::Empty => self.outbox.put(EmptyQueryResponse::new())?,
             Response::CopyOut(copy) => self.send_copy(copy).await?,

@@ -25,6 +25,7 @@ impl Connection<'_> {
     /// Runs statements until there are no more, or one waits for the client's `COPY` data.
     pub async fn continue_script(&mut self) -> Result {
         while let Some(statement) = self.script.as_mut().and_then(VecDeque::pop_front) {
+            self.start_queries_before(&statement).await?;
             let response = match self.script.as_ref().is_some_and(VecDeque::is_empty) {
                 true => self.session.run_last(&statement).await?,
                 false => self.session.run(&statement).await?,

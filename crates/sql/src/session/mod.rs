@@ -89,6 +89,10 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    pub fn parsed(&self) -> &Parsed {
+        &self.statement
+    }
+
     pub fn parameter_types(&self) -> &[SqlType] {
         &self.parameter_types
     }

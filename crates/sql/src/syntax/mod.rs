@@ -73,6 +73,20 @@ impl Parsed {
         }
     }
 
+    /// Whether it is a query that takes no locks.
+    pub fn is_plain_query(&self) -> bool {
+        matches!(*self.command, Command::Select { lock: None, .. })
+    }
+
+    /// Whether it matters that a query begins before this statement. It could get other rows after
+    /// a change, and after a savepoint it would be closed by a rollback to that.
+    pub fn affects_later_queries(&self) -> bool {
+        match &*self.command {
+            Command::Control(control) => matches!(control, Control::Savepoint(_)),
+            other => !matches!(other, Command::Empty | Command::Select { .. }),
+        }
+    }
+
     /// The statement `text`, which is `template` with `rows` put back.
     pub(crate) fn templated(text: &str, template: Parsed, rows: LiteralRows) -> Parsed {
         let (bytes, rows) = (template.bytes + text.len() + rows.bytes(), Arc::new(rows));

@@ -83,7 +83,7 @@ async fn a_portal_ends_with_the_changes_that_it_could_show() {
     for ending in ["ROLLBACK TO s", "ROLLBACK AND CHAIN", "ROLLBACK; BEGIN"] {
         let transaction = client.transaction().await.unwrap();
         let earlier = transaction.bind(query, &[]).await.unwrap();
-        let started_later = transaction.bind(query, &[]).await.unwrap();
+        let started_later = transaction.bind("SELECT k FROM t FOR UPDATE", &[]).await.unwrap();
         transaction.query_portal(&earlier, 1).await.unwrap();
         let change = "SAVEPOINT s; SAVEPOINT inner_one; INSERT INTO t VALUES (1), (2), (3)";
         transaction.batch_execute(change).await.unwrap();
@@ -95,6 +95,31 @@ async fn a_portal_ends_with_the_changes_that_it_could_show() {
         for portal in [started_later, only_bound] {
             let error = transaction.query_portal(&portal, 0).await.expect_err(ending);
             assert_eq!(error.code(), Some(&SqlState::INVALID_CURSOR_NAME), "{ending}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_portal_gives_the_rows_as_they_were_when_it_was_bound() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
+    rows(&client, "INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)").await;
+    let changes = ["DELETE FROM t", "UPDATE t SET v = v + 9 WHERE k = 1", "TRUNCATE t"];
+    let undone = ("SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; UPDATE t SET v = 0", true);
+    let in_both_protocols = changes.into_iter().flat_map(|it| [(it, true), (it, false)]);
+    for (change, is_simple) in in_both_protocols.chain([undone]) {
+        let transaction = client.transaction().await.unwrap();
+        let all = transaction.bind("SELECT v FROM t ORDER BY k", &[]).await.unwrap();
+        let by_key = transaction.bind("SELECT v FROM t WHERE k = $1", &[&1]).await.unwrap();
+        match is_simple {
+            true => transaction.batch_execute(change).await.unwrap(),
+            false => drop(transaction.execute(change, &[]).await.unwrap()),
+        }
+        for (portal, expected) in [(all, &[1, 2, 3][..]), (by_key, &[1])] {
+            let found = transaction.query_portal(&portal, 0).await.unwrap();
+            let found = Vec::from_iter(found.iter().map(|row| row.get::<_, i32>(0)));
+            assert_eq!(found, expected, "{change}");
         }
     }
 }
