@@ -141,6 +141,22 @@ const NEVER: &str = "(a.i < b.i AND b.i < a.i)";
 /// Takes the product of two lengths of a million.
 const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000), '')";
 
+/// Where the timeout strikes is a matter of chance, so it is tried several times.
+#[tokio::test]
+async fn a_timeout_among_many_foreign_keys_is_not_blamed_on_their_types() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let keys = String::from_iter((0..1500).map(|n| format!(", c{n} int REFERENCES t")));
+    let sql = format!("CREATE TABLE t (k int PRIMARY KEY{keys})");
+    for _ in 0..10 {
+        rows(&client, "BEGIN; SET LOCAL statement_timeout = '300ms'").await;
+        if let Err(error) = client.batch_execute(&sql).await {
+            assert_eq!(error.code().map(|code| code.code()), Some("57014"), "{error:?}");
+        }
+        rows(&client, "ROLLBACK").await;
+    }
+}
+
 /// Each of these statements needs a thread of its own, and there are more of them than a gateway
 /// has threads. The first is slow to plan, and the others to run.
 #[tokio::test(flavor = "multi_thread")]
