@@ -22,7 +22,8 @@ still for everybody.
 **Rejected.** More threads would take memory that no budget counts. Pausing a user's sessions would
 pause the places that they hold in queues that others share.
 
-**What remains.** Two users together can still take every thread.
+**What remains.** Two users together can still take every thread. And 600 queries of 30 windows each
+took a gateway of 512 MiB to 790 MiB, where they had taken it to 890. Threads are in no budget.
 
 A related check found that a timeout, while a foreign key was being added, could be reported as
 `42804`. It is now `57014`.
