@@ -15,10 +15,30 @@ keys as one asks for its memory.
 **What failed.** Reckoning from the columns that an expression names missed `upper(long)`, or else
 refused `left(long, 3)`.
 
-**Not done.** Volatile values are not measured. Grouping by arrays of megabytes can still take a
-node to 1.8 times its setting.
-
 **Test.** `a_long_value_that_many_aggregates_or_keys_would_keep_is_refused`.
 
 **Cost.** In those queries, an expression that gives such a value is computed twice, or three times
 if the batch is cut.
+
+## Volatile values
+
+They were not measured, since they cannot be computed twice, and 200 aggregates of one took a node
+to three times its setting. In the queries that are measured, a long volatile argument is now
+computed beforehand, for a few rows at a time, and reaches its aggregate as a column. The tests are
+`a_volatile_long_value_that_many_aggregates_would_keep_is_refused` and the end of `volatile.slt`.
+
+## Large arrays
+
+Grouping by arrays of a megabyte, sorting by them, or counting distinct ones took a node to between
+1.4 and 2.8 times its setting. Arrays are compared in Arrow's row format, which takes up to ten
+times their size while it is being made, and a whole batch was encoded in one step. `||` of arrays
+made a list of 16 bytes for each element of its batch.
+
+Our own code now [encodes](../../crates/dialect/src/functions/row_format.rs) a few megabytes at a
+time, and asks for them first. A grouping by arrays has its keys measured in the same way, and its
+batches sized by bytes. `||` copies ranges. The test is
+`large_arrays_are_compared_a_few_at_a_time`.
+
+**Cost.** A grouping by arrays judges their size by its first batch. If those are large it keeps to
+small batches, and if it spills it is slow: 200 distinct arrays of 2 MB took 47 s on busy workers of
+256 MiB, where they had got `53200`.

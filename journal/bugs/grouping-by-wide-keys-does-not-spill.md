@@ -14,8 +14,14 @@ are](sort-leaves-no-memory-for-a-window.md).
 
 **Cost.** A frugal grouping works in smaller batches. Other attempts are unchanged.
 
-**What is left.** `array_agg` with an `ORDER BY` of its own still gets `53200` on such workers if
-there are 300,000 groups, as it did before. DataFusion gives each group an accumulator, which
-probably holds more than it reports, but that has not been confirmed. Such queries are also the
-slowest in `differential --little-memory`. One took 61 s on three busy cores, so they can reach that
-command's limit of 120 s without any hang.
+**Ordered aggregates.** `array_agg` with an `ORDER BY` of its own still got `53200` on such workers
+if there were 300,000 groups. Its rows were narrow, so its batches stayed whole, but each group has
+an accumulator of several hundred bytes. A frugal grouping now takes a row for at least 256 bytes.
+The test is `an_ordered_aggregate_of_many_small_groups_spills`. Such queries are the slowest in
+`differential --little-memory`. One took 61 s on three busy cores, so they can reach that command's
+limit of 120 s without any hang.
+
+**What is left.** `CUBE` or `ROLLUP` of long keys can still get `53200`. One batch gives the partial
+aggregate a group for each of its sets, which is more than it may hold. Sizing its batches too was
+tried, and did not help: the frugal attempt then ran out elsewhere, probably in the shuffle, whose
+small batches keep the buffers of all the groups that were emitted with them.

@@ -48,7 +48,8 @@ pub use drawn_numbers::{KEPT_ORDER, numbers_to_carry, unfinished_at_reads};
 pub use error::{Result, SqlError, SqlState, blame, checkpoint, reserve};
 pub use failing_tests::with_lazy_logic;
 pub use functions::{
-    CHECKED_COUNT, CHECKED_SUM, LIKE_FUNCTIONS, OrderStatistic, PARAMETER, fold, held_bytes,
+    CHECKED_COUNT, CHECKED_SUM, LIKE_FUNCTIONS, OrderStatistic, PARAMETER, encoding_bytes, fold,
+    for_each_encoded_row, held_bytes,
 };
 pub use lifting::{Lifter, parameter_number};
 pub use materialization::{Materialization, optimize};

@@ -5,20 +5,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, DynComparator, ListArray, ListBuilder, StringViewBuilder,
-    UInt32Array, make_comparator,
+    Array, ArrayRef, AsArray, DynComparator, ListArray, ListBuilder, MutableArrayData,
+    StringViewBuilder, UInt32Array, make_array, make_comparator,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{interleave, take};
 use arrow::datatypes::{DataType, Field, Float32Type, Float64Type};
 
 use super::columns::check_batch;
+use super::row_format::encoded_rows;
 use super::text::joined;
 use super::{Call, Input, Library, Output, Returns};
 use crate::values::decimal::Shape;
 use crate::values::interval::Interval;
 use crate::values::primitive::{fit_text, letter_of_rank, letter_rank};
-use crate::{Numeric, Result, SqlState, SqlType};
+use crate::{Numeric, Result, SqlState, SqlType, reserve};
 
 /// What an element of [`Texts`] takes, however short it is.
 const MIN_PART_BYTES: usize = 2 * size_of::<String>();
@@ -122,7 +123,7 @@ pub(super) fn declare(library: &mut Library) {
         }
         "padded_to"(texts: Texts, width: i32) -> Texts {
             check_batch(texts.0.len() * width as usize)?;
-            crate::reserve(texts.0.len() * width as usize)?;
+            reserve(texts.0.len() * width as usize)?;
             Texts(texts.0.into_iter().map(|text| Some(padded(&text?, width as usize))).collect())
         }
         "fit_elements"(texts: Texts, type_name: &str) -> Texts {
@@ -201,8 +202,9 @@ pub(super) fn declare(library: &mut Library) {
         let arrays = call.column(0)?;
         let options = arrow::compute::SortOptions { descending: false, nulls_first: false };
         let field = arrow::row::SortField::new_with_options(arrays.data_type().clone(), options);
-        let rows = arrow::row::RowConverter::new(vec![field])?.convert_columns(&[arrays])?;
-        call.rows(|row| Ok(Some(rows.row(row).data().to_vec())))
+        let nulls = arrow::compute::is_null(&arrays)?;
+        let rows = encoded_rows(&arrow::row::RowConverter::new(vec![field])?, &[arrays])?;
+        Ok(arrow::compute::nullif(&rows, &nulls)?)
     });
     library.internal("array_holds", Returns::Always(SqlType::Bool), holds);
     library.internal("array_place_of", Returns::Always(SqlType::Int4), |call| {
@@ -284,21 +286,21 @@ fn of_values(call: &Call) -> Result<ArrayRef> {
 
 fn concatenate(call: &Call) -> Result<ArrayRef> {
     let ((firsts, first), (seconds, second)) = (elements(call, 0), elements(call, 1));
-    let places =
-        |row| first(row).map(|index| (0, index)).chain(second(row).map(|index| (1, index)));
-    check_batch(
-        (0..call.length).map(|row| first(row).len() + second(row).len()).sum::<usize>()
-            * size_of::<i128>(),
-    )?;
-    let values =
-        interleave(&[firsts, seconds], &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
+    let lengths = Vec::from_iter((0..call.length).map(|row| first(row).len() + second(row).len()));
+    let count: usize = lengths.iter().sum();
+    check_batch(count * size_of::<i128>())?;
+    reserve(count * firsts.data_type().primitive_width().unwrap_or(size_of::<i128>()))?;
+    // They are copied by ranges, since a list of their places would be several times their size.
+    let (firsts, seconds) = (firsts.to_data(), seconds.to_data());
+    let mut values = MutableArrayData::new(vec![&firsts, &seconds], false, count);
+    for row in 0..call.length {
+        for (source, range) in [first(row), second(row)].into_iter().enumerate() {
+            values.try_extend(source, range.start, range.end)?;
+        }
+    }
     let present =
         (0..call.length).map(|row| call.arguments.iter().any(|argument| !argument.is_null(row)));
-    Ok(list(
-        values,
-        (0..call.length).map(|row| places(row).count()).collect(),
-        Some(present.collect()),
-    ))
+    Ok(list(make_array(values.freeze()), lengths, Some(present.collect())))
 }
 
 fn without(call: &Call) -> Result<ArrayRef> {

@@ -4,11 +4,12 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use arrow::array::{Array, ArrayRef, BinaryViewArray, Int64Array};
+use arrow::array::{Array, ArrayRef, Int64Array};
 use arrow::row::{RowConverter, SortField};
 use bytes::BytesMut;
 
 use super::numbers::{check_float, narrow};
+use super::row_format::encoded_rows;
 use super::{Call, Kernel, Library, Returns};
 use crate::values::calendar::{Date, Instant, Time, Timestamp};
 use crate::values::interval::Interval;
@@ -121,11 +122,8 @@ fn row_key(call: &Call) -> Result<ArrayRef> {
     let columns = (0..call.arguments.len())
         .map(|position| call.column(position))
         .collect::<Result<Vec<_>>>()?;
-    // The fields may all be views of one long text, and each is copied twice.
-    crate::reserve(2 * columns.iter().map(|column| crate::held_bytes(column)).sum::<usize>())?;
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
-    let rows = RowConverter::new(fields)?.convert_columns(&columns)?;
-    Ok(std::sync::Arc::new(BinaryViewArray::from_iter_values(rows.iter().map(|row| row.data()))))
+    Ok(std::sync::Arc::new(encoded_rows(&RowConverter::new(fields)?, &columns)?))
 }
 
 /// They rise, so that rows which are made in one place keep their order. Each process starts at

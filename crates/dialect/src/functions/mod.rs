@@ -44,6 +44,7 @@ mod moments;
 mod numbers;
 mod order_statistics;
 mod patterns;
+mod row_format;
 mod series;
 mod templates;
 mod temporal;
@@ -68,6 +69,7 @@ pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
 pub use like::{LIKE_FUNCTIONS, like};
 pub use order_statistics::{ORDER_STATISTICS, OrderStatistic};
+pub use row_format::{encoding_bytes, for_each_encoded_row};
 pub use total::{CHECKED_COUNT, CHECKED_SUM, FOLDS, fold};
 pub use with_value::{WITH_VALUE, is_large, variable, with_value};
 

@@ -29,6 +29,7 @@ use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use tokio::sync::Notify;
 use understudy_budget::Budget;
+use understudy_dialect::for_each_encoded_row;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Attempt, Gateway};
@@ -194,11 +195,14 @@ impl Delivery {
     fn hashes(&self, batch: &RecordBatch) -> Result<Vec<u128>> {
         Ok(match &self.policy {
             Policy::StreamWithReceipts(_) if batch.num_columns() == 0 => vec![0; batch.num_rows()],
-            Policy::StreamWithReceipts(converter) => converter
-                .convert_columns(batch.columns())?
-                .iter()
-                .map(|row| xxh3_128(row.as_ref()))
-                .collect(),
+            Policy::StreamWithReceipts(converter) => {
+                let mut hashes = Vec::with_capacity(batch.num_rows());
+                for_each_encoded_row(converter, batch.columns(), |row| {
+                    hashes.push(xxh3_128(row));
+                    Ok(())
+                })?;
+                hashes
+            }
             Policy::Stream | Policy::Hold => Vec::new(),
         })
     }

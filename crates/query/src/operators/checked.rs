@@ -45,7 +45,7 @@ fn rewrite(plan: &Plan, is_beneath_sink: bool) -> Result<Plan> {
     let rewrite_input = |input| rewrite(input, is_sinks_own || Sink::of(plan).is_some());
     let mut inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
     let batch_rows = limit_repetition(plan, &mut inputs)?;
-    limit_kept_values(plan, &mut inputs)?;
+    let plan = &limit_kept_values(plan, &mut inputs)?;
     let is_unchanged =
         plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     let mut node = with_checked_filter(if is_unchanged {

@@ -23,7 +23,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use understudy_budget::Budget;
 use understudy_dialect::held_bytes;
 
-use super::kept_values::limit_kept_values;
+use super::kept_values::{array_keys, limit_kept_values};
 use super::{Given, Operation, Plan, with_like_inputs};
 use crate::batches::{Batches, compact};
 use crate::node::{Node, provided};
@@ -31,14 +31,16 @@ use crate::node::{Node, provided};
 /// A batch takes at most this part of the pool. A merge holds about four for each run.
 const BATCH_SHARE: usize = 512;
 const MIN_BATCH_ROWS: usize = 32;
+/// A group may be far wider than its rows, since its accumulators take room of their own.
+const MIN_GROUP_BYTES: usize = 256;
 
 /// For a plan that is about to be run.
 pub(super) fn with_sized_batches(plan: &Plan) -> Result<Plan> {
     let mut inputs =
         plan.children().into_iter().map(with_sized_batches).collect::<Result<Vec<_>>>()?;
     if plan.is::<SortExec>() && inputs[0].properties().partitioning.partition_count() == 1 {
-        limit_kept_values(plan, &mut inputs)?;
-        return Ok(SizedSort(plan.clone()).in_place_of(plan, inputs));
+        let sort = limit_kept_values(plan, &mut inputs)?;
+        return Ok(SizedSort(sort).in_place_of(plan, inputs));
     }
     let is_unchanged =
         plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
@@ -62,7 +64,7 @@ impl Operation for SizedSort {
         if limit.is_some() && !Budget::current().is_some_and(|budget| budget.is_frugal()) {
             return Ok(with_like_inputs(&self.0, vec![input])?.execute(0, context)?.boxed());
         }
-        in_sized_batches(input, context, move |given, context| {
+        in_sized_batches(input, MIN_BATCH_ROWS, 1, context, move |given, context| {
             let sort = self.0.downcast_ref::<SortExec>().expect("it stands for a sort");
             let unlimited: Plan = Arc::new(sort.with_fetch(None));
             GlobalLimitExec::new(with_like_inputs(&unlimited, vec![given])?, 0, limit)
@@ -73,15 +75,21 @@ impl Operation for SizedSort {
 
 /// Runs a node. A grouping that spills merges its runs as a sort does, so in a frugal attempt its
 /// batches are sized too. Otherwise a few batches of wide keys would be more than it may hold.
+///
+/// One by arrays is sized in every attempt. It encodes each merged batch in one step, and that
+/// takes several times the memory that it has asked for.
 pub(super) fn run_within_share(plan: &Plan, context: Arc<TaskContext>) -> Result<Batches> {
     let grouping = plan.downcast_ref::<AggregateExec>().filter(|it| {
-        !it.group_expr().is_empty()
-            && it.input().properties().partitioning.partition_count() == 1
-            && Budget::current().is_some_and(|budget| budget.is_frugal())
+        !it.group_expr().is_empty() && it.input().properties().partitioning.partition_count() == 1
     });
-    let Some(grouping) = grouping else { return Ok(plan.execute(0, context)?.boxed()) };
-    let plan = plan.clone();
-    in_sized_batches(grouping.input().clone(), context, move |given, context| {
+    let is_frugal = Budget::current().is_some_and(|budget| budget.is_frugal());
+    let (input, min_rows) = match grouping {
+        Some(grouping) if !array_keys(grouping).is_empty() => (grouping.input().clone(), 1),
+        Some(grouping) if is_frugal => (grouping.input().clone(), MIN_BATCH_ROWS),
+        _ => return Ok(plan.execute(0, context)?.boxed()),
+    };
+    let (plan, min_row_bytes) = (plan.clone(), if is_frugal { MIN_GROUP_BYTES } else { 1 });
+    in_sized_batches(input, min_rows, min_row_bytes, context, move |given, context| {
         with_like_inputs(&plan, vec![given])?.execute(0, context)
     })
 }
@@ -89,6 +97,8 @@ pub(super) fn run_within_share(plan: &Plan, context: Arc<TaskContext>) -> Result
 /// Gives `run` the rows of `input`, and a context, with batches of a size that suits their width.
 fn in_sized_batches(
     input: Plan,
+    min_rows: usize,
+    min_row_bytes: usize,
     context: Arc<TaskContext>,
     run: impl FnOnce(Plan, Arc<TaskContext>) -> Result<SendableRecordBatchStream> + Send + 'static,
 ) -> Result<Batches> {
@@ -103,7 +113,7 @@ fn in_sized_batches(
         });
         let mut config = context.session_config().clone();
         let batch_rows =
-            (batch_bytes / row_bytes.max(1)).max(MIN_BATCH_ROWS).min(config.batch_size());
+            (batch_bytes / row_bytes.max(min_row_bytes)).max(min_rows).min(config.batch_size());
         // Below this a sort joins its batches into one, and so undoes the cutting.
         let joined_bytes = &mut config.options_mut().execution.sort_in_place_threshold_bytes;
         *joined_bytes = (2 * batch_bytes).min(*joined_bytes);

@@ -188,6 +188,47 @@ async fn a_long_value_that_many_aggregates_or_keys_would_keep_is_refused() {
 }
 
 #[tokio::test]
+async fn a_volatile_long_value_that_many_aggregates_would_keep_is_refused() {
+    let (system, client) = start().await;
+    rows(&client, "CREATE TABLE one AS SELECT 1 AS n, repeat('x', 3000000) AS long").await;
+    let value = |nth: usize| format!("CASE WHEN random() > -{nth} THEN long END");
+    let many = list(200, |nth| format!("max({})", value(nth)));
+    let cube = format!("CUBE({})", list(8, |nth| format!("n + {nth}")));
+    for sql in [
+        format!("SELECT {many} FROM one"),
+        format!("SELECT {many} FROM one GROUP BY n"),
+        format!("SELECT max(repeat('x', 3000000 + random()::int)) FROM one GROUP BY {cube}"),
+    ] {
+        assert_eq!(refusal(&client, &sql).await.0, "53200", "{sql:.200}");
+        system.assert_within_memory(&sql);
+    }
+    let short = list(200, |nth| format!("max(left({}, 3))", value(nth)));
+    rows(&client, &format!("SELECT {short} FROM one")).await;
+}
+
+#[tokio::test]
+async fn large_arrays_are_compared_a_few_at_a_time() {
+    let (system, client) = start().await;
+    let array = "array_agg((n % 30000)::int2) AS a FROM generate_series(1, 500000) n";
+    rows(&client, &format!("CREATE TABLE one AS SELECT {array}")).await;
+    let (key, source) = ("CASE WHEN id > 0 THEN a END", "t, one WHERE id <= 100");
+    for sql in [
+        format!("SELECT count(DISTINCT {key}) FROM {source}"),
+        format!("SELECT 1 FROM {source} GROUP BY {key}"),
+        format!("SELECT id FROM {source} ORDER BY {key}, id LIMIT 1"),
+    ] {
+        match client.batch_execute(&sql).await {
+            Ok(()) => {}
+            Err(error) => assert_eq!(error.code().map(|it| it.code()), Some("53200"), "{sql}"),
+        }
+        system.assert_within_memory(&sql);
+    }
+    let longer = format!("SELECT max(cardinality(a || id::int2)) FROM {source}");
+    assert_eq!(rows(&client, &longer).await, ["500001"]);
+    system.assert_within_memory(&longer);
+}
+
+#[tokio::test]
 async fn an_export_keeps_to_the_memory_however_its_rows_grow() {
     let (system, client, _folder, path) = start_with_files().await;
     let null = "n".repeat(400_000);
@@ -764,6 +805,15 @@ async fn a_grouping_by_wide_keys_spills() {
     let groups = "SELECT note, count(*) AS n FROM t GROUP BY note";
     let page = format!("SELECT n FROM ({groups} ORDER BY n DESC, note OFFSET 99999 LIMIT 2) s");
     assert_eq!(rows(&client, &page).await, ["2", "1"]);
+}
+
+#[tokio::test]
+async fn an_ordered_aggregate_of_many_small_groups_spills() {
+    let (_system, client) = start_small_workers().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
+    rows(&client, "INSERT INTO t SELECT n, 1 FROM generate_series(1, 400000) n").await;
+    let firsts = "SELECT (array_agg(v ORDER BY k % 5 DESC, v))[1] AS first FROM t GROUP BY k";
+    assert_eq!(rows(&client, &format!("SELECT sum(first) FROM ({firsts}) s")).await, ["400000"]);
 }
 
 /// Sixteen at once, each of which needs over a third of every worker.
