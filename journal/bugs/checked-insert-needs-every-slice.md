@@ -57,6 +57,11 @@ the source that an unsorted upsert makes too. An upsert or a `MERGE` also needed
 the rows that it met. Only the staged rows with a changed reference now count. Both are tested by
 `with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_names`.
 
+That at first left out the rows of a foreign key's action too. `ON UPDATE CASCADE` can round a new
+key back to the old one, from `timestamp` to `timestamp(0)` or from `numeric` to an integer. The row
+then looked unchanged, and was committed without a parent. All the rows of an action count again,
+which `with_two_workers_down_a_cascade_that_changes_nothing_is_checked` tests.
+
 ## What is left
 
 A change is still refused in these ways. Each has a case in `tests/open_bugs`.

@@ -316,6 +316,32 @@ async fn with_two_workers_down_a_bulk_change_needs_only_the_parents_that_it_name
     assert_eq!(refusal(&client, &update("n % 40 + 1")).await.0, "58000");
 }
 
+/// The child's column rounds the new key to the old one, so the cascade leaves its row as it was.
+#[tokio::test]
+async fn with_two_workers_down_a_cascade_that_changes_nothing_is_checked() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    let tables = "CREATE TABLE store (id int PRIMARY KEY);
+        INSERT INTO store SELECT generate_series(1, 40);
+        CREATE TABLE shift (id int, began timestamp, PRIMARY KEY (id, began)) DISTRIBUTED BY (id);
+        CREATE TABLE sale (id int, began timestamp(0),
+            FOREIGN KEY (id, began) REFERENCES shift ON UPDATE CASCADE) DISTRIBUTED BY (id)";
+    rows(&client, tables).await;
+    let (one, ..) = stores_on_worker_3(&client).await;
+    for table in ["shift", "sale"] {
+        rows(&client, &format!("INSERT INTO {table} VALUES ({one}, '2020-01-01')")).await;
+    }
+    system.kill("worker-0");
+    system.kill("worker-1");
+    await_eviction_of_0_and_1(&client).await;
+
+    let delay = |by| format!("UPDATE shift SET began = began + interval '{by}' WHERE id = {one}");
+    assert_eq!(refusal(&client, &delay("0.1 s")).await.0, "23503");
+    rows(&client, &delay("1 s")).await;
+    let began = format!("SELECT began::text FROM sale WHERE id = {one}");
+    assert_eq!(rows(&client, &began).await, ["2020-01-01 00:00:01"]);
+}
+
 /// The statement comes before anybody has noticed. In a cluster of two, nobody is ever evicted.
 #[tokio::test]
 async fn a_checked_bulk_insert_finds_out_for_itself_that_two_workers_are_down() {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 use futures::TryStreamExt;
 use understudy_dialect::Result;
 use understudy_transaction::BulkAction;
@@ -32,7 +32,7 @@ pub async fn write_for_checks(
 }
 
 /// Adds to `change` the values of each referring column that has few in the staged rows. A
-/// row that keeps its references needs no check, and is left out.
+/// row that keeps its references needs no check, and is left out, unless an action wrote it.
 pub async fn note_referred(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
@@ -40,12 +40,13 @@ pub async fn note_referred(
     change: &mut TableChange,
 ) -> Result<()> {
     for position in positions_to_list(context, change) {
+        let needs_check = if change.is_action { lit(true) } else { write.may_refer_anew() };
         let outputs = write.lowered.outputs.iter().filter(|it| it.action != BulkAction::Delete);
         let sources = BTreeSet::from_iter(outputs.map(|output| output.columns[position]));
         let [source] = Vec::from_iter(sources)[..] else { continue };
         let value = Expr::Column(staged.scan.schema().columns().swap_remove(source));
         let distinct = LogicalPlanBuilder::new(staged.scan.clone())
-            .filter(value.clone().is_not_null().and(write.may_refer_anew()))?
+            .filter(value.clone().is_not_null().and(needs_check))?
             .project([value])?
             .distinct()?
             .limit(0, Some(MAX_VALUES + 1))?;

@@ -413,6 +413,7 @@ pub(super) async fn run_action(
     };
     let table = Arc::clone(write.table());
     let mut table_change = TableChange::of(table.clone(), change, None);
+    table_change.is_action = true;
     let written = write_for_checks(context, &write, Some(&mut table_change))
         .await
         .map_err(|error| redact_detail(context, &table, error))?;

@@ -32,6 +32,9 @@ pub struct TableChange {
     /// For some columns of foreign keys, all but null of what the rows with new references now
     /// hold, which may be nothing.
     pub(super) referred: Vec<Bound>,
+    /// Whether it is a foreign key's action. Its rows have lost their parents, so a reference needs
+    /// a check even if it is as it was: the new key may have been rounded back to the old one.
+    pub(super) is_action: bool,
 }
 
 /// What a statement did to a referenced key.
@@ -60,6 +63,7 @@ impl TableChange {
             references: None,
             written: Bounds::default(),
             referred: Vec::new(),
+            is_action: false,
         }
     }
 
