@@ -67,3 +67,5 @@ refers to a key that was taken. Not measured. Where a key passes to another row,
 standard's and not PostgreSQL's. A change without an order gets `23503` where PostgreSQL might have
 met the parent first. So does a list, if equal values of the two columns can be stored differently,
 as those of an integer and a `numeric` are: its early rows are found by their stored values.
+That includes two plain `numeric` columns, arrays, intervals and `jsonb`, and its case is in
+`tests/open_bugs/test_order_within_a_statement.py`.
