@@ -143,6 +143,7 @@ impl Faults {
             note("power cut", Some(node));
             self.world.cut_power(node);
         }
+        self.system.note_outages();
     }
 
     fn note_what_is_interrupted(&self, node: NodeId) {
