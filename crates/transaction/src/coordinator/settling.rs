@@ -29,7 +29,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::{CouncilError, Positions, Settled};
 use understudy_host::{Bug, probe};
-use understudy_placement::{GatewayId, Map, Outcome, SliceId, TransactionId};
+use understudy_placement::{Epoch, GatewayId, Map, Outcome, SliceId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Phase;
@@ -59,7 +59,8 @@ pub struct Completion {
 #[derive(Default)]
 pub struct SecondCopies {
     /// The participants that had one copy when it was decided, and so need log it on only that one.
-    excused: Vec<SliceId>,
+    /// Each comes with an epoch in which it had one copy.
+    excused: BTreeMap<SliceId, Epoch>,
     /// Each participant that is left has logged it on one copy, and must still do so on two.
     are_awaited: bool,
 }
@@ -73,8 +74,18 @@ impl SecondCopies {
             !has_two_copies(map, slice)
                 && writes.last_epoch(slice).is_none_or(|epoch| epoch == map.roles(slice).epoch)
         };
-        let excused = slices.iter().copied().filter(is_excused).collect();
+        SecondCopies::excusing(map, slices.iter().copied().filter(is_excused))
+    }
+
+    fn excusing(map: &Map, slices: impl Iterator<Item = SliceId>) -> SecondCopies {
+        let excused = slices.map(|slice| (slice, map.roles(slice).epoch)).collect();
         SecondCopies { excused, are_awaited: false }
+    }
+
+    /// An excuse lapses after two epochs. In one the other copy may have come back and got the
+    /// commit's rows, and in the next it may have been evicted again without the outcome.
+    fn is_excused(&self, map: &Map, slice: SliceId) -> bool {
+        self.excused.get(&slice).is_some_and(|since| map.roles(slice).epoch.0 < since.0 + 2)
     }
 }
 
@@ -106,8 +117,8 @@ impl Coordinator {
         self.registry().set_phase(completion.id, Phase::Ended(outcome));
         completion.is_listed |= outcome != Outcome::Aborted;
         let (map, participants) = (self.council().map(), completion.participants.iter().copied());
-        completion.second_copies.excused =
-            participants.filter(|&slice| !has_two_copies(&map, slice)).collect();
+        completion.second_copies =
+            SecondCopies::excusing(&map, participants.filter(|&it| !has_two_copies(&map, it)));
         let Queue { waiting, wake } = &self.0.unsettled;
         let mut waiting = waiting.lock();
         completion.is_urgent |=
@@ -284,7 +295,7 @@ impl Coordinator {
         let map = self.council().map();
         let is_done = |slice: &SliceId, second_copies: &SecondCopies| {
             !failed.contains(slice)
-                && (has_two_copies(&map, *slice) || second_copies.excused.contains(slice))
+                && (has_two_copies(&map, *slice) || second_copies.is_excused(&map, *slice))
         };
         let is_settled = |(it, outcome): &(Completion, Outcome)| {
             *outcome == Outcome::Aborted

@@ -164,6 +164,29 @@ fn gateways_that_die_while_a_copy_is_away_do_not_lengthen_the_list() {
     });
 }
 
+#[test]
+fn a_salvage_keeps_a_commit_whose_rows_its_copy_got_by_catching_up() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let (slice, world) = (system.slice_of(0), &system.world);
+        world.cut_power(slice.fallback);
+        sleep(Duration::from_secs(5)).await;
+        let writer = prepare(&system, 0..1).await.remove(0);
+        (0..WORKERS).for_each(|n| world.cut(GatewayId(0), WorkerId(n)));
+        writer.commit().await.unwrap();
+
+        system.start_worker(slice.fallback).await;
+        let mut maps = system.gateway(1).council().watch_map();
+        maps.wait_for(|map| map.roles(slice.id).standby.is_some()).await.unwrap();
+        world.kill(slice.fallback);
+        maps.wait_for(|map| map.roles(slice.id).standby.is_none()).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        world.heal();
+        sleep(Duration::from_secs(10)).await;
+        lose_the_others(&system, slice, slice.fallback).await;
+    });
+}
+
 /// The evicted copy has this transaction's first statement, prepared, and misses its second.
 async fn span_an_eviction(system: &System, slice: Slice) -> Transaction {
     sleep(Duration::from_secs(2)).await;
