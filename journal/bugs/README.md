@@ -313,7 +313,7 @@ issues](../../README.md#known-issues).
 | [A gateway's silence was held against a transaction that it had begun meanwhile](silence-is-held-against-a-later-transaction.md) |
 | [A write got `53100` although a possible third worker was up and had room](full-candidate-hides-an-unheard-one.md) |
 | [A write that took a lock first got `58000`, and not `53100`](lock-does-not-ask-for-room.md) |
-| [A survivor that wakes refuses a write for disks that have room again (open)](woken-survivor-believes-old-reports.md) |
+| [A survivor that woke refused a write for disks that had room again](woken-survivor-believes-old-reports.md) |
 | [A write was refused while the copy that would give it a second disk was catching up](write-is-refused-during-a-catch-up.md) |
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |

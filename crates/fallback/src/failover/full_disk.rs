@@ -1,11 +1,15 @@
 //! Holds a write that a full disk has refused until the slice has failed over from that disk.
 //! `node::disk_space` says when it will.
 
+use std::future::ready;
 use std::io;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use understudy_host::probe;
+use understudy_placement::WorkerId;
 
 use crate::copy::SliceCopy;
 use crate::error::DiskFull;
@@ -39,7 +43,7 @@ pub async fn fail_over_from<M: Machine>(
             let published = *copy.published.borrow();
             let is_settled = published.is_stranded || !published.awaits_third_worker;
             let last = copy.candidates.last_without_room(&copy.node.health.borrow());
-            if is_settled && last.is_some() {
+            if is_settled && last.is_some() && !has_a_candidate_found_room(copy).await {
                 return Err(DiskFull(full));
             }
             sleep(FAILOVER_POLL_PERIOD).await;
@@ -78,8 +82,23 @@ pub async fn room_on_other_copy<M: Machine>(copy: &SliceCopy<M>) -> Option<u64> 
     if copy.state.lock().roles.standby.is_none() {
         return Some(0);
     }
-    let report = copy.node.ask::<DiskReport>(copy.peer, copy.slice.id, Request::DiskSpace);
-    Some(timeout(REPORT_TIMEOUT, report).await.ok()?.ok()?.free_bytes)
+    Some(ask_for_report(copy, copy.peer).await?.free_bytes)
+}
+
+/// Whether a possible third worker that was full at its last heartbeat is so no longer. That
+/// heartbeat can be of any age, if this worker has just woken from a pause.
+async fn has_a_candidate_found_room<M: Machine>(copy: &SliceCopy<M>) -> bool {
+    let reports: FuturesUnordered<_> = {
+        let health = copy.node.health.borrow();
+        let full = copy.candidates.all().filter(|&it| health.is_heard(it) && health.is_full(it));
+        full.map(|it| ask_for_report(copy, it)).collect()
+    };
+    reports.any(|report| ready(report.is_some_and(|it| it.space != DiskSpace::Full))).await
+}
+
+async fn ask_for_report<M: Machine>(copy: &SliceCopy<M>, worker: WorkerId) -> Option<DiskReport> {
+    let report = copy.node.ask(worker, copy.slice.id, Request::DiskSpace);
+    timeout(REPORT_TIMEOUT, report).await.ok()?.ok()
 }
 
 fn has_been_given_room(disk: DiskReport) -> bool {

@@ -34,7 +34,7 @@ struct RangeConflicts {
 
 impl SliceRequest<'_> {
     pub async fn lock_keys(&self, request: &KeyLock) -> Result<Answer> {
-        self.require_room_for_lock()?;
+        self.require_room_for_lock().await?;
         let until = Instant::now() + request.caller.max_wait;
         let mut lookup = Lookup::new(request.table.clone(), &request.keys).limited();
         let ticket = loop {
@@ -221,7 +221,7 @@ impl SliceRequest<'_> {
     /// range that blocks all, so if nobody is found there, the lock is granted. A request for such
     /// a range does not wait, but a request for a barrier does.
     pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
-        self.require_room_for_lock()?;
+        self.require_room_for_lock().await?;
         let RangeRequest { caller, table, range } = request;
         let until = Instant::now() + request.caller.max_wait;
         // A lock on the whole table is what a transaction takes when others have been refused.

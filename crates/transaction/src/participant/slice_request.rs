@@ -204,10 +204,13 @@ impl<'p> SliceRequest<'p> {
 
     /// A lock needs no room, but it does need a second worker. If only a lack of room keeps the
     /// slice from having one, it is refused as the write that follows it would be.
-    pub fn require_room_for_lock(&self) -> Result<()> {
+    pub async fn require_room_for_lock(&self) -> Result<()> {
         let is_stuck = self.copy.is_stranded() && !self.copy.awaits_catch_up();
         match is_stuck.then(|| self.copy.third_worker_without_room()).flatten() {
-            Some(full) => self.primary().and(Err(TransactionError::DiskFull(full))),
+            Some(full) => {
+                self.primary().map(drop)?;
+                self.retry_if_disk_fails_over(Err(TransactionError::DiskFull(full))).await.map(drop)
+            }
             None => Ok(()),
         }
     }

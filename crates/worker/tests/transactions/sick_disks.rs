@@ -191,9 +191,7 @@ fn a_write_that_locks_first_is_told_that_no_third_worker_has_room() {
     });
 }
 
-/// An open bug, which the README lists: what a worker knows of the others' disks has no age.
 #[test]
-#[should_panic(expected = "the write is refused: DiskFull")]
 fn a_survivor_that_wakes_does_not_refuse_a_write_for_disks_that_have_room_again() {
     transcript(async |system| {
         system.open(0..10).await;
