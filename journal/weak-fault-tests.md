@@ -140,3 +140,10 @@ the promises did not change, and nor did any limit, timing, workload or seed of 
 | `4c97a93`, `56c7bfb`, `75075e7` | As strict. Each moves an existing test's steps into a function, in the same order, for a new test to share. |
 | `836d9c9` | As strict in what it asserts, but **narrower**. An open case of real processes gives way to a test of the store alone. The case passes as it was. |
 | the others | They only add tests or assertions. |
+
+So was one later change, which samples the simulator's outages at each crash.
+
+| question | verdict |
+| --- | --- |
+| Was the checker wrong? | Yes. In seed 9002649 of `70c0e8d`, worker 0 had restarted and was not yet current when worker 2, which had just taken slice 1 over, was killed at 43.509 s. Worker 0 served from 43.542 s. Both copies had lost their memory, which excuses the `40001` that a transaction got, but no sample fell in those 33 ms. |
+| Is it as strict? | Yes. The rules that judge a refusal are unchanged. A sample reads the simulated world, so one more can record only an outage that did happen, and it draws no random number. The planted bugs are still caught. |

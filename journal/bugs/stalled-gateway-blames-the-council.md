@@ -22,7 +22,9 @@ the other side `a_gateway_that_hears_no_other_machine_still_refuses_in_time`. Wi
 `70c0e8d4` the seed meets the same stall, and passes.
 
 **Cost.** If every other machine falls silent, a request that needs the council is refused up to 8 s
-into the outage, where it could be refused after 4.
+into the outage, where it could be refused after 4. One that waits for a lock on its own machine
+can be granted it when the holder is refused, and then waits 2 s more for a second worker. That took
+10.1 s in a scenario, where it had taken under 8. A shorter wait would refuse the seed's clients.
 
 **Limit.** A gateway that hears nothing at all for 7 or 8 s refuses its clients, whatever the cause.
 It cannot tell that from the loss of the other machines, for which a refusal is due within 10 s.
