@@ -12,6 +12,10 @@ Those reports carry no age, so after a pause it believed them until the next one
 that it believes to be full. If one no longer is, the request waits for the choice of a third
 worker.
 
+**A hang behind it.** That wait ended only when some other worker than the one that had been full
+was chosen. If that very worker was, the write waited for two minutes and got `58000`. The wait now
+also ends when it is the third worker and has room.
+
 **Test.** `a_survivor_that_wakes_does_not_refuse_a_write_for_disks_that_have_room_again`.
 
 **Cost.** Each such refusal takes a round trip to the full candidates, of which there may be some

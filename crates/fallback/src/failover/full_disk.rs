@@ -36,7 +36,9 @@ pub async fn fail_over_from<M: Machine>(
         let roles = copy.state.lock().roles;
         if full != copy.peer && full != copy.node.me.worker {
             // It was the third worker, or would have been.
-            if roles.standby.is_some() || roles.third_worker.is_some_and(|it| it.worker != full) {
+            let is_short = copy.node.health.borrow().is_short_of_room(full);
+            let has_usable = roles.third_worker.is_some_and(|it| it.worker != full || !is_short);
+            if roles.standby.is_some() || has_usable {
                 return Ok(());
             }
             // A candidate that only this worker cannot hear may yet take the record.
