@@ -18,7 +18,8 @@ orphan. The list is replicated, so the council's own failures change nothing.
   request. Otherwise it could commit the entry after an eviction that the gateway had not heard of.
 - A commit that is decided while the copy is away does not wait. That bounds the list: only the
   commits that were under way at the eviction stay on it, however long the absence.
-- That excuse lapses if the slice changes its roles twice before the commit is settled.
+- That excuse lapses if the copy comes back before the commit is settled, or if the gateway has
+  missed an epoch of the slice, in which it may have.
 - A gateway that adopts the commits of a dead one asks the council where their writes are. A commit
   does not wait for a slice with one copy if it wrote nothing there, or wrote in the slice's present
   epoch and so was decided while the copy was away. All the others wait.
@@ -29,9 +30,9 @@ lifting that limit would have let a gateway that keeps crashing lengthen every r
 
 **A second gap.** The excuse used to last for good. While a gateway could not reach the workers, the
 copy came back, got the rows of such a commit by catching up, and was evicted again. The survivor
-then logged the outcome alone, and a salvage gave up a commit from before its copy stopped. Coming
-back and being evicted take two epochs, hence the rule. Two changes of third worker look the same,
-and make the commits that were unsettled through both wait needlessly.
+then logged the outcome alone, and a salvage gave up a commit from before its copy stopped. Letting
+the excuse lapse after any two epochs was simpler, but kept commits listed needlessly whenever the
+third worker changed twice.
 
 **Tests.** The transcripts in `evicted_copies.rs`, and on real processes
 `in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringTreemap;
 use tokio::sync::watch;
-use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
+use understudy_placement::{Epoch, GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
 
 use super::reservations::Reservations;
 use super::watched::WatchedTables;
@@ -17,6 +17,8 @@ use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
 
 pub(super) struct StateCache {
     pub map: watch::Sender<Arc<Map>>,
+    /// For each slice, the last epoch in which it had a standby or whose roles this client missed.
+    pub maybe_paired: Mutex<BTreeMap<SliceId, Epoch>>,
     pub catalog: RwLock<Catalog>,
     pub unsettled: RwLock<Unsettled>,
     pub reservations: Mutex<Reservations>,
@@ -58,6 +60,7 @@ impl StateCache {
     pub fn new(layout: Arc<Layout>) -> StateCache {
         StateCache {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
+            maybe_paired: Mutex::default(),
             catalog: RwLock::default(),
             unsettled: RwLock::default(),
             reservations: Mutex::default(),
@@ -140,8 +143,16 @@ impl StateCache {
             {
                 return false;
             }
-            let map = Arc::make_mut(map);
-            roles.iter().for_each(|&(slice, new)| map.learn(slice, new));
+            let (map, mut maybe_paired) = (Arc::make_mut(map), self.maybe_paired.lock());
+            for &(slice, new) in roles {
+                let known = map.roles(slice).epoch;
+                if new.epoch > known && new.standby.is_some() {
+                    maybe_paired.insert(slice, new.epoch);
+                } else if new.epoch.0 > known.0 + 1 {
+                    maybe_paired.insert(slice, Epoch(new.epoch.0 - 1));
+                }
+                map.learn(slice, new);
+            }
             map.version = version;
             true
         });

@@ -26,8 +26,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_host::{Host, PingReply, SystemId, codec};
 use understudy_placement::{
-    CouncilId, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId, WorkerId,
+    CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId,
+    Timestamp, TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -216,6 +216,11 @@ impl Client {
     /// the whole map arrives.
     pub fn map(&self) -> Arc<Map> {
         self.cache.map.borrow().clone()
+    }
+
+    /// Whether the slice may have had a standby in some epoch after this one, up to the map's.
+    pub fn may_have_had_standby_after(&self, slice: SliceId, epoch: Epoch) -> bool {
+        self.cache.maybe_paired.lock().get(&slice).is_some_and(|last| *last > epoch)
     }
 
     /// Notifies the receiver whenever [`map`](Self::map) changes.

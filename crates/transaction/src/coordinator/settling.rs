@@ -27,7 +27,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
-use understudy_council::{CouncilError, Positions, Settled};
+use understudy_council::{Client, CouncilError, Positions, Settled};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, GatewayId, Map, Outcome, SliceId, TransactionId};
 
@@ -82,10 +82,11 @@ impl SecondCopies {
         SecondCopies { excused, are_awaited: false }
     }
 
-    /// An excuse lapses after two epochs. In one the other copy may have come back and got the
-    /// commit's rows, and in the next it may have been evicted again without the outcome.
-    fn is_excused(&self, map: &Map, slice: SliceId) -> bool {
-        self.excused.get(&slice).is_some_and(|since| map.roles(slice).epoch.0 < since.0 + 2)
+    /// An excuse lapses once the other copy has come back. It then has the commit's rows, and may
+    /// be evicted again without the outcome.
+    fn is_excused(&self, council: &Client, slice: SliceId) -> bool {
+        let has_lapsed = |since| council.may_have_had_standby_after(slice, since);
+        self.excused.get(&slice).is_some_and(|&since| !has_lapsed(since))
     }
 }
 
@@ -295,7 +296,8 @@ impl Coordinator {
         let map = self.council().map();
         let is_done = |slice: &SliceId, second_copies: &SecondCopies| {
             !failed.contains(slice)
-                && (has_two_copies(&map, *slice) || second_copies.is_excused(&map, *slice))
+                && (has_two_copies(&map, *slice)
+                    || second_copies.is_excused(self.council(), *slice))
         };
         let is_settled = |(it, outcome): &(Completion, Outcome)| {
             *outcome == Outcome::Aborted
