@@ -10,6 +10,9 @@ key. `(SELECT k FROM t ORDER BY v) FETCH FIRST 1 ROW WITH TIES` got `42601`.
 set. One that is a key already stays null for the sets that lack it. `WITH TIES` takes the order of
 a query in parentheses that has no limit of its own, as in PostgreSQL.
 
+`GROUPING` of a column that was only added so gave 0. That was true of the column, but PostgreSQL
+refuses it with `42803`, and now so do we.
+
 **Test.** `tests/sql/keys_and_ties.slt`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-"""Valid statements that are refused: four of psql's, a key of `ROLLUP`, and very long lists."""
+"""Valid statements that are refused: four of psql's, and very long lists."""
 
 import subprocess
 
@@ -13,13 +13,6 @@ def test_psql_gives_the_listing(command):
     with lab.System(workers=2) as system:
         done = subprocess.run(["psql", "-X", system.urls[0], "-c", command], capture_output=True)
         assert done.returncode == 0, done.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_key_of_rollup_may_begin_with_a_parenthesis():
-    with lab.System(workers=2) as system, system.connect() as client:
-        query = "SELECT count(*) FROM generate_series(1, 1) n GROUP BY ROLLUP ((n + 1) * 2)"
-        assert lab.outcome(client, query) == [(1,), (1,)]
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is near the limit of memory")

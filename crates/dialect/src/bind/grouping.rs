@@ -90,13 +90,17 @@ fn nested_sets(set: &[ast::Expr]) -> Result<Option<(bool, Vec<Vec<ast::Expr>>)>>
     if name != "rollup" && name != "cube" {
         return Ok(None);
     }
-    let list = |item: &ast::Expr| {
-        if let ast::Expr::Tuple(list) = item { list.clone() } else { vec![item.clone()] }
+    let items = super::calls::plain_arguments(function)?;
+    Ok(Some((name == "cube", items.into_iter().map(|item| vec![item.clone()]).collect())))
+}
+
+/// A list in parentheses stands for its members, at any depth, and is not a row.
+fn flattened(list: &[ast::Expr]) -> Vec<&ast::Expr> {
+    let members = |item| match unparenthesized(item) {
+        ast::Expr::Tuple(list) => flattened(list),
+        key => vec![key],
     };
-    Ok(Some((
-        name == "cube",
-        super::calls::plain_arguments(function)?.into_iter().map(list).collect(),
-    )))
+    list.iter().flat_map(members).collect()
 }
 
 fn is_aggregate(expr: &Expr) -> bool {
@@ -121,7 +125,7 @@ impl Binder<'_> {
         for item in items {
             let mut positions = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Vec<usize>>> {
                 let mut position = |expr| Ok(grouping.position(self.group_key(expr, results)?));
-                lists.iter().map(|list| list.iter().map(&mut position).collect()).collect()
+                lists.iter().map(|list| flattened(list).into_iter().map(&mut position).collect()).collect()
             };
             let choices: Vec<Vec<usize>> = match item {
                 ast::Expr::GroupingSets(lists) => {
@@ -143,7 +147,6 @@ impl Binder<'_> {
                     return Err(too_many());
                 }
                 ast::Expr::Cube(lists) => cube(&positions(lists)?),
-                ast::Expr::Tuple(list) => positions(std::slice::from_ref(list))?,
                 single => positions(&[vec![single.clone()]])?,
             };
             if sets.len() * choices.len() > MAX_SETS {
@@ -169,7 +172,7 @@ impl Binder<'_> {
         clause: &ast::GroupByExpr,
         results: &mut [Output],
     ) -> Result<()> {
-        use ast::Expr::{Cube, GroupingSets, Rollup, Tuple};
+        use ast::Expr::{Cube, GroupingSets, Nested, Rollup, Tuple};
         let ast::GroupByExpr::Expressions(items, _) = clause else { return Ok(()) };
         let first_with = |results: &[Output], value: &Typed| {
             results.iter().position(|output| output.value == *value)
@@ -186,7 +189,8 @@ impl Binder<'_> {
                     unvisited.extend(lists.into_iter().flatten());
                 }
                 (_, Tuple(list)) => unvisited.extend(list),
-                (_, key) => named.extend(match unparenthesized(&key) {
+                (_, Nested(inner)) => unvisited.push(*inner),
+                (_, key) => named.extend(match &key {
                     ast::Expr::Value(position) => {
                         position.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1))
                     }
@@ -259,6 +263,8 @@ impl Binder<'_> {
         exprs: &mut [Expr],
     ) -> Result<LogicalPlan> {
         let ungrouped = input.schema().clone();
+        // `GROUPING` takes only these, and not the columns that depend on them.
+        let listed_keys = grouping.keys.len();
         self.add_dependent_columns(&mut grouping, exprs);
         // Such a key is computed both for grouping and for showing. The others are paired with
         // themselves, since one key may be a part of another.
@@ -300,7 +306,7 @@ impl Binder<'_> {
             })));
         }
         for aggregate in &mut aggregates {
-            match_grouping_arguments(aggregate, &plain_keys, &keys)?;
+            match_grouping_arguments(aggregate, &plain_keys[..listed_keys], &keys)?;
         }
         if keys.is_empty() && aggregates.is_empty() {
             aggregates.push(nodes::count_rows(None));

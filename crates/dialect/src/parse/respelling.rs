@@ -66,7 +66,7 @@ pub fn respelled(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     crate::reserve(size_of_val(tokens.as_slice()))?;
     let mut tokens = relexed(tokens)?;
     order_final_clauses(&mut tokens)?;
-    bracketed(with_exclusions_as_names(tokens))
+    bracketed(with_grouping_items_enclosed(with_exclusions_as_names(tokens))?)
 }
 
 /// Begins the name that stands for a frame's `EXCLUDE` clause. No real name has this character.
@@ -113,6 +113,45 @@ fn with_exclusions_as_names(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         at += 1 + clause.split(' ').count();
     }
     result
+}
+
+/// `sqlparser` takes a parenthesis that begins an item of `ROLLUP`, `CUBE` or `GROUPING SETS` for
+/// that of a list, and so cannot read `(a + 1) * 2` or a subquery there. Each such item gets a pair
+/// of parentheses for it to take. A list of keys then reaches the binder as a row.
+fn with_grouping_items_enclosed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    use Keyword::{BY, CUBE, GROUPING, ROLLUP, SETS};
+    use Token::{Comma, LBracket, LParen, RBracket, RParen};
+    if !tokens.iter().any(|token| matches!(keyword(&token.token), Some(CUBE | ROLLUP | SETS))) {
+        return Ok(tokens);
+    }
+    let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |token| &token.token);
+    // For each open bracket that holds such items, where the current one began.
+    let (mut open, mut additions) = (Vec::<Option<usize>>::new(), Vec::new());
+    for at in 0..tokens.len() {
+        checkpoint()?;
+        if let (Comma | RParen, Some(Some(start))) = (token(at), open.last_mut()) {
+            if *token(*start) == LParen && *token(*start + 1) != RParen {
+                additions.extend([(*start, LParen), (at, RParen)]);
+            }
+            *start = at + 1;
+        }
+        match token(at) {
+            LParen => {
+                let before = token(at.wrapping_sub(2));
+                // A call of a function with one of these names means the same with the additions.
+                let holds_items = match keyword(token(at.wrapping_sub(1))) {
+                    Some(CUBE | ROLLUP) => *before == Comma || keyword(before) == Some(BY),
+                    Some(SETS) => keyword(before) == Some(GROUPING),
+                    _ => false,
+                };
+                open.push(holds_items.then_some(at + 1));
+            }
+            LBracket => open.push(None),
+            RParen | RBracket => drop(open.pop()),
+            _ => {}
+        }
+    }
+    edited(tokens, additions, &[])
 }
 
 /// The token's text, if it is made of the characters of operators.
@@ -249,8 +288,6 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         "]" => Token::RBracket,
         _ => Token::make_keyword(word),
     };
-    // New tokens, each with the position of the one that it goes before, and the positions of those
-    // that go.
     let (mut additions, mut dropped) = (Vec::new(), Vec::new());
     let mut open = Vec::new();
     for at in 1..tokens.len() {
@@ -327,6 +364,15 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         additions.extend(replacement.split(' ').map(|word| (at, token_for(word))));
         dropped.push(at);
     }
+    edited(tokens, additions, &dropped)
+}
+
+/// Each addition has the position of the token that it goes before. `dropped` is in order.
+fn edited(
+    tokens: Vec<TokenWithSpan>,
+    mut additions: Vec<(usize, Token)>,
+    dropped: &[usize],
+) -> Result<Vec<TokenWithSpan>> {
     if additions.is_empty() {
         return Ok(tokens);
     }

@@ -31,6 +31,7 @@ impl<'t> Tokens<'t> {
         let truncated_names = super::names::truncate_names(&mut tokens);
         quote_qualified_names(&mut tokens);
         free_names(&mut tokens);
+        free_grouping_words(&mut tokens);
         free_calls(&mut tokens);
         respell(&mut tokens);
         strengthen_row_locks(&mut tokens);
@@ -155,6 +156,18 @@ fn free_names(tokens: &mut [TokenWithSpan]) {
             && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | FORMAT | GLOBAL | MAP | MINUS
             | OPEN | OUTPUT | PIVOT | PRIOR | SAMPLE | SEMI | SETTINGS | SORT | START
             | STRUCT | TOP | UNPIVOT | VIEW = word.keyword
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+}
+
+/// `sqlparser` demands a list after these words in `GROUP BY`, where they may also name a column.
+fn free_grouping_words(tokens: &mut [TokenWithSpan]) {
+    for at in 0..tokens.len() {
+        if tokens.get(at + 1).is_none_or(|next| next.token != Token::LParen)
+            && let Token::Word(word) = &mut tokens[at].token
+            && matches!(word.keyword, Keyword::CUBE | Keyword::ROLLUP)
         {
             word.keyword = Keyword::NoKeyword;
         }
