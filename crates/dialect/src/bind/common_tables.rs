@@ -175,7 +175,19 @@ impl Binder<'_> {
     }
 
     fn recursive_table(&mut self, name: &str, table: &ast::Cte) -> Result<Rows> {
-        let query = &table.query;
+        let has_clauses = |query: &ast::Query| {
+            query.with.is_some()
+                || query.order_by.is_some()
+                || query.limit_clause.is_some()
+                || query.fetch.is_some()
+        };
+        let mut query = &table.query;
+        while let ast::SetExpr::Query(inner) = &*query.body
+            && !has_clauses(query)
+            && query.locks.is_empty()
+        {
+            query = inner;
+        }
         let names_itself =
             ast::visit_relations(query, |relation| match crate::name_parts(relation) == [name] {
                 true => std::ops::ControlFlow::Break(()),
@@ -188,11 +200,7 @@ impl Binder<'_> {
         else {
             return self.rows_of_query(query, &[]);
         };
-        let has_clauses = query.with.is_some()
-            || query.order_by.is_some()
-            || query.limit_clause.is_some()
-            || query.fetch.is_some();
-        refuse(&[(has_clauses, "WITH, ORDER BY or LIMIT in a recursive query")])?;
+        refuse(&[(has_clauses(query), "WITH, ORDER BY or LIMIT in a recursive query")])?;
         let mut first = self
             .rows_of_body(left, &[])?
             .renamed(name, table.alias.columns.iter().map(|column| identifier(&column.name)))?;

@@ -125,7 +125,10 @@ impl Binder<'_> {
         for item in items {
             let mut positions = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Vec<usize>>> {
                 let mut position = |expr| Ok(grouping.position(self.group_key(expr, results)?));
-                lists.iter().map(|list| flattened(list).into_iter().map(&mut position).collect()).collect()
+                lists
+                    .iter()
+                    .map(|list| flattened(list).into_iter().map(&mut position).collect())
+                    .collect()
             };
             let choices: Vec<Vec<usize>> = match item {
                 ast::Expr::GroupingSets(lists) => {

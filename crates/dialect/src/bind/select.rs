@@ -84,8 +84,13 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
         }
         Form::Subquery(query) => {
             let mut body = &*query.body;
-            while let ast::SetExpr::SetOperation { left, .. } = body {
-                body = left;
+            loop {
+                body = match body {
+                    ast::SetExpr::SetOperation { left, .. } => left,
+                    ast::SetExpr::Query(inner) => &inner.body,
+                    ast::SetExpr::Values(_) => return Some(("column1".to_owned(), true)),
+                    _ => break,
+                };
             }
             return match body.as_select()?.projection.first()? {
                 ast::SelectItem::UnnamedExpr(inner) => Some((column_name(inner), true)),

@@ -32,7 +32,7 @@ const SPELLINGS: [(&str, &str); 16] = [
     ("breadth first", "SEARCH in WITH"),
     (") cycle", "CYCLE in WITH"),
     ("is document", "IS DOCUMENT"),
-    ("first (", "an expression as the count of FETCH"),
+    ("first (", "an expression as the count of FETCH .. WITH TIES"),
     ("xmlelement (", "XML"),
     ("xmlparse (", "XML"),
 ];

@@ -277,8 +277,8 @@ fn order_final_clauses(tokens: &mut [TokenWithSpan]) -> Result<()> {
 /// Adds the parentheses, and the words, without which `sqlparser` would take one thing for another.
 fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     use Keyword::{
-        ALL, AND, ANY, AS, BETWEEN, EXCEPT, GROUPS, ILIKE, IN, INTERSECT, LIKE, RANGE, ROWS,
-        SELECT, SOME, TABLE, UNION,
+        ALL, AND, ANY, AS, BETWEEN, EXCEPT, FETCH, FIRST, GROUPS, ILIKE, IN, INTERSECT, LIKE, NEXT,
+        ONLY, RANGE, ROW, ROWS, SELECT, SOME, TABLE, UNION, WITH,
     };
     let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |token| &token.token);
     let word_before = |at: usize, distance: usize| keyword(token(at.checked_sub(distance)?));
@@ -290,6 +290,8 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     };
     let (mut additions, mut dropped) = (Vec::new(), Vec::new());
     let mut open = Vec::new();
+    // The parentheses that were closed last, and the start of the innermost pair that they repeat.
+    let (mut last_pair, mut innermost) = ((0, 0), 0);
     for at in 1..tokens.len() {
         checkpoint()?;
         let before = word_before(at, 1);
@@ -300,6 +302,19 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             }
             Token::RParen => {
                 let Some(start) = open.pop() else { continue };
+                if last_pair != (start + 1, at - 1) {
+                    innermost = start;
+                }
+                last_pair = (start, at);
+                // `FETCH` would take only a constant for its count, but `LIMIT` takes anything.
+                if word_before(start, 2) == Some(FETCH)
+                    && matches!(word_before(start, 1), Some(FIRST | NEXT))
+                    && matches!(keyword(token(at + 1)), Some(ROW | ROWS))
+                    && keyword(token(at + 2)) == Some(ONLY)
+                {
+                    additions.push((start - 2, Token::make_keyword("LIMIT")));
+                    dropped.extend([start - 2, start - 1, at + 1, at + 2]);
+                }
                 let is_quantified = matches!(word_before(start, 1), Some(ANY | SOME | ALL))
                     && start > 1
                     && operator_text(token(start - 2)).is_some();
@@ -308,7 +323,8 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 let is_first_item = word_before(start, 2) == Some(IN)
                     && *token(at + 1) != Token::RParen
                     && *token(start - 1) == Token::LParen
-                    && keyword(token(start + 1)) == Some(SELECT)
+                    && (matches!(keyword(token(innermost + 1)), Some(SELECT | WITH))
+                        || opens_unusual_query(|ahead| token(innermost + ahead)))
                     && !opens_unusual_query(|ahead| token(start - 1 + ahead));
                 if is_first_item
                     || (is_quantified && opens_unusual_query(|ahead| token(start + ahead)))
@@ -364,6 +380,7 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         additions.extend(replacement.split(' ').map(|word| (at, token_for(word))));
         dropped.push(at);
     }
+    dropped.sort_unstable();
     edited(tokens, additions, &dropped)
 }
 

@@ -148,14 +148,16 @@ fn quote_qualified_names(tokens: &mut [TokenWithSpan]) {
 /// Other systems reserve these, and so `sqlparser` will not have them as aliases.
 fn free_names(tokens: &mut [TokenWithSpan]) {
     use Keyword::{
-        ANTI, ASOF, CLUSTER, CONNECT, DISTRIBUTE, FORMAT, GLOBAL, MAP, MINUS, OPEN, OUTPUT, PIVOT,
-        PRIOR, SAMPLE, SEMI, SETTINGS, SORT, START, STRUCT, TOP, UNPIVOT, VIEW,
+        ANTI, ASOF, CLUSTER, CONNECT, DISTRIBUTE, EXCLUDE, EXPLAIN, FORMAT, GLOBAL, MAP, MINUS,
+        OPEN, OUTPUT, PIVOT, PREWHERE, PRIOR, QUALIFY, SAMPLE, SEMI, SETTINGS, SORT, START, STRUCT,
+        TOP, UNPIVOT, VIEW,
     };
     for token in tokens {
         if let Token::Word(word) = &mut token.token
-            && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | FORMAT | GLOBAL | MAP | MINUS
-            | OPEN | OUTPUT | PIVOT | PRIOR | SAMPLE | SEMI | SETTINGS | SORT | START
-            | STRUCT | TOP | UNPIVOT | VIEW = word.keyword
+            && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | EXCLUDE | EXPLAIN | FORMAT
+            | GLOBAL | MAP | MINUS | OPEN | OUTPUT | PIVOT | PREWHERE | PRIOR | QUALIFY
+            | SAMPLE | SEMI | SETTINGS | SORT | START | STRUCT | TOP | UNPIVOT | VIEW =
+                word.keyword
         {
             word.keyword = Keyword::NoKeyword;
         }

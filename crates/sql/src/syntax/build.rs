@@ -248,7 +248,7 @@ pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
 }
 
 pub fn is_default(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(word)
+    matches!(unnested(expr), Expr::Identifier(word)
         if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 

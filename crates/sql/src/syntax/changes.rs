@@ -183,18 +183,10 @@ impl Reader<'_> {
             return Ok(vec![Assignment { column, value: self.expression()? }]);
         }
         self.expect_token(Token::Eq)?;
-        self.take("ROW");
-        if self.sees_ahead(1, "SELECT") {
-            let query = self.parenthesized(Self::query)?;
-            let one = |(nth, column): (usize, &String)| {
-                // Each column gets a copy of the query.
-                understudy_dialect::checkpoint()?;
-                let value = understudy_dialect::subquery_result(&query, nth, columns.len());
-                Ok(Assignment { column: column.clone(), value })
-            };
-            return columns.iter().enumerate().map(one).collect();
-        }
-        let values = self.parenthesized(|reader| reader.list(Self::expression))?;
+        let values = match self.take("ROW") {
+            true => self.parenthesized(|reader| reader.list(Self::expression))?,
+            false => self.assigned_row(columns.len())?,
+        };
         if values.len() != columns.len() {
             return Err(SqlError::syntax("number of columns does not match number of values"));
         }
@@ -203,6 +195,24 @@ impl Reader<'_> {
             .zip(values)
             .map(|(column, value)| Assignment { column, value })
             .collect())
+    }
+
+    /// The values of a list or a subquery, within any number of parentheses.
+    fn assigned_row(&mut self, width: usize) -> Result<Vec<ast::Expr>> {
+        let row = self.expression()?;
+        match build::unnested(&row) {
+            ast::Expr::Subquery(query) => {
+                let one = |nth| {
+                    // Each column gets a copy of the query.
+                    understudy_dialect::checkpoint()?;
+                    Ok(understudy_dialect::subquery_result(query, nth, width))
+                };
+                (0..width).map(one).collect()
+            }
+            ast::Expr::Tuple(values) => Ok(values.clone()),
+            single if matches!(row, ast::Expr::Nested(_)) => Ok(vec![single.clone()]),
+            _ => Err(SqlError::unsupported("a source of several columns that is no row or query")),
+        }
     }
 
     fn search(&mut self, effect: Effect, joining: &str) -> Result<Action> {

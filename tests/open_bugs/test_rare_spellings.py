@@ -1,0 +1,55 @@
+"""Rare spellings that PostgreSQL 15 treats differently. None of them gives wrong rows."""
+
+import pytest
+
+import lab
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
+
+
+@pytest.fixture(scope="module")
+def client():
+    with lab.System(workers=2) as system, system.connect() as connection:
+        connection.execute("CREATE TABLE t (a int, exists bool); INSERT INTO t VALUES (1, false)")
+        yield connection
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "TABLE t LIMIT 1",
+        "SELECT a FROM t GROUP BY GROUPING SETS (GROUPING SETS (a))",
+        "SELECT a FROM t GROUP BY ALL a",
+        "SELECT a FROM t ORDER BY a FETCH FIRST (1) ROW WITH TIES",
+        "SELECT j.a FROM t JOIN t u USING (a) AS j",
+        "SELECT 1 FROM t JOIN t u JOIN t v ON true ON true NATURAL JOIN (SELECT 1 AS b) w",
+        "SELECT (t).* FROM t",
+        "SELECT a FROM t partition",
+        "SELECT a end FROM t",
+        "SELECT trim.a FROM t trim",
+        "SELECT NOT exists FROM t",
+        "SELECT 'a' LIKE 'a' ESCAPE ('!')",
+        "SELECT 'a' LIKE ANY ((SELECT 'a'))",
+        "EXPLAIN ((SELECT 1))",
+    ],
+)
+def test_a_valid_statement_is_answered(client, statement):
+    assert isinstance(lab.outcome(client, statement), list)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT a year FROM t",
+        "SELECT a = 1 = true FROM t",
+        "SELECT a FROM t GROUP BY ROLLUP ((), a)",
+        "(SELECT a FROM t ORDER BY a LIMIT 1) ORDER BY a DESC",
+    ],
+)
+def test_an_invalid_statement_is_refused(client, statement):
+    assert lab.outcome(client, statement) == "42601"
+
+
+@pytest.mark.parametrize(("value", "name"), [("N'a'", "bpchar"), ("(t.*)::text", "t")])
+def test_a_result_is_named_as_in_postgresql(client, value, name):
+    assert client.execute(f"SELECT {value} FROM t").description[0].name == name
