@@ -138,6 +138,7 @@ issues](../../README.md#known-issues).
 | [A count that was selected before its group key was believed unique](count-believed-unique.md) |
 | [currval gave the last number drawn above a join and in VALUES, and was refused in RETURNING](currval-above-a-join.md) |
 | [currval gave the number that the last row of its batch drew](currval-gives-the-last-of-its-batch.md) |
+| [Each reader of a change in WITH computed its RETURNING again](returning-is-computed-for-each-reader.md) |
 | [DISTINCT ON the result of a window function failed](distinct-on-a-window-fails.md) |
 | [Equal volatile calls were merged](equal-volatile-calls-are-merged.md) |
 | [FILTER did not keep rows from the argument of its aggregate](filter-does-not-guard-its-aggregate.md) |

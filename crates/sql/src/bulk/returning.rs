@@ -5,7 +5,9 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_dialect::ast::SelectItem;
-use understudy_dialect::{RelationColumn, Result, ResultColumn, numbers_to_carry};
+use understudy_dialect::{
+    RelationColumn, Result, ResultColumn, is_repeatable_expression, numbers_to_carry, packed,
+};
 
 use super::layout::{column_at, columns_of, project};
 use crate::expression::{Compiler, Tables, locate};
@@ -36,6 +38,17 @@ impl Returning {
     /// `rows` is the lowered plan, or the scan of a table that it was staged in.
     pub fn of(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
         project(rows, self.exprs.clone())
+    }
+
+    /// Likewise in the form in which a table stores it, and with `order` as one more column.
+    pub fn stored(&self, rows: LogicalPlan, order: Option<Expr>) -> Result<LogicalPlan> {
+        let typed = self.exprs.iter().zip(self.columns.iter());
+        let values = typed.map(|(expr, column)| packed(expr.clone(), column.sql_type));
+        project(rows, values.chain(order).collect())
+    }
+
+    pub fn is_repeatable(&self) -> bool {
+        self.exprs.iter().all(is_repeatable_expression)
     }
 
     /// It is computed once all the rows have been written, when `currval` would give each the last

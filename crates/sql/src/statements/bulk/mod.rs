@@ -28,7 +28,7 @@ use exchanges::refuse_exchanges;
 pub use modifying_with::run_modifying_with;
 use scan_conditions::add_scan_conditions;
 
-use crate::bulk::{BulkWrite, Lowered, RepeatedKey, Returning, name_at};
+use crate::bulk::{BulkWrite, Lowered, RepeatedKey, name_at};
 use crate::context::StatementContext;
 use crate::error::{UPSERT, affected_twice, failed};
 use crate::query::Query;
@@ -124,19 +124,20 @@ pub async fn apply_staged(
     Ok(count)
 }
 
-/// The rows of `RETURNING`, in the order in which they were proposed if they had one.
-fn returned_plan(write: &BulkWrite, returning: &Returning, staged: &Staged) -> Result<LogicalPlan> {
+/// The staged rows, in the order in which they were proposed if they had one, and the column that
+/// they are sorted by.
+fn rows_in_order(write: &BulkWrite, staged: &Staged) -> Result<(LogicalPlan, Option<Expr>)> {
     let mut columns = staged.scan.schema().columns();
     let order = match write.lowered.ordinal {
         Some(ordinal) => Some(columns.swap_remove(ordinal)),
         // The ids of one batch are consecutive, so a few rows keep the order of their query.
         None => columns.pop().filter(|_| staged.count <= MAX_ROWS_IN_ORDER),
     };
-    let mut rows = LogicalPlanBuilder::new(staged.scan.clone());
-    if let Some(order) = order {
-        rows = rows.sort_by([Expr::Column(order)])?;
+    let (mut rows, order) = (LogicalPlanBuilder::new(staged.scan.clone()), order.map(Expr::Column));
+    if let Some(order) = &order {
+        rows = rows.sort_by([order.clone()])?;
     }
-    returning.of(write.table().unpack(rows.build()?)?)
+    Ok((write.table().unpack(rows.build()?)?, order))
 }
 
 pub async fn returned_rows(
@@ -145,7 +146,7 @@ pub async fn returned_rows(
     staged: &Staged,
 ) -> Result<Option<Batches>> {
     let Some(returning) = write.returning() else { return Ok(None) };
-    let query = context.optimize(returned_plan(write, returning, staged)?).await?;
+    let query = context.optimize(returning.of(rows_in_order(write, staged)?.0)?).await?;
     context.next_statement().await?;
     context.stream(&query).await.map(Some)
 }

@@ -8,7 +8,8 @@
 //! Each part is a query of its own, so a materialization cannot be shared between two. A `WITH`
 //! query that is read more than once, and is not repeatable, is therefore staged as well. Its rows
 //! then have two copies, as they must: once one part has acted on them, they cannot be computed
-//! again.
+//! again. So is a `RETURNING` that is not repeatable, which must be computed once, and before a
+//! later part draws from a sequence.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,8 +19,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use understudy_dialect::{BoundQuery, Result, SqlError, SqlType, is_repeatable, packed};
 use understudy_transaction::LockMode;
 
-use super::{Staged, Staging, apply_staged, returned_plan, returned_rows, stage_rows};
-use crate::bulk::{BulkWrite, ModifyingWith, described, inserted_earlier, project};
+use super::{Staged, Staging, apply_staged, returned_rows, rows_in_order, stage_rows};
+use crate::bulk::{BulkWrite, ModifyingWith, Returning, described, inserted_earlier, project};
 use crate::context::StatementContext;
 use crate::error::failed;
 use crate::expression::Compiler;
@@ -66,19 +67,14 @@ pub async fn run_modifying_with(
                     Some(write.table()),
                 )?;
                 let staged = stage_rows(context, &write).await?;
+                let is_last = index + 1 == parts.len();
+                if let Some(returning) = write.returning().filter(|_| !is_last) {
+                    let plan = returned_plan(context, with, &write, returning, &staged).await?;
+                    scope.provide(&index.to_string(), plan, returning.described());
+                }
                 numbers.end(index)?;
-                match write.returning() {
-                    Some(_) if index + 1 == parts.len() => {
-                        rows = returned_rows(context, &write, &staged).await?
-                    }
-                    Some(returning) => {
-                        scope.provide(
-                            &index.to_string(),
-                            returned_plan(&write, returning, &staged)?,
-                            returning.described(),
-                        );
-                    }
-                    None => {}
+                if is_last {
+                    rows = returned_rows(context, &write, &staged).await?;
                 }
                 writes.insert(index, (write, staged));
             }
@@ -187,6 +183,27 @@ fn provide_inserted<'w>(
     Ok(())
 }
 
+/// What later parts read of a change.
+async fn returned_plan(
+    context: &mut StatementContext<'_>,
+    with: &ModifyingWith,
+    write: &BulkWrite,
+    returning: &Returning,
+    staged: &Staged,
+) -> Result<LogicalPlan> {
+    let (rows, order) = rows_in_order(write, staged)?;
+    if returning.is_repeatable() {
+        return returning.of(rows);
+    }
+    let has_order = order.is_some();
+    let mut rows = stage(context, with, returning.stored(rows, order)?).await?;
+    let mut columns = Vec::from_iter(rows.schema().columns().into_iter().map(Expr::Column));
+    if has_order {
+        rows = LogicalPlanBuilder::new(rows).sort_by(columns.pop())?.build()?;
+    }
+    project(rows, columns)
+}
+
 /// Runs a `WITH` query into a staging table, and gives a scan of its columns there.
 async fn stage_query(
     context: &mut StatementContext<'_>,
@@ -196,7 +213,17 @@ async fn stage_query(
     let columns = query.plan.schema().columns().into_iter().zip(&query.columns);
     let stored =
         columns.map(|(held, column)| packed(Expr::Column(held), column.sql_type)).collect();
-    let rows = context.optimize(project(query.plan.clone(), stored)?).await?;
+    stage(context, with, project(query.plan.clone(), stored)?).await
+}
+
+/// Likewise for rows that have the form in which a table stores them.
+async fn stage(
+    context: &mut StatementContext<'_>,
+    with: &ModifyingWith,
+    stored: LogicalPlan,
+) -> Result<LogicalPlan> {
+    let width = stored.schema().fields().len();
+    let rows = context.optimize(stored).await?;
     // Two consumers of one queue would deadlock if each first took a shared lock on it.
     for (table, filter) in &rows.reads {
         let mode =
@@ -204,8 +231,7 @@ async fn stage_query(
         context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
     }
     let scan = Staging::new(context, rows).await?.fill(context).await?.scan;
-    let without_id =
-        scan.schema().columns().into_iter().take(query.columns.len()).map(Expr::Column);
+    let without_id = scan.schema().columns().into_iter().take(width).map(Expr::Column);
     project(scan, without_id.collect())
 }
 
