@@ -26,13 +26,24 @@ rows. A long `UNION ALL` of constants was shuffled too, even without a subquery.
 Each row of such a list now has its place as a column, and the union is sorted by it
 (`listed_rows.rs`). A value that calls a sequence is computed after the sort, from the answers of
 its subqueries. Numbers that are drawn within subqueries come in order because a union that draws
-now reads one input after another. The rows without subqueries are one input, so a list of 20,000
-rows with a few subqueries no longer gets `0A000` for the size of its plan.
+now reads one input after another. Neighbouring rows of `VALUES` without subqueries are one input,
+so a list of 20,000 rows with a few subqueries no longer gets `0A000` for the size of its plan.
 
 An insert from an array, a series or a list also counted as unordered if a subquery read a table.
 Its plan is now asked whether the rows have a written order.
 
 The test is `tests/sql/listed_rows.slt`. The cost is one sort of the list at the gateway, and that
-the branches of a union that calls `nextval` no longer overlap. Neither was measured. The sort also
-needs every row, so under a `LIMIT` a later row's subquery may fail, or its `nextval` leave a gap,
-where PostgreSQL would have stopped before it.
+the branches of a union that calls `nextval` no longer overlap. Neither was measured.
+
+**That sort waited for every row.** `SELECT generate_series(1, 1000000000) UNION ALL SELECT 1 LIMIT
+3` read the whole series, as did a cursor or an `EXISTS` over it. A `LIMIT` also waited for a later
+row's subquery, and failed with it. And constant branches, being one input, computed columns that
+nothing read, such as the `current_setting` of a missing setting.
+
+A union's branches now stay apart, and its inputs are in the written order. If the sort has a limit
+or a long series, and each input is in order by itself, the gateway reads the inputs in turn instead
+(`in_turn.rs`). Their subqueries still overlap. The tests are at the end of `listed_rows.slt`.
+
+Numbering a series' rows has a cost: a sum over two series of five million took 0.5 s for 0.2 s, in
+a debug build. And a list still calls its sequences for rows beyond a `LIMIT`, so a `nextval` there
+leaves a gap, and a `currval` can get `55000`. That is open.

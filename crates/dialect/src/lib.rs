@@ -44,7 +44,7 @@ pub use bind::{
     without_table,
 };
 pub use datafusion::sql::sqlparser::ast;
-pub use drawn_numbers::{KEPT_ORDER, numbers_to_carry, unfinished_at_reads};
+pub use drawn_numbers::{KEPT_ORDER, PLACE_IN_LIST, numbers_to_carry, unfinished_at_reads};
 pub use error::{Result, SqlError, SqlState, blame, checkpoint, reserve};
 pub use failing_tests::with_lazy_logic;
 pub use functions::{

@@ -20,10 +20,11 @@ use super::Binder;
 use super::logic::lazy_case;
 use super::nodes::{self, named};
 use super::query::{Output, sorted};
+use super::series::is_streamed;
 use super::volatility::with_effects_kept;
 use crate::Result;
 use crate::ast::SetExpr;
-use crate::drawn_numbers::{KEPT_ORDER, WHOLE_FIRST_ROW, as_draw, as_read};
+use crate::drawn_numbers::{PLACE_IN_LIST, WHOLE_FIRST_ROW, as_draw, as_read};
 use crate::failing_tests::can_fail;
 
 /// Some of a list's rows, which are the values of `exprs` over `plan`.
@@ -113,8 +114,14 @@ pub fn unordered(parts: Vec<Part>, columns: &[Slot]) -> Result<LogicalPlan> {
 }
 
 impl Binder<'_> {
-    /// The parts' rows, one part after another.
-    pub(super) fn listed(&mut self, mut parts: Vec<Part>, columns: &[Slot]) -> Result<LogicalPlan> {
+    /// The parts' rows, one part after another. The branches of a union stay apart, since unlike a
+    /// row of `VALUES` a branch computes only the columns that are read.
+    pub(super) fn listed(
+        &mut self,
+        mut parts: Vec<Part>,
+        columns: &[Slot],
+        is_union: bool,
+    ) -> Result<LogicalPlan> {
         // Correlated rows get their order when they are decorrelated.
         let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
         if parts.len() == 1 || parts.iter().any(|part| part.contains(is_reference)) {
@@ -125,14 +132,21 @@ impl Binder<'_> {
         );
         let position = if parts[0].is_computed_whole() { WHOLE_FIRST_ROW } else { "position" };
         let results = self.postpone_calls(&mut parts, &mut slots)?;
-        let keys = [self.fresh(KEPT_ORDER), self.fresh(position)];
+        let keys = [self.fresh(PLACE_IN_LIST), self.fresh(position)];
         slots.extend(keys.iter().map(|key| (key.clone(), DataType::UInt64)));
         for (place, part) in parts.iter_mut().enumerate() {
-            let position = self.number_in_order(&mut part.plan)?;
+            let position = if is_series(&part.plan) {
+                let mut order;
+                (part.plan, order) = self.ordered(&part.plan)?;
+                order.remove(0).expr
+            } else {
+                self.number_in_order(&mut part.plan)?
+            };
             part.exprs.extend([lit(place as u64), position]);
         }
         let order = keys.iter().map(|key| Expr::Column(key.clone()).sort(true, false));
-        let rows = sorted(with_constants_together(parts, &slots)?, order.collect())?;
+        let is_constant = |part: &Part| !is_union && part.is_constant_row();
+        let rows = sorted(with_constants_together(parts, &slots, is_constant)?, order.collect())?;
         let place = Expr::Column(keys[0].clone());
         let result = |(runs, (name, _)): (&Vec<Run>, &Slot)| named(by_place(&place, runs), name);
         with_effects_kept(nodes::project(rows, results.iter().zip(columns).map(result).collect())?)
@@ -215,16 +229,31 @@ fn by_place(place: &Expr, runs: &[Run]) -> Expr {
     lazy_case(vec![(is_earlier, by_place(place, earlier))], by_place(place, later))
 }
 
-/// A union in which all the constant rows are one input. The first row is in the first.
-fn with_constants_together(parts: Vec<Part>, slots: &[Slot]) -> Result<LogicalPlan> {
-    let at = parts.iter().position(Part::is_constant_row);
-    let (constants, mut parts): (Vec<_>, Vec<_>) =
-        parts.into_iter().partition(Part::is_constant_row);
-    if let Some(at) = at {
-        let plan = constant_rows(constants.into_iter().map(|it| it.exprs).collect(), slots)?;
-        parts.insert(at, Part { exprs: nodes::columns_of(&plan), plan });
+/// A union in which neighbouring rows that `is_constant` are one input.
+fn with_constants_together(
+    parts: Vec<Part>,
+    slots: &[Slot],
+    is_constant: impl Fn(&Part) -> bool,
+) -> Result<LogicalPlan> {
+    let (mut parts, mut inputs) = (parts.into_iter().peekable(), Vec::new());
+    while parts.peek().is_some() {
+        let constants = std::iter::from_fn(|| parts.next_if(&is_constant));
+        let rows = Vec::from_iter(constants.map(|part| part.exprs));
+        if !rows.is_empty() {
+            let plan = constant_rows(rows, slots)?;
+            inputs.push(Part { exprs: nodes::columns_of(&plan), plan });
+        }
+        inputs.extend(parts.next());
     }
-    unordered(parts, slots)
+    unordered(inputs, slots)
+}
+
+/// Whether the rows are those of a series that streams, which a sort would have to read whole.
+fn is_series(mut plan: &LogicalPlan) -> bool {
+    while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) = plan {
+        plan = plan.inputs()[0];
+    }
+    matches!(plan, LogicalPlan::TableScan(scan) if is_streamed(scan))
 }
 
 /// Whether it is only there to keep some calls from being optimized away.

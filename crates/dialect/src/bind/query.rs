@@ -239,7 +239,7 @@ impl Binder<'_> {
                 let plan = self.join_subqueries(nodes::one_row(), &mut exprs)?;
                 parts.push(Part { plan, exprs });
             }
-            self.listed(parts, &slots)?
+            self.listed(parts, &slots, false)?
         } else {
             constant_rows(rows, &slots)?
         };

@@ -135,7 +135,8 @@ impl Binder<'_> {
             parts.push(Part { exprs: exprs.collect::<Result<_>>()?, plan: side.plan });
         }
         let slots = slots_of(&columns);
-        let plan = if is_list { self.listed(parts, &slots)? } else { unordered(parts, &slots)? };
+        let plan =
+            if is_list { self.listed(parts, &slots, true)? } else { unordered(parts, &slots)? };
         Ok(Rows { plan, columns })
     }
 

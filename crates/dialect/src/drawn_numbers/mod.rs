@@ -35,6 +35,8 @@ use crate::shared::Shared;
 /// How the name begins of the first key of a sort that the query does not ask for, and of a
 /// numbering that only records the order which rows have.
 pub const KEPT_ORDER: &str = "kept order";
+/// The kind of [`KEPT_ORDER`] by which a list's union is sorted. Its inputs are in that order.
+pub const PLACE_IN_LIST: &str = "kept order of a list";
 
 /// Likewise for the number of an element in its array, or of a branch in its union.
 pub(crate) const PLACE: &str = "place in its source";

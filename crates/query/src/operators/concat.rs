@@ -42,7 +42,7 @@ impl Operation for Concat {
     }
 }
 
-fn draws_numbers(plans: &[Plan]) -> Result<bool> {
+pub(super) fn draws_numbers(plans: &[Plan]) -> Result<bool> {
     let mut draws = false;
     for node in plans.iter().flat_map(nodes_of) {
         node.apply_expressions(&mut |expression| {

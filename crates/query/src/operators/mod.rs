@@ -16,6 +16,7 @@ mod edges;
 mod export;
 mod from_relay;
 mod given;
+mod in_turn;
 mod intermediate;
 mod kept_join;
 mod kept_values;
@@ -64,6 +65,7 @@ pub(crate) use barrier::Barrier;
 pub(crate) use codec::{Codec, Outline};
 pub(crate) use concat::Concat;
 pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
+pub(crate) use in_turn::InTurn;
 pub(crate) use intermediate::IntermediateGather;
 pub(crate) use restarts::Restarts;
 

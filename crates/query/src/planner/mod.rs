@@ -68,7 +68,7 @@ pub use table::{StoredTable, reads};
 pub(crate) use table_cache::{BroadcastRows, CacheDependency, TableCache};
 pub use tuning::Tuning;
 
-use crate::operators::{Concat, Operation, PerPart, Plan, with_inputs};
+use crate::operators::{Concat, InTurn, Operation, PerPart, Plan, with_inputs};
 
 /// The passes that do not depend on where the rows are.
 pub(crate) fn arrange(plan: Plan, estimator: &Estimator, tuning: &Tuning) -> Result<Plan> {
@@ -107,6 +107,8 @@ impl PhysicalOptimizerRule for OnePartition {
                 Transformed::yes(Concat.plan(node.schema(), union.inputs().clone()))
             } else if node.output_partitioning().partition_count() != 1 {
                 Transformed::yes(Concat.plan(node.schema(), vec![node]))
+            } else if let Some(list) = InTurn::for_sort(&node) {
+                Transformed::yes(list)
             } else {
                 Transformed::no(node)
             })
