@@ -189,6 +189,7 @@ issues](../../README.md#known-issues).
 | [A test of a join key was also made of the other side's keys](test-copied-across-a-join.md) |
 | [A test of another column did not protect a cast or a division](test-of-another-column-does-not-guard.md) |
 | [Many subqueries were refused in a recursive query](volatile-function-refused-in-recursion.md) |
+| [A volatile list within a correlated subquery was computed once for all outer rows](volatile-list-is-computed-once.md) |
 | [A volatile SQL function that called another, or read a table, ran once for all rows](volatile-function-runs-once.md) |
 | [WHERE did not protect a LATERAL subquery](where-does-not-protect-a-lateral.md) |
 | [A whole row in a view kept its table's old columns](whole-row-in-a-view-keeps-old-columns.md) |

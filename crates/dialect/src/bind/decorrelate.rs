@@ -158,6 +158,7 @@ impl Binder<'_> {
         plan: LogicalPlan,
         outer: &mut LogicalPlan,
     ) -> Result<Freed> {
+        let plan = self.with_lists_for_each_row(plan, outer.schema())?;
         let plan = self.decorrelate_shared(plan, outer)?;
         let plan = self.with_explicit_order(plan, outer.schema())?;
         let plan = computed_only_for_matches(plan, outer)?;

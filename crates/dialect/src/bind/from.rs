@@ -78,6 +78,7 @@ impl Binder<'_> {
                 binder.table_function(name, &arguments, with_ordinality, alias.as_ref())
             };
             let ((plan, mut scope), _) = self.within(earlier.clone(), Clause::Results, bind)?;
+            self.function_columns.extend(plan.schema().columns().into_iter().next());
             if let [only] = &scope.columns[..]
                 && !super::json::makes_records(&super::calls::function_name(name))
             {

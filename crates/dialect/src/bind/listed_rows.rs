@@ -152,6 +152,31 @@ impl Binder<'_> {
         with_effects_kept(nodes::project(rows, results.iter().zip(columns).map(result).collect())?)
     }
 
+    /// The same rows, as a projection that computes their volatile values over a list of the rest.
+    pub(super) fn computed_by_place(&mut self, list: Values) -> Result<LogicalPlan> {
+        let (names, mut rows) = (list.schema.columns(), list.values);
+        let fields = list.schema.fields().iter();
+        let mut slots =
+            Vec::from_iter(fields.map(|it| (self.fresh("listed"), it.data_type().clone())));
+        let (place, mut results) = (self.fresh("place"), Vec::new());
+        for (at, slot) in slots.iter().enumerate() {
+            let mut runs: Vec<Run> = Vec::new();
+            for (place, row) in rows.iter_mut().enumerate() {
+                let value = match row[at].is_volatile() {
+                    true => std::mem::replace(&mut row[at], null_in(slot)?),
+                    false => Expr::Column(slot.0.clone()),
+                };
+                if runs.last().is_none_or(|run| run.value != value) {
+                    runs.push(Run { first_place: place as u64, value });
+                }
+            }
+            results.push(named(by_place(&Expr::Column(place.clone()), &runs), &names[at]));
+        }
+        rows.iter_mut().enumerate().for_each(|(place, row)| row.push(lit(place as u64)));
+        slots.push((place, DataType::UInt64));
+        nodes::project(constant_rows(rows, &slots)?, results)
+    }
+
     /// Takes the calls of sequences out of the parts, and adds the slots for what those calls need.
     /// Gives the runs of each of the list's columns.
     fn postpone_calls(

@@ -54,6 +54,7 @@ mod statistics;
 mod subquery;
 mod table_functions;
 mod table_names;
+mod volatile_lists;
 mod volatility;
 mod windows;
 
@@ -175,6 +176,8 @@ pub struct Binder<'a> {
     subqueries: Vec<Rows>,
     /// The positions of those that are the volatile bodies of functions.
     volatile_calls: Vec<usize>,
+    /// The first column of each function in `FROM`.
+    function_columns: Vec<datafusion::common::Column>,
     /// What became of each shared subplan that referred to an outer query, by its id.
     decorrelated: HashMap<u64, (decorrelate::Freed, Vec<datafusion::logical_expr::SortExpr>)>,
     /// The volatile operands so far of the form that is being bound, if one is.
@@ -219,6 +222,7 @@ impl<'a> Binder<'a> {
             calls: Vec::new(),
             subqueries: Vec::new(),
             volatile_calls: Vec::new(),
+            function_columns: Vec::new(),
             decorrelated: HashMap::new(),
             operands: None,
             qualifiers: BTreeSet::new(),

@@ -162,7 +162,9 @@ impl Binder<'_> {
             .map(|output| self.known(output.value))
             .collect::<Result<Vec<_>>>()?;
         // What lies above that aggregation is computed after the join, for each outer row.
-        let is_fixed = values.iter().all(|value| is_repeatable_expression(&value.expr));
+        let is_fixed = values.iter().all(|value| is_repeatable_expression(&value.expr))
+            && !(values.iter().any(|value| value.expr.contains_outer())
+                && nodes::plan_contains(&plan, is_volatile_call));
         let plan = match is_fixed && is_one_aggregated_row(&plan) {
             true => plan,
             false => {
@@ -593,7 +595,9 @@ impl Binder<'_> {
             (plan, results.remove(0).gt(lit(0i64)))
         };
         let (aggregate, mut value) = beneath_projections(plan, value)?;
-        let guarded = self.guarded(LogicalPlan::Aggregate(aggregate), guard, outer)?;
+        let plan =
+            self.with_lists_for_each_row(LogicalPlan::Aggregate(aggregate), outer.schema())?;
+        let guarded = self.guarded(plan, guard, outer)?;
         let LogicalPlan::Aggregate(aggregate) = guarded else { unreachable!("it keeps its nodes") };
         let (right, mut exprs, kind) =
             if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
