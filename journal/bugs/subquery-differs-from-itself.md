@@ -24,3 +24,7 @@ markers. Other mentions keep their own, since each may have another guard.
 
 For a grouping set that lacks such a key, its other mentions are null, as with any key. PostgreSQL
 15 computes them again there from some row's columns, so its answers can differ.
+
+At first every mention of a key's subquery took its markers, even within another key. That lost the
+second one's guard, which gave a needless `22012`, and two volatile subqueries gave one value. Now
+only whole keys are replaced, and a volatile subquery never is.

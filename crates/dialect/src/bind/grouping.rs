@@ -13,7 +13,7 @@ use super::nodes::{self, named};
 use super::query::{Output, sorted};
 use super::row_order::takes_rows_as_given;
 use super::scope::Clause;
-use super::subquery::Question;
+use super::subquery::{Question, has_subquery};
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed};
 use crate::functions::ANY_ARRAY;
@@ -400,8 +400,8 @@ impl Binder<'_> {
         ))
     }
 
-    /// Each mention of a subquery has markers of its own. Those that ask what a key asks are given
-    /// that key's, so that they equal it.
+    /// Each mention of a subquery has markers of its own. An expression that differs from a key
+    /// only in those becomes that key.
     pub(super) fn match_questions_with_keys(
         &mut self,
         grouping: &mut Grouping,
@@ -430,15 +430,27 @@ impl Binder<'_> {
         if pairs.is_empty() {
             return Ok(());
         }
-        // An aggregate's argument is computed for each row, under guards of its own.
-        let as_in_key = |part: &Expr| match part {
+        let spelled_alike = |expr: &Expr| nodes::substitute(expr.clone(), &pairs);
+        let mut known: Vec<(Expr, Expr)> = Vec::new();
+        for key in grouping.keys.iter_mut().filter(|key| has_subquery(&key.expr)) {
+            let alike = spelled_alike(&key.expr)?;
+            match known.iter().find(|(earlier, _)| *earlier == alike) {
+                Some((_, earlier)) => key.expr = earlier.clone(),
+                None => known.push((alike, key.expr.clone())),
+            }
+        }
+        // Only whole keys are replaced. Any other mention is computed under guards of its own.
+        let as_key = |part: &Expr| match part {
             Expr::AggregateFunction(call) if call.func.name() != "grouping" => {
                 Ok(Some(part.clone()))
             }
-            _ => Ok(pairs.iter().find(|(old, _)| old == part).map(|(_, new)| new.clone())),
+            _ if !has_subquery(part) => Ok(Some(part.clone())),
+            _ => {
+                let alike = spelled_alike(part)?;
+                Ok(known.iter().find(|(key, _)| *key == alike).map(|(_, key)| key.clone()))
+            }
         };
-        let keys = grouping.keys.iter_mut().map(|key| &mut key.expr);
-        nodes::rewrite_each(exprs.iter_mut().chain(keys), |expr| nodes::replace(expr, as_in_key))
+        nodes::rewrite_each(exprs, |expr| nodes::replace(expr, as_key))
     }
 
     /// Grouping by a table's primary key is grouping by each of its columns that is used. Where

@@ -102,9 +102,16 @@ impl Binder<'_> {
         Ok(answer)
     }
 
+    /// Whether two mentions of the subquery that was bound last could give different answers.
+    fn is_last_volatile(&self) -> bool {
+        let Rows { plan, columns } = &self.subqueries[self.subqueries.len() - 1];
+        nodes::plan_contains(plan, is_volatile_call)
+            || columns.iter().any(|output| output.value.expr.is_volatile())
+    }
+
     /// Keeps it in case it is part of a grouping key, or repeats one.
     fn note_question(&mut self, question: impl FnOnce() -> Question, answer: &Expr) {
-        if self.scope().subqueries.is_some() {
+        if self.scope().subqueries.is_some() && !self.is_last_volatile() {
             self.scope().questions.push((question(), answer.clone()));
         }
     }
@@ -126,10 +133,7 @@ impl Binder<'_> {
         let Ok([value]) = <[Typed; 1]>::try_from(self.row_subquery(query)?) else {
             return Err(SqlError::syntax("subquery must return only one column"));
         };
-        let rows = &self.subqueries[self.subqueries.len() - 1];
-        if !nodes::plan_contains(&rows.plan, is_volatile_call)
-            && !rows.columns[0].value.expr.is_volatile()
-        {
+        if !self.is_last_volatile() {
             self.scope()
                 .subqueries
                 .iter_mut()
