@@ -33,3 +33,7 @@ answered on its own side before the join, when it is not known which rows will h
 common, so two sums over `CASE`s with different conditions got `22012`. A row now reaches the one
 subquery if it takes any of the paths to it, up to 64 of them. The cases are in
 `repeated_subqueries.slt`.
+
+A condition with one subquery within another's test, as `(SELECT ..) IN (SELECT ..)` has, was taken
+for unanswered, so neither it nor any later one protected anything. Its answers are now looked up
+from the inside out.

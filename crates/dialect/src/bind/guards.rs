@@ -170,7 +170,12 @@ pub fn guard(path: &[(&Expr, Needs)], answers: &[(Expr, Expr)]) -> Result<Option
                 condition = crate::functions::with_value(name, value.clone(), condition);
             }
         }
-        let condition = nodes::substitute(condition, answers)?;
+        // A marker within another has been answered first, so the answers are of that form.
+        let answer = |part: Expr| {
+            let known = answers.iter().find(|(question, _)| *question == part);
+            Ok(known.map_or(Transformed::no(part), |(_, it)| Transformed::yes(it.clone())))
+        };
+        let condition = condition.transform_up(answer)?.data;
         // The later conditions may need the protection of this one.
         if has_subquery(&condition) || nodes::contains(&condition, is_unknown) {
             break;
