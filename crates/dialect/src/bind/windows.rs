@@ -28,8 +28,10 @@ const MAX_NAMED_WINDOWS: usize = 200;
 /// DataFusion plans a window in a time that grows as the cube of these, and cannot be stopped.
 const MAX_PARTITION_KEYS: usize = 16;
 
-/// Likewise for the calls from which it derives an order of the rows.
-const MAX_CALLS_GIVING_ORDER: usize = 32;
+/// Likewise for the calls from which it derives an order of the rows. More are computed in steps,
+/// which are quicker to plan but take more memory, since each holds the answers of those before it.
+const MAX_CALLS_GIVING_ORDER: usize = 200;
+const CALLS_IN_A_STEP: usize = 32;
 
 pub fn is_window_function(name: &str) -> bool {
     "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value \
@@ -410,12 +412,12 @@ impl Binder<'_> {
             }
             _ => None,
         };
+        let giving = calls.iter().filter(|call| gives_order(call, plan.schema())).count();
+        let has_many = giving > 0 && giving + calls_giving_order(&plan) > MAX_CALLS_GIVING_ORDER;
         let mut computed = Vec::new();
         while let Some(first) = calls.first().map(arrangement) {
             let alike = Vec::from_iter(calls.extract_if(.., |call| arrangement(call) == first));
-            let giving = alike.iter().filter(|call| gives_order(call, plan.schema())).count();
-            let are_many =
-                giving > 0 && giving + calls_giving_order(&plan) > MAX_CALLS_GIVING_ORDER;
+            let are_many = has_many && alike.iter().any(|call| gives_order(call, plan.schema()));
             // DataFusion cannot always tell that rows which are sorted by an expression are
             // partitioned by it. And several nodes share one sort, and so one order among peers,
             // only if its keys are columns.
@@ -493,7 +495,7 @@ impl Binder<'_> {
 fn in_steps(mut plan: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
     let (giving, others): (Vec<_>, Vec<_>) =
         calls.into_iter().partition(|call| gives_order(call, plan.schema()));
-    for step in giving.chunks(MAX_CALLS_GIVING_ORDER) {
+    for step in giving.chunks(CALLS_IN_A_STEP) {
         plan = window_node(plan, step.to_vec())?;
         let mut columns = nodes::columns_of(&plan);
         for answer in columns.iter_mut().rev().take(step.len()) {

@@ -352,6 +352,10 @@ async fn hundreds_of_window_aggregates_are_planned() {
         );
         assert_eq!(rows(&client, &query).await, excess.map(|it| it.to_string()), "{call}");
     }
+    // Fewer are not computed in steps, each of which would hold a partition in memory.
+    let calls = crate::memory::list(70, |nth| format!("max(n + {nth}) OVER (PARTITION BY g)"));
+    let plan = rows(&client, &format!("EXPLAIN SELECT {calls} FROM t")).await;
+    assert_eq!(plan.join("\n").matches("Window ").count(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
