@@ -27,6 +27,11 @@ to three times its setting. In the queries that are measured, a long volatile ar
 computed beforehand, for a few rows at a time, and reaches its aggregate as a column. The tests are
 `a_volatile_long_value_that_many_aggregates_would_keep_is_refused` and the end of `volatile.slt`.
 
+At first the number of rows was judged by their own size. Eight aggregates of values that were
+hundreds of times as long as their rows then got `53200`, where they had fitted. Now a batch begins
+with one row, and each part is sized by the values of the one before it. The test is
+`volatile_values_far_longer_than_their_rows_are_computed_a_few_at_a_time`.
+
 ## Large arrays
 
 Grouping by arrays of a megabyte, sorting by them, or counting distinct ones took a node to between

@@ -32,6 +32,8 @@ use crate::batches::{Batches, MAX_EXPANDED_BYTES};
 /// Any batch has room for so many copies of itself, and for a constant this long in each row.
 const HARMLESS_COPIES: usize = 4;
 const HARMLESS_CONSTANT_BYTES: usize = 1 << 10;
+/// A few rows say little about the length of the next ones' values.
+const STEP_GROWTH: usize = 8;
 
 /// The name of each column that is made of a volatile value.
 const COMPUTED: &str = "computed";
@@ -185,21 +187,34 @@ impl KeptValues {
         Ok(bytes.saturating_mul(self.copies))
     }
 
-    /// The values are all held at once, so they are computed for few rows at a time.
+    /// The values are all held at once, so they are computed for few rows at a time. They may be
+    /// far longer than what they are made of, so each part is sized by the one before it.
     fn compute(self: Arc<Self>, batch: RecordBatch, schema: SchemaRef) -> Batches {
         let bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
         let rows = batch.num_rows();
-        let step = rows_at_once(rows, bytes.saturating_mul(self.computed.len()));
-        let part = move |start: usize| {
-            let part = batch.slice(start, step.min(rows - start));
-            let mut columns = part.columns().to_vec();
+        let longest_step = rows_at_once(rows, bytes.saturating_mul(self.computed.len()));
+        let (mut start, mut step) = (0, 1);
+        let part = move |part: RecordBatch| -> Result<_> {
+            let (mut columns, mut bytes) = (part.columns().to_vec(), 1);
             for value in &self.computed {
                 checkpoint()?;
-                columns.push(value.evaluate(&part)?.into_array(part.num_rows())?);
+                let column = value.evaluate(&part)?.into_array(part.num_rows())?;
+                bytes += held_bytes(&column);
+                columns.push(column);
             }
-            Ok(RecordBatch::try_new(schema.clone(), columns)?)
+            Ok((RecordBatch::try_new(schema.clone(), columns)?, bytes))
         };
-        stream::iter((0..rows).step_by(step)).map(part).boxed()
+        let next = move || {
+            let taken = step.min(rows - start);
+            start += taken;
+            (taken > 0).then(|| {
+                let (part, bytes) = part(batch.slice(start - taken, taken))?;
+                let fitting = taken * MAX_EXPANDED_BYTES / bytes;
+                step = fitting.clamp(1, longest_step.min(taken * STEP_GROWTH));
+                Ok(part)
+            })
+        };
+        stream::iter(std::iter::from_fn(next)).boxed()
     }
 
     fn cut(self: Arc<Self>, batch: RecordBatch) -> Result<Batches> {

@@ -207,6 +207,17 @@ async fn a_volatile_long_value_that_many_aggregates_would_keep_is_refused() {
 }
 
 #[tokio::test]
+async fn volatile_values_far_longer_than_their_rows_are_computed_a_few_at_a_time() {
+    let (system, client) = start().await;
+    rows(&client, "CREATE TABLE words AS SELECT 'word' AS word FROM t WHERE id <= 8000").await;
+    let many =
+        list(40, |nth| format!("length(max(repeat(word, {} + (random() / 4)::int)))", 500 + nth));
+    let sql = format!("SELECT greatest({many}) FROM words");
+    assert_eq!(rows(&client, &sql).await, ["2156"]);
+    system.assert_within_memory(&sql);
+}
+
+#[tokio::test]
 async fn large_arrays_are_compared_a_few_at_a_time() {
     let (system, client) = start().await;
     let array = "array_agg((n % 30000)::int2) AS a FROM generate_series(1, 500000) n";
