@@ -14,3 +14,8 @@ its copy in the select list.
 **Test.** `tests/sql/sequence_order.slt`.
 
 **Cost.** Binding walks each operand once more.
+
+**Aggregates that differ.** `avg(random()) FILTER (WHERE ..)` and `avg(random())` still saw the same
+numbers, and so did two calls of `string_agg` with different orders. Such an aggregate repeats its
+argument, which therefore becomes a column, and that column was told from others only by the
+function's name. It is now told by the whole call. The test is at the end of `volatile.slt`.

@@ -15,6 +15,8 @@
 //! Copies of an operand that is merely large do no harm, except that nesting such forms doubles the
 //! expression at each level. So those forms [ask](Binder::repeated) for it to be marked too.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -302,7 +304,10 @@ fn compute_once(expr: Expr, operand: Operand, label: &str) -> Result<Expr> {
     if copies <= 1 {
         nodes::substitute(expr, &[(operand.mark, operand.value)])
     } else if count_outside_steps(&expr, |part| *part == operand.mark) < copies {
-        nodes::substitute(expr, &[(operand.mark, once_per_row(label, operand.value))])
+        // Aggregates that differ only in a filter, an order or a window must not share the column.
+        let form = BuildHasherDefault::<DefaultHasher>::default().hash_one(&expr);
+        let column = once_per_row(&format!("{label} {form}"), operand.value);
+        nodes::substitute(expr, &[(operand.mark, column)])
     } else {
         // A form in a function's body may have this label too, and would hide the argument.
         let mut name = label.to_owned();
