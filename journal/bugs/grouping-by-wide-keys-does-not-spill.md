@@ -25,3 +25,6 @@ limit of 120 s without any hang.
 aggregate a group for each of its sets, which is more than it may hold. Sizing its batches too was
 tried, and did not help: the frugal attempt then ran out elsewhere, probably in the shuffle, whose
 small batches keep the buffers of all the groups that were emitted with them.
+
+So can a grouping of 300,000 rows by 50,000 small arrays of texts, on workers of 128 MiB. It did
+before groupings by arrays were sized, too. The cause has not been found.
