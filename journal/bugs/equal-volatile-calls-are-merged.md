@@ -19,3 +19,7 @@ its copy in the select list.
 numbers, and so did two calls of `string_agg` with different orders. Such an aggregate repeats its
 argument, which therefore becomes a column, and that column was told from others only by the
 function's name. It is now told by the whole call. The test is at the end of `volatile.slt`.
+
+**What is left.** Two calls of `string_agg` that each draw from a sequence are slow: 40,000 rows
+took over 4 s, where one call takes 0.1 s. Some such pairs always were. Those that shared their
+numbers were quick, and now are not. The cause has not been found.
