@@ -76,6 +76,7 @@ issues](../../README.md#known-issues).
 | [`LOCK TABLE` and `DECLARE` were refused in a query string, and `LOCK TABLE` when read-only](lock-refused-in-a-query-string.md) |
 | [A batch whose snapshot was pinned committed later, with stale reads](pinned-batch-commits-stale-reads.md) |
 | [A suspended portal outlived a rollback, and showed half of the undone statement](portal-outlives-rollback.md) |
+| [A function made with `RETURN` read another column after a rename](function-misses-a-rename.md) |
 | [A query that had been bound showed its transaction's later changes](bound-query-sees-later-changes.md) |
 | [A restored sequence gave values that the restored rows already had](restored-sequence-repeats.md) |
 | [A restored table showed the history of a dropped one](restored-table-inherits-history.md) |

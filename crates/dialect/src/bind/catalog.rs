@@ -33,6 +33,17 @@ pub trait Catalog {
         Ok(Vec::new())
     }
 
+    /// What a name meant when the function with this oid was made, if its body keeps that meaning.
+    /// `time` is as for [`relation_as_of`](Self::relation_as_of).
+    fn relation_known_to(
+        &self,
+        _function: u64,
+        _name: &[String],
+        _time: Option<&Expr>,
+    ) -> Result<Option<KnownRelation>> {
+        Ok(None)
+    }
+
     /// Whether a name in `FROM` and a column's qualifier, which has a schema, mean one relation.
     fn is_same_relation(&self, _written: &[String], _qualifier: &[String]) -> Result<bool> {
         Ok(true)
@@ -142,6 +153,14 @@ pub enum Relation {
     Table { source: Arc<dyn TableSource>, columns: Vec<RelationColumn>, primary_key: Vec<usize> },
     /// `column_names` renames the query's first columns.
     View { query: Box<ast::Query>, column_names: Vec<String> },
+}
+
+/// A relation, with its [new names](Catalog::new_column_names) and its
+/// [dropped columns](Catalog::dropped_columns).
+pub struct KnownRelation {
+    pub relation: Relation,
+    pub new_names: Vec<(usize, String)>,
+    pub dropped: Vec<(usize, String)>,
 }
 
 /// A table whose columns an [expression over single rows](crate::Binder::expression) can name.

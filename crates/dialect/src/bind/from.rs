@@ -6,6 +6,7 @@ use datafusion::logical_expr::{
     Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit,
 };
 
+use super::catalog::KnownRelation;
 use super::decorrelate::is_correlated;
 use super::narrowing::with_narrow_domains;
 use super::nodes::{self, named};
@@ -235,28 +236,42 @@ impl Binder<'_> {
             _ => SqlError::no_relation(name, &self.catalog.relations_beside(name)),
         };
         let table = name.last().map_or("", String::as_str);
-        let (plan, mut scope) = self.relation(
-            match time {
-                Some(time) => self.catalog.relation_as_of(name, &time)?,
-                None => self.catalog.relation(name)?,
-            }
-            .ok_or_else(missing)?,
-            table,
-        )?;
+        let KnownRelation { relation, new_names, dropped } =
+            self.find_relation(name, time.as_ref())?.ok_or_else(missing)?;
+        let (plan, mut scope) = self.relation(relation, table)?;
         scope.unaliased.push(Unaliased {
             label: table.to_owned(),
             written: name.to_vec(),
             has_own_alias: false,
         });
-        for (position, name) in self.catalog.new_column_names(name)? {
+        for (position, name) in new_names {
             scope.names_in_rows.insert(scope.columns[position].column.clone(), name);
         }
-        for (place, name) in self.catalog.dropped_columns(name)? {
+        for (place, name) in dropped {
             let mut listed = (0..scope.columns.len()).filter(|&at| scope.columns[at].is_listed());
             let at = listed.nth(place).unwrap_or(scope.columns.len());
             scope.columns.insert(at, ScopeColumn::dropped(table, self.fresh(&name), name));
         }
         Ok((plan, scope))
+    }
+
+    fn find_relation(&self, name: &[String], time: Option<&Expr>) -> Result<Option<KnownRelation>> {
+        if let Some(call) = self.calls.last()
+            && let Some(known) = self.catalog.relation_known_to(call.oid, name, time)?
+        {
+            return Ok(Some(known));
+        }
+        let found = match time {
+            Some(time) => self.catalog.relation_as_of(name, time)?,
+            None => self.catalog.relation(name)?,
+        };
+        let Some(relation) = found else { return Ok(None) };
+        let new_names = self.catalog.new_column_names(name)?;
+        Ok(Some(KnownRelation {
+            relation,
+            new_names,
+            dropped: self.catalog.dropped_columns(name)?,
+        }))
     }
 
     pub(super) fn relation(&mut self, relation: Relation, name: &str) -> Result<Source> {

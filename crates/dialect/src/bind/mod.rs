@@ -71,8 +71,8 @@ pub(crate) use aggregates::is_aggregate;
 pub(crate) use calls::function_name;
 pub use calls::is_value_keyword;
 pub use catalog::{
-    BuiltInRival, Catalog, ForeignFunction, Relation, RelationColumn, Returns, RowTable,
-    SqlFunction,
+    BuiltInRival, Catalog, ForeignFunction, KnownRelation, Relation, RelationColumn, Returns,
+    RowTable, SqlFunction,
 };
 pub use comparison::{sort_key, spelled_alike};
 pub(crate) use constants::looks_constant;

@@ -29,11 +29,12 @@ use crate::{Result, SqlError, SqlState, SqlType, ast};
 /// This also stops a function that calls itself, which no substitution could finish.
 const MAX_CALL_DEPTH: usize = 16;
 
-/// A function's name, parameters and body, and a call's arguments.
-pub type CallKey = (String, Vec<(String, SqlType)>, Box<ast::Query>, Vec<Typed>);
+/// A function's oid, and a call's arguments.
+pub type CallKey = (u64, Vec<Typed>);
 
 /// A call whose function's body is being bound.
 pub struct Call {
+    pub oid: u64,
     function: String,
     /// Each with its parameter's name, which may be empty.
     arguments: Vec<(String, Typed)>,
@@ -162,8 +163,7 @@ impl<'a> Binder<'a> {
         function: &SqlFunction<'a>,
         arguments: Vec<Typed>,
     ) -> Result<Typed> {
-        let (name, parameters) = (function.name.clone(), function.parameters.clone());
-        let key = (name, parameters, function.body.clone(), arguments.clone());
+        let key = (function.oid, arguments.clone());
         if let Some((_, value)) = self.scope().calls.iter().find(|(known, _)| *known == key) {
             return Ok(value.clone());
         }
@@ -279,7 +279,7 @@ impl<'a> Binder<'a> {
         }
         let names = function.parameters.iter().map(|(name, _)| name.clone());
         let arguments = names.zip(arguments).collect();
-        self.calls.push(Call { function: function.name.clone(), arguments });
+        self.calls.push(Call { oid: function.oid, function: function.name.clone(), arguments });
         let catalog = std::mem::replace(&mut self.catalog, function.catalog);
         let literal_context = std::mem::replace(&mut self.literal_context, self.context);
         let (scopes, tables) =

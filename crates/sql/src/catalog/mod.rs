@@ -11,6 +11,7 @@
 //! | `owned/OID/SEQUENCE` | nothing: the sequence belongs to a column of the table |
 //! | `drawn/SEQUENCE/OID` | nothing: a default of the table names the sequence |
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
+//! | `reads/OID` | a function's [`FunctionReads`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //!
@@ -24,6 +25,7 @@
 //! The entries that hold nothing are *pointers*, derived from a relation's own entry. They let DDL
 //! find what depends on an object by reading one prefix, and that read can be validated at commit.
 
+mod function_reads;
 mod links;
 mod literals;
 mod objects;
@@ -40,6 +42,7 @@ use understudy_host::codec;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
+pub use function_reads::FunctionReads;
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
 pub use literals::{is_regclass_cast, is_word, oid_literals};
 pub use objects::{

@@ -7,6 +7,7 @@
 
 use std::ops::ControlFlow;
 
+use foldhash::HashSet;
 use serde::{Deserialize, Deserializer, Serialize};
 use understudy_dialect::{
     self as dialect, Result, SqlError, SqlState, SqlText, SqlType, ast, identifier,
@@ -134,6 +135,35 @@ impl Binding {
     /// Whether the view reads the relation's rows.
     pub fn is_read(&self) -> bool {
         !self.written.is_empty() && self.written.iter().all(|part| !part.is_empty())
+    }
+
+    /// See [`dialect::Catalog::dropped_columns`].
+    pub fn dropped_columns(&self, relation: &Relation) -> Vec<(usize, String)> {
+        let present = HashSet::from_iter(relation.column_names().into_iter().map(|(id, _)| id));
+        let visible = self.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
+        let dropped = visible.enumerate().filter(|(_, (id, _))| !present.contains(id));
+        dropped.map(|(place, (_, name))| (place, name.clone())).collect()
+    }
+
+    /// See [`dialect::Catalog::new_column_names`].
+    pub fn new_column_names(&self, relation: &Relation) -> Vec<(usize, String)> {
+        let known = HashSet::from_iter(&self.columns);
+        let present = relation.column_names().into_iter().enumerate();
+        let new = present.filter(|(_, it)| !known.contains(it) && it.1 != ColumnDefinition::ROW_ID);
+        new.map(|(position, (_, name))| (position, name)).collect()
+    }
+
+    /// Nothing keeps a column that a function reads from being dropped. A newer one of the same
+    /// name then takes its place.
+    pub fn with_successors(mut self, relation: &Relation) -> Binding {
+        let present = relation.column_names();
+        let ids = |columns: &[(ColumnId, _)]| HashSet::from_iter(columns.iter().map(|it| it.0));
+        let (known, remaining) = (ids(&self.columns), ids(&present));
+        for (id, name) in self.columns.iter_mut().filter(|it| !remaining.contains(&it.0)) {
+            let successor = present.iter().find(|it| it.1 == *name && !known.contains(&it.0));
+            *id = successor.map_or(*id, |it| it.0);
+        }
+        self
     }
 }
 

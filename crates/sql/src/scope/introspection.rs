@@ -182,7 +182,7 @@ impl Scope {
             returns,
             is_strict,
             volatility,
-            body: body.to_string(),
+            body: self.body_text(relation.oid, &body).unwrap_or(body).to_string(),
             comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         })
     }

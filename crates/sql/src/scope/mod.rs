@@ -34,7 +34,7 @@ use understudy_dialect::{
 };
 use understudy_introspection::SystemCatalog;
 use understudy_placement::Timestamp;
-use understudy_rows::TableId;
+use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Catalog, Transaction};
 
 pub use checks::OWN_NAMES;
@@ -515,18 +515,30 @@ impl Scope {
         as_of: Option<Timestamp>,
     ) -> Result<Option<dialect::Relation>> {
         let Some(relation) = self.find(name)? else { return Ok(None) };
+        self.read_as(&relation, name, &relation.column_names(), owners, as_of).map(Some)
+    }
+
+    /// Describes a relation that the user must be allowed to read, and notes that `name` finds it.
+    fn read_as(
+        &self,
+        relation: &Relation,
+        name: &[String],
+        known: &[(ColumnId, String)],
+        owners: &[RoleId],
+        as_of: Option<Timestamp>,
+    ) -> Result<dialect::Relation> {
+        let described = self.describe(relation.clone(), known, owners, as_of)?;
+        if self.is_outlining() {
+            return Ok(described);
+        }
+        self.may_read(relation)?;
+        if as_of.is_some() {
+            self.may_read_history(&self.actor()?, relation)?;
+        }
         let binding =
             Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
-        let described = self.describe(relation.clone(), &binding.columns, owners, as_of)?;
-        if self.is_outlining() {
-            return Ok(Some(described));
-        }
-        self.may_read(&relation)?;
-        if as_of.is_some() {
-            self.may_read_history(&self.actor()?, &relation)?;
-        }
         self.notes.lock().bindings.push(binding);
-        Ok(Some(described))
+        Ok(described)
     }
 
     pub fn entry(&self, key: String) -> Option<Bytes> {
@@ -571,6 +583,15 @@ impl dialect::Catalog for Scope {
             return Ok(Some(table));
         }
         self.relation_to_read(name, &[], None)
+    }
+
+    fn relation_known_to(
+        &self,
+        function: u64,
+        name: &[String],
+        time: Option<&Expr>,
+    ) -> Result<Option<dialect::KnownRelation>> {
+        self.read_for_function(Oid(function), name, time, &[], None)
     }
 
     fn is_same_relation(&self, written: &[String], qualifier: &[String]) -> Result<bool> {

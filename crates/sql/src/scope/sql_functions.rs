@@ -3,18 +3,20 @@
 //! As in PostgreSQL, the names in its body are looked up at each call, and with the caller's
 //! privileges even when the call is in somebody else's view. So whoever replaces a function gains
 //! no sight of what the views that call it may read. But within a view the caller's search path
-//! [is not used](BodyScope).
+//! [is not used](BodyScope). And a body given by `RETURN` [keeps its tables](FunctionReads).
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
+use foldhash::HashSet;
 use understudy_dialect::{
-    self as dialect, BuiltInRival, Result, Returns, SqlError, SqlFunction, SqlType,
+    self as dialect, BuiltInRival, KnownRelation, Result, Returns, SqlError, SqlFunction, SqlText,
+    SqlType,
 };
 use understudy_placement::Timestamp;
 
 use super::{Purpose, Scope};
 use crate::access::{Actor, Object, RoleId};
-use crate::catalog::{self, Binding, Body, Entries, Oid, Relation};
+use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
 use crate::syntax::{FunctionDefinition, Name, Privileges, build};
 
 /// How a view's binding records a call. No name of a table has an empty part.
@@ -121,6 +123,60 @@ impl Scope {
             body: body.query()?,
             catalog: self,
         })
+    }
+
+    /// The lasting relations that have been named in this scope, in which a body was just bound.
+    pub fn take_reads(&self) -> Result<FunctionReads> {
+        let bindings = std::mem::take(&mut self.notes.lock().bindings);
+        let (mut reads, mut seen) = (Vec::new(), HashSet::default());
+        for binding in bindings.into_iter().filter(Binding::is_read) {
+            if seen.insert(binding.written.clone())
+                && !self.relation_of(binding.oid)?.is_temporary()
+            {
+                reads.push(binding);
+            }
+        }
+        Ok(FunctionReads(reads))
+    }
+
+    /// What a name meant when the function was made, unless that has been dropped. It is read as of
+    /// `time`, or else as of the time of the view that calls the function.
+    pub(super) fn read_for_function(
+        &self,
+        function: Oid,
+        name: &[String],
+        time: Option<&Expr>,
+        owners: &[RoleId],
+        as_of: Option<Timestamp>,
+    ) -> Result<Option<KnownRelation>> {
+        let FunctionReads(reads) = FunctionReads::of(self, function)?;
+        let Some(binding) = reads.into_iter().find(|it| it.written == name) else {
+            return Ok(None);
+        };
+        let Some(relation) = self.find_oid(binding.oid)? else { return Ok(None) };
+        let binding = binding.with_successors(&relation);
+        let as_of = time.map(|time| self.timestamp_at(time)).transpose()?.or(as_of);
+        // A view that is being made may itself use the name, for what it means today.
+        let present = match self.find(name)?.is_some_and(|found| found.oid == relation.oid) {
+            true => name.to_vec(),
+            false => vec![relation.schema.clone(), relation.name.clone()],
+        };
+        Ok(Some(KnownRelation {
+            relation: self.read_as(&relation, &present, &binding.columns, owners, as_of)?,
+            new_names: binding.new_column_names(&relation),
+            dropped: binding.dropped_columns(&relation),
+        }))
+    }
+
+    /// A body that reads the same tables and columns by their present names.
+    pub(super) fn body_text(&self, function: Oid, body: &SqlText) -> Result<SqlText> {
+        let mut bindings = Vec::new();
+        for binding in FunctionReads::of(&self.catalog, function)?.0 {
+            let relation = self.peek_relation(binding.oid)?;
+            bindings.extend(relation.map(|relation| binding.with_successors(&relation)));
+        }
+        let as_view = ViewDefinition { query: body.clone(), columns: Vec::new(), bindings };
+        self.with_present_names(&as_view, Vec::new())
     }
 
     /// The function that a statement names, by its signature or, if it has no namesake, without.
@@ -234,6 +290,15 @@ impl BodyScope<'_> {
 impl dialect::Catalog for BodyScope<'_> {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
         self.read(name, self.as_of)
+    }
+
+    fn relation_known_to(
+        &self,
+        function: u64,
+        name: &[String],
+        time: Option<&Expr>,
+    ) -> Result<Option<KnownRelation>> {
+        self.scope.read_for_function(Oid(function), name, time, self.owners, self.as_of)
     }
 
     fn is_same_relation(&self, written: &[String], qualifier: &[String]) -> Result<bool> {

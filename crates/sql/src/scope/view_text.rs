@@ -239,6 +239,15 @@ impl Scope {
 
     /// A query that would define the same view in this session.
     pub(super) fn view_text(&self, view: &ViewDefinition) -> Result<SqlText> {
+        self.with_relation_names(&self.with_present_names(view, self.qualified_calls(view)?)?)
+    }
+
+    /// The view's text, with the edits in `calls` and those that its tables and columns need.
+    pub(super) fn with_present_names(
+        &self,
+        view: &ViewDefinition,
+        calls: Vec<(Span, SqlText)>,
+    ) -> Result<SqlText> {
         let mut changed = HashMap::default();
         for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
             if let Some(relation) = self.peek_relation(binding.oid)?
@@ -252,7 +261,7 @@ impl Scope {
             true => Default::default(),
             false => self.aliases_for_namesakes(view)?,
         };
-        renamed.extend(self.qualified_calls(view)?);
+        renamed.extend(calls);
         let (mut query, mut edits) = (view.query.replace(renamed)?, Vec::new());
         if !changed.is_empty() {
             query = with_aliases(with_plain_references(&query)?, &aliases)?;
@@ -279,7 +288,7 @@ impl Scope {
             let schemas = words.schemas_of_columns(&found, is_alias);
             edits.extend(schemas.map(|span| (span, SqlText::default())));
         }
-        self.with_relation_names(&query.replace(edits)?)
+        query.replace(edits)
     }
 
     fn still_names(&self, binding: &Binding, relation: &Relation) -> bool {

@@ -20,9 +20,7 @@ use super::column_uses::outline;
 use super::sql_functions::{BodyScope, called_name};
 use super::{Concealment, Scope, computed};
 use crate::access::{Actor, RoleId};
-use crate::catalog::{
-    Binding, Body, ColumnDefinition, Relation, Table, ViewDefinition, ViewOptions, as_known,
-};
+use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
 
 /// This limit also stops a view that was replaced by one that selects from itself.
 const MAX_VIEW_DEPTH: usize = 24;
@@ -217,21 +215,14 @@ impl dialect::Catalog for ViewScope<'_> {
         let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
             return Ok(Vec::new());
         };
-        let present = self.scope.relation_of(binding.oid)?.column_names();
-        let present = HashSet::from_iter(present.into_iter().map(|(id, _)| id));
-        let visible = binding.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
-        let dropped = visible.enumerate().filter(|(_, (id, _))| !present.contains(id));
-        Ok(dropped.map(|(place, (_, name))| (place, name.clone())).collect())
+        Ok(binding.dropped_columns(&self.scope.relation_of(binding.oid)?))
     }
 
     fn new_column_names(&self, name: &[String]) -> Result<Vec<(usize, String)>> {
         let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
             return Ok(Vec::new());
         };
-        let known = HashSet::from_iter(&binding.columns);
-        let present = self.scope.relation_of(binding.oid)?.column_names().into_iter().enumerate();
-        let new = present.filter(|(_, it)| !known.contains(it) && it.1 != ColumnDefinition::ROW_ID);
-        Ok(new.map(|(position, (_, name))| (position, name)).collect())
+        Ok(binding.new_column_names(&self.scope.relation_of(binding.oid)?))
     }
 
     fn is_same_relation(&self, written: &[String], qualifier: &[String]) -> Result<bool> {

@@ -19,6 +19,8 @@ pub enum Definition {
         name: Name,
         or_replace: bool,
         function: FunctionDefinition,
+        /// The body is not a string, so it keeps the tables and columns that it is made with.
+        keeps_names: bool,
     },
     CreateSchema {
         name: String,

@@ -40,12 +40,14 @@ impl Reader<'_> {
             None => Returns::Value(self.plain_type()?),
         };
         let (mut is_strict, mut volatility, mut is_sql, mut body) = (false, 'v', false, None);
+        let mut keeps_names = false;
         while !self.is_at_end() {
             match self.take_any(&FUNCTION_OPTIONS) {
                 Some("AS") => body = Some(function_body(&self.value()?)),
                 Some("RETURN") => {
                     let value = self.sql_text(Self::expression)?;
-                    (is_sql, body) = (true, Some(Ok(SqlText::of("SELECT ").text(&value))));
+                    (is_sql, keeps_names) = (true, true);
+                    body = Some(Ok(SqlText::of("SELECT ").text(&value)));
                 }
                 Some("LANGUAGE") => match self.value()?.to_ascii_lowercase().as_str() {
                     "sql" => is_sql = true,
@@ -69,7 +71,7 @@ impl Reader<'_> {
         name.push(signature(&own, &parameters));
         let function =
             FunctionDefinition { name: own, parameters, returns, is_strict, volatility, body };
-        Ok(Definition::CreateFunction { name, or_replace, function })
+        Ok(Definition::CreateFunction { name, or_replace, function, keeps_names })
     }
 
     /// A function's name, which ends in its signature if its parameters are listed.

@@ -354,7 +354,7 @@ async fn a_views_reader_cannot_redirect_the_names_in_its_functions() {
     let setup = "CREATE SCHEMA rules; SET search_path = rules, public;
         CREATE TABLE cleared (id int); CREATE TABLE cleared_later (id int);
         CREATE FUNCTION is_cleared(n int) RETURNS bool
-            RETURN EXISTS (SELECT FROM cleared WHERE id = n);
+            LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM cleared WHERE id = n)';
         CREATE FUNCTION open_id() RETURNS int RETURN 0;
         CREATE FUNCTION is_open(n int) RETURNS bool RETURN n = open_id();
         CREATE VIEW public.by_table AS SELECT word FROM secret WHERE is_cleared(id);
@@ -372,7 +372,7 @@ async fn a_views_reader_cannot_redirect_the_names_in_its_functions() {
     assert_eq!(rows(&ann, "SELECT is_cleared(1), is_open(1)").await, ["t t"]);
 
     let replace = "CREATE OR REPLACE FUNCTION is_cleared(n int) RETURNS bool
-        RETURN EXISTS (SELECT FROM cleared_later WHERE id = n)";
+        LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM cleared_later WHERE id = n)'";
     rows(&root, replace).await;
     assert!(rows(&ann, through_views).await.is_empty());
     rows(&root, "INSERT INTO cleared_later VALUES (1)").await;

@@ -128,6 +128,20 @@ async fn the_text_of_a_view_calls_the_same_functions_under_any_path() {
 }
 
 #[tokio::test]
+async fn the_text_of_a_function_outlives_renames() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let setup = "CREATE TABLE t AS SELECT 1 a, 2 b;
+        CREATE FUNCTION f(n int) RETURNS int RETURN (SELECT a + n FROM t);
+        ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME TO u";
+    rows(&client, setup).await;
+    let shown = definition(&client, "SELECT prosrc FROM pg_proc WHERE proname = 'f'").await;
+    let copy = format!("CREATE FUNCTION g(n int) RETURNS int LANGUAGE sql AS $${shown}$$");
+    rows(&client, &copy).await;
+    assert_eq!(rows(&client, "SELECT f(10), g(10)").await, ["11 11"]);
+}
+
+#[tokio::test]
 async fn the_text_of_a_view_gives_no_schema_to_an_alias() {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;

@@ -11,7 +11,7 @@ use super::indexes::{drop_index, drop_reference};
 use super::new_table_id;
 use super::sequences::{drop_defaults_of, restart_sequence, sequences_of};
 use crate::access::Object;
-use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Relation, Table, ViewOptions};
+use crate::catalog::{self, BUILT_IN_SCHEMAS, FunctionReads, Oid, Relation, Table, ViewOptions};
 use crate::context::StatementContext;
 use crate::error::failed;
 use crate::services::Services;
@@ -102,7 +102,9 @@ pub async fn drop_relations(
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
         Object::Relation(relation.oid).forget(context.transaction);
-        if relation.sequence().is_some() {
+        if relation.function().is_some() {
+            FunctionReads::default().store(context.transaction, relation.oid);
+        } else if relation.sequence().is_some() {
             drop_defaults_of(context, &relation, &to_drop, cascade)?;
         } else if relation.table().is_some() {
             let table = Table::new(relation)?;

@@ -4,7 +4,7 @@
 use understudy_dialect::{Binder, Result, SqlError, SqlState};
 
 use super::{ensure_free, give_to_user, new_oid, store_relation};
-use crate::catalog::{Body, Oid, Relation, TEMPORARY_PREFIX};
+use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX};
 use crate::context::StatementContext;
 use crate::scope::Purpose;
 use crate::syntax::{FunctionDefinition, Name};
@@ -14,6 +14,7 @@ pub(super) async fn create_function(
     name: &Name,
     or_replace: bool,
     function: &FunctionDefinition,
+    keeps_names: bool,
 ) -> Result<()> {
     let scope = context.scope();
     let (schema, name) = scope.resolve_new_name(name, false)?;
@@ -21,14 +22,20 @@ pub(super) async fn create_function(
         return Err(SqlError::unsupported("a temporary function"));
     }
     // A dump turns this off, since it makes functions before the tables that they read.
-    if scope.variables.get("check_function_bodies")?.1 == "on" {
+    let must_bind = scope.variables.get("check_function_bodies")?.1 == "on";
+    let mut reads = FunctionReads::default();
+    if must_bind || keeps_names {
         let (scope, function) = (scope.fork().with_purpose(Purpose::Checking), function.clone());
         let checking = move || {
             // It has no oid yet, and no call can mean it.
             let function = scope.for_binder(Oid(0), "", &function)?;
-            Binder::new(&scope, scope.context, &[]).check_function(&function)
+            match Binder::new(&scope, scope.context, &[]).check_function(&function) {
+                Ok(()) if keeps_names => scope.take_reads(),
+                Err(mistake) if must_bind => Err(mistake),
+                _ => Ok(FunctionReads::default()),
+            }
         };
-        context.services.on_planning_thread(checking).await?;
+        reads = context.services.on_planning_thread(checking).await?;
     }
     let old = scope.function_in(&schema, &function.name, function.parameters.len())?;
     let oid = match &old {
@@ -56,6 +63,7 @@ pub(super) async fn create_function(
     };
     let relation = Relation { oid, schema, name, body: Body::Function(function.clone()) };
     store_relation(context, &relation);
+    reads.store(context.transaction, oid);
     if old.is_none() {
         give_to_user(context, &relation);
     }

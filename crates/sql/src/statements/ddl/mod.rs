@@ -63,8 +63,8 @@ async fn apply_definition(
             }
         }
         Definition::CreateView(view) => create_view(context, view).await?,
-        Definition::CreateFunction { name, or_replace, function } => {
-            functions::create_function(context, name, *or_replace, function).await?
+        Definition::CreateFunction { name, or_replace, function, keeps_names } => {
+            functions::create_function(context, name, *or_replace, function, *keeps_names).await?
         }
         Definition::CreateSchema { name, if_not_exists, owner } => {
             create_schema(context, name, *if_not_exists, owner.as_deref()).await?

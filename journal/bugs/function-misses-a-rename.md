@@ -1,0 +1,23 @@
+# A function made with `RETURN` read another column after a rename
+
+**How it showed.** A function was made with `RETURN (SELECT a FROM t)`. After `a` and `b` had
+swapped names it gave the other column, and after `t` had been renamed it read a newer table of
+that name. PostgreSQL parses such a body once, and goes on reading the same column.
+
+**Cause.** The body was kept as text and looked up at each call, which is right only for a string.
+
+**Fix.** What its tables' and columns' names meant is [kept beside the
+function](../../crates/sql/src/catalog/function_reads.rs), as it is for a view. The text in
+`pg_proc` and in a dump has their present names.
+
+**Tests.** [`function_renames.slt`](../../tests/sql/function_renames.slt) and
+`the_text_of_a_function_outlives_renames`. The functions that read tables in
+`a_views_reader_cannot_redirect_the_names_in_its_functions` are now strings, since only those can
+still be redirected. Its assertions are unchanged.
+
+**Cost.** The catalog has one more kind of entry. No encoding has changed.
+
+**What remains.** Such a function does not keep its table or column from being dropped, where
+PostgreSQL gives `2BP01`. It then fails, or reads a newer one of that name. The functions that it
+calls, temporary tables and names in strings are still looked up at each call. So are all the names
+of a function that was made before this fix, or loaded from our dump, which gives it as a string.
