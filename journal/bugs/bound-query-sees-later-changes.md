@@ -15,5 +15,19 @@ of every query, for the sake of a few.
 begin after a savepoint that followed its `Bind`, so
 `a_portal_ends_with_the_changes_that_it_could_show` now uses `FOR UPDATE` for that.
 
-**Cost.** If such a query fails as it starts, the error is the answer to the later statement. A
-portal of a change, or of a query with `FOR UPDATE`, is still planned and run at its `Execute`.
+A second reader checked that change against PostgreSQL 15. There the plain query survives the
+rollback and shows none of the inserted rows, so the old expectation of `34000` was wrong. The new
+test is as strict: a portal that starts after the savepoint, and so could show the undone rows, must
+still be closed by each of the three endings. PostgreSQL keeps the one with `FOR UPDATE` too, so
+that `34000` is [our own cost](portal-outlives-rollback.md).
+
+**What the fix broke.** At first the query was run as far as its first rows, and even before a
+`SET`. So a `setval` or a `set_config` that was never executed took effect, an `INSERT` waited for a
+slow count or got another query's division by zero, and `current_setting` missed a later `SET`.
+Now a query that selects from no table, or has such an effect, is left alone. Any other is started
+as `DECLARE` starts it, and an error in its values is kept for its own `Execute`. The test is
+`a_portal_has_no_effect_error_or_cost_until_it_is_executed`.
+
+**Cost.** A query of a table may call `nextval` when it starts. A conflict or a timeout at that
+point is the answer to the later statement. A portal of a change, or of a query with `FOR UPDATE` or
+with a call such as `setval` or `pg_sleep`, is still planned and run at its `Execute`.

@@ -188,11 +188,12 @@ impl Connection<'_> {
         }
         for portal in self.portals.values_mut() {
             if let Progress::Bound(values) = &portal.progress
-                && portal.statement.parsed().is_plain_query()
+                && portal.statement.may_start_early()
             {
                 let of_next = std::mem::replace(&mut self.current, portal.excerpt.clone());
                 portal.savepoint = self.session.last_savepoint();
-                let response = Box::pin(self.session.execute(&portal.statement, values)).await?;
+                let response =
+                    Box::pin(self.session.start_early(&portal.statement, values)).await?;
                 check_types(&response, &portal.statement)?;
                 if let Response::Rows(rows) = response {
                     let unsent = Unsent::new(rows, portal.formats.clone());

@@ -229,6 +229,12 @@ impl Plan {
         matches!(self.path, ExecutionPath::Keyed(_))
     }
 
+    /// Whether a change could alter its rows, and nothing else would show that it had begun.
+    pub fn gains_by_early_start(&self) -> bool {
+        let Dependencies { reads_rows, has_effects, .. } = self.dependencies;
+        (self.is_keyed() || reads_rows) && !has_effects && self.pause.is_zero()
+    }
+
     /// The table that it changes, or finds rows of by key.
     pub fn table(&self) -> Option<&Table> {
         match &self.path {

@@ -118,6 +118,11 @@ pub struct Dependencies {
     /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
     /// be used again.
     pub is_single_use: bool,
+    /// Whether it selects from a table or a view, which may be one of the system's.
+    pub reads_rows: bool,
+    /// Whether it makes a call that must come at its proper time, such as one of `setval`. For
+    /// `nextval` any time will do, since sequences promise no order.
+    pub has_effects: bool,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,
 }
@@ -537,7 +542,9 @@ impl Scope {
         }
         let binding =
             Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
-        self.notes.lock().bindings.push(binding);
+        let mut notes = self.notes.lock();
+        notes.dependencies.reads_rows |= relation.sequence().is_none();
+        notes.bindings.push(binding);
         Ok(described)
     }
 
@@ -580,6 +587,7 @@ impl dialect::Catalog for Scope {
                 .map(|(rows, columns)| computed(rows, columns)));
         }
         if let Some(table) = self.system_table(name)? {
+            self.notes.lock().dependencies.reads_rows = true;
             return Ok(Some(table));
         }
         self.relation_to_read(name, &[], None)
@@ -668,6 +676,7 @@ impl dialect::Catalog for Scope {
             .map_or_else(|| self.catalog_function(name, arguments), |found| Ok(Some(found)))?;
         if found.iter().any(|it| it.body.signature().volatility == Volatility::Volatile) {
             self.catalog.note_unrepeatable();
+            self.notes.lock().dependencies.has_effects |= name != "nextval";
         }
         Ok(found)
     }

@@ -34,7 +34,7 @@ use crate::activity::{Activity, CancelKey, SessionRegistry, TransactionStatus, n
 use crate::context::ClientState;
 use crate::interrupt::Interrupt;
 use crate::plan::{Plan, PlanCache};
-use crate::results::Notice;
+use crate::results::{Notice, Tag};
 use crate::scope::Identity;
 use crate::services::Services;
 use crate::statements::{CopyIn, Response, sweep_schemas};
@@ -43,6 +43,17 @@ use crate::variables::Variables;
 
 /// Two workers share two slices, and the salvage of each ends the snapshots of those who wait.
 const MAX_SNAPSHOT_RESTARTS: usize = 2;
+const DATA_EXCEPTION_CLASS: &str = "22";
+
+/// How a statement is to be run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Manner {
+    Usual,
+    /// See [`Session::run_last`].
+    LockingSources,
+    /// See [`Session::start_early`].
+    Early,
+}
 
 /// The state of one connection. Dropping it, even in the middle of a call, rolls back its
 /// transaction.
@@ -78,6 +89,7 @@ pub struct Prepared {
     statement: Parsed,
     parameter_types: Arc<[SqlType]>,
     columns: Option<Arc<[ResultColumn]>>,
+    gains_by_early_start: bool,
     /// The plan of the query or change, or of the one inside an `EXPLAIN` or `DECLARE`. A statement
     /// that was described by its shape has none.
     plan: Option<Arc<Plan>>,
@@ -91,6 +103,12 @@ pub struct Prepared {
 impl Prepared {
     pub fn parsed(&self) -> &Parsed {
         &self.statement
+    }
+
+    /// Whether it is a query that takes no locks, and [gains](Plan::gains_by_early_start) by that.
+    pub fn may_start_early(&self) -> bool {
+        self.gains_by_early_start
+            && matches!(*self.statement.command, Command::Select { lock: None, .. })
     }
 
     pub fn parameter_types(&self) -> &[SqlType] {
@@ -279,7 +297,7 @@ impl Session {
     /// Runs a statement of a simple query: `prepare` and `execute` in one, and cheaper.
     pub async fn run(&mut self, parsed: &Parsed) -> Result<Response> {
         self.client.report_truncation(&parsed.truncated_names);
-        self.answer(parsed, None, &[], false).await
+        self.answer(parsed, None, &[], Manner::Usual).await
     }
 
     /// Runs the last statement of a simple query. If that is a `CREATE TABLE AS` in a transaction
@@ -293,7 +311,7 @@ impl Session {
         }
         match self.sync().await {
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
-                Box::pin(self.answer(parsed, None, &[], true)).await
+                Box::pin(self.answer(parsed, None, &[], Manner::LockingSources)).await
             }
             committed => committed.map(|()| response),
         }
@@ -305,7 +323,24 @@ impl Session {
         prepared: &Prepared,
         values: &[ScalarValue],
     ) -> Result<Response> {
-        self.answer(&prepared.statement, Some(prepared), values, false).await
+        self.answer(&prepared.statement, Some(prepared), values, Manner::Usual).await
+    }
+
+    /// Fixes what a query will see, as `DECLARE` does, without waiting for its rows. They may never
+    /// be asked for, so an error in computing them is kept in their place.
+    pub async fn start_early(
+        &mut self,
+        query: &Prepared,
+        values: &[ScalarValue],
+    ) -> Result<Response> {
+        match self.answer(&query.statement, Some(query), values, Manner::Early).await {
+            Err(error) if error.state.code().starts_with(DATA_EXCEPTION_CLASS) => {
+                let columns = query.columns.clone().unwrap_or_default();
+                let batches = Box::pin(futures::stream::iter([Err(error)]));
+                Ok(Response::Rows(self.client.rows(columns, batches, Tag::Counting("SELECT"))))
+            }
+            started => started,
+        }
     }
 
     /// Runs one statement, and retries it after a serialization failure where that is safe.
@@ -314,8 +349,9 @@ impl Session {
         parsed: &Parsed,
         prepared: Option<&Prepared>,
         values: &[ScalarValue],
-        mut locks_sources: bool,
+        manner: Manner,
     ) -> Result<Response> {
+        let mut locks_sources = manner == Manner::LockingSources;
         let interrupt = self.start_statement(parsed)?;
         let plan = prepared.and_then(|prepared| self.resume(prepared));
         let transaction_began = self.open.as_ref().map(|open| open.started);
@@ -346,7 +382,9 @@ impl Session {
                     Command::Define(_) | Command::Select { .. } => {}
                     _ => self.check_draws().await?,
                 }
-                self.await_first_rows(&parsed.command, prepared, &mut answer).await?;
+                if manner != Manner::Early {
+                    self.await_first_rows(&parsed.command, prepared, &mut answer).await?;
+                }
                 Ok::<_, SqlError>(answer)
             };
             let answer = interrupt.guard(answering).await;

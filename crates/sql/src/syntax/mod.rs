@@ -73,17 +73,21 @@ impl Parsed {
         }
     }
 
-    /// Whether it is a query that takes no locks.
-    pub fn is_plain_query(&self) -> bool {
-        matches!(*self.command, Command::Select { lock: None, .. })
-    }
-
     /// Whether it matters that a query begins before this statement. It could get other rows after
     /// a change, and after a savepoint it would be closed by a rollback to that.
     pub fn affects_later_queries(&self) -> bool {
         match &*self.command {
             Command::Control(control) => matches!(control, Control::Savepoint(_)),
-            other => !matches!(other, Command::Empty | Command::Select { .. }),
+            Command::Empty
+            | Command::Select { .. }
+            | Command::Set { .. }
+            | Command::Reset(_)
+            | Command::Show(_)
+            | Command::Prepare { .. }
+            | Command::Deallocate(_)
+            | Command::Fetch { .. }
+            | Command::Close(_) => false,
+            _ => true,
         }
     }
 

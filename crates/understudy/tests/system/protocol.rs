@@ -125,6 +125,39 @@ async fn a_portal_gives_the_rows_as_they_were_when_it_was_bound() {
 }
 
 #[tokio::test]
+async fn a_portal_has_no_effect_error_or_cost_until_it_is_executed() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int); CREATE SEQUENCE s").await;
+    rows(&client, "INSERT INTO t VALUES (1, 0)").await;
+    let failing = "SELECT 1 / v FROM t WHERE k = 1";
+    for query in [
+        "SELECT setval('s', 50)",
+        "SELECT setval('s', 50) FROM t",
+        "SELECT set_config('application_name', 'early', false) FROM t WHERE k = 1",
+        "SELECT pg_sleep(100000)",
+        "SELECT count(*) FROM generate_series(1, 1e15::bigint) g, t WHERE g % 7 = k",
+        failing,
+    ] {
+        let transaction = client.transaction().await.unwrap();
+        let portal = transaction.bind(query, &[]).await.unwrap();
+        transaction.batch_execute("SAVEPOINT a; UPDATE t SET v = 1").await.expect(query);
+        let effects = "SELECT is_called OR current_setting('application_name') = 'early' FROM s";
+        assert!(!transaction.query_one(effects, &[]).await.unwrap().get::<_, bool>(0), "{query}");
+        if query == failing {
+            let error = transaction.query_portal(&portal, 0).await.unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::DIVISION_BY_ZERO));
+        }
+    }
+
+    let transaction = client.transaction().await.unwrap();
+    let query = "SELECT current_setting('application_name') FROM t";
+    let portal = transaction.bind(query, &[]).await.unwrap();
+    transaction.batch_execute("SET application_name = 'later'").await.unwrap();
+    assert_eq!(transaction.query_portal(&portal, 0).await.unwrap()[0].get::<_, &str>(0), "later");
+}
+
+#[tokio::test]
 async fn a_waiting_statement_can_be_cancelled_and_a_vanished_client_is_rolled_back() {
     let system = System::start(&["--workers", "2"]);
     let (holder, waiter) = (system.connect().await, system.connect().await);
