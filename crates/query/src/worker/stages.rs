@@ -28,7 +28,8 @@ use crate::transport::{
 
 /// A shuffle fills a batch for each reader before it sends it. About this many rows wait in all.
 const ROWS_BEING_BATCHED: usize = 128 << 10;
-const FRUGALLY_BATCHED: usize = 16 << 10;
+/// The rows may be wide, and a batch is also the unit in which each reader's queue and pages fill.
+const FRUGALLY_BATCHED: usize = 1 << 10;
 const MIN_BATCH_ROWS: usize = 256;
 
 /// One worker's installed tasks.
