@@ -146,4 +146,4 @@ So was one later change, which samples the simulator's outages at each crash.
 | question | verdict |
 | --- | --- |
 | Was the checker wrong? | Yes. In seed 9002649 of `70c0e8d`, worker 0 had restarted and was not yet current when worker 2, which had just taken slice 1 over, was killed at 43.509 s. Worker 0 served from 43.542 s. Both copies had lost their memory, which excuses the `40001` that a transaction got, but no sample fell in those 33 ms. |
-| Is it as strict? | Yes. The rules that judge a refusal are unchanged. A sample reads the simulated world, so one more can record only an outage that did happen, and it draws no random number. The planted bugs are still caught. |
+| Is it as strict? | Yes. The rules that judge a refusal are unchanged. A sample reads the simulated world, so one more can record only an outage that did happen, and it draws no random number. |
