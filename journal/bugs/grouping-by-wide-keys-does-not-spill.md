@@ -21,6 +21,14 @@ The test is `an_ordered_aggregate_of_many_small_groups_spills`. Such queries are
 `differential --little-memory`. One took 61 s on three busy cores, so they can reach that command's
 limit of 120 s without any hang.
 
+**On a busy machine.** The first test still failed now and then. The frugal attempt's shuffle sent
+batches of 4,096 rows, which were 2 MB each, and several wait for each reader. If some worker was
+slow, they all filled at once. A frugal shuffle now sends its smallest batches, of 256 rows among
+four workers, and so more messages. With one worker paused for 150 ms in every 250, the test's query
+failed 7 times in 69 before, and never in 65 after. On overloaded cores it was 10 in 77 before, and
+none in 71 after. No test fails every time without this. Giving each reader's queue less of the pool
+was tried too, and still failed once in 47.
+
 **What is left.** `CUBE` or `ROLLUP` of long keys can still get `53200`. One batch gives the partial
 aggregate a group for each of its sets, which is more than it may hold. Sizing its batches too was
 tried, and did not help: the frugal attempt then ran out elsewhere, probably in the shuffle, whose
