@@ -71,7 +71,7 @@ so the common case sends nothing.
 - **Seed 94.** A bulk insert succeeded and was rolled back to a savepoint; another transaction
   inserted one of its keys and committed first. Strictly, the insert had read that the key was
   vacant. Keeping that would mean a lock for every row, or a conflict with any write to the table.
-  It is now a documented limit, and the replay forgets such reads at the rollback.
+  It became a documented limit, until it was [fixed as a bug](bugs/bulk-insert-keys-not-read.md).
 - **Seed 971.** A last copy restarted after its witness had lost its disk. Nothing can tell that
   from an old disk, so the simulator now vouches, as an operator would, after 30 s, and only for a
   last copy witnessed by the disk that it destroyed.
