@@ -18,6 +18,7 @@ scenarios](#the-later-scenarios) judge six more promises.
 | `1c66560` | 6079 | 494,088 | none |
 | `1c2422f` | 3571 | 421,434 | none |
 | `964e7cd` | 7841 | 479,337 | none |
+| `ae2ddff` | 2953 | 462,640 | P57, in 1 scenario of 29 |
 
 ## `d585369`
 
@@ -140,6 +141,43 @@ Both joint pauses came within 0.2 s of the limit, where they took 1.9 and 2.1 s 
 One run does not show whether that is chance. A small write waited 3.2 s in `two-down` while two
 workers of a cluster were paused, for which the check sets no limit of 3 s. The later scenarios were
 not part of this run.
+
+## `ae2ddff`
+
+Of the 52 promises, 51 were kept in all 29 scenarios, and P57 was broken in `long-partitions`. No
+commit was lost, no answer was wrong, and nothing hung. Of the transactions, 417,883 committed and
+706 were left in doubt. Builds were still running when the check began. The load average, with the
+check's own share, was from 16 to 113.
+
+**P57.** `understudy check` failed for slice-3 with "the copy on worker-0 could not be read: the
+connection to worker-0 broke". It found no difference, and the other slices agreed, but this slice's
+copies were never compared. The scenario's disks are gone, and it was not run again.
+
+The command ended 4.5 s after a partial partition between the slice's two workers had healed. No
+worker logged anything in that time. The cause is inferred from the code and the times, since the
+end of a connection is not logged:
+
+- worker-2's `Bulk` channel to worker-0 had gone through a proxy since 19:18:03.06. Such a
+  connection tries the direct way 5 s after its last try, and a try that fails takes 3 s. The first
+  try after the healing was thus due at 19:18:40.06, and the command had failed by 19:18:40.26.
+- When the direct way works, the proxied connection ends at once. Only the `Queries` channel waits
+  for its calls, and the request for the standby's digest goes by `Bulk`.
+- `compare` asks for that digest once. The command's second round covers slices that nobody reported
+  on, and not those that gave an error.
+
+So `understudy check` can fail needlessly in the seconds after a partition heals. None of that code
+has changed since `964e7cd`. These were the longest small writes:
+
+| fault | seconds | promised |
+| --- | --- | --- |
+| eleven partial partitions | 1.2 to 2.1 | 3 |
+| a machine whose calls to others are dropped | 2.2 | 3 |
+| workers, council members and a gateway paused together | 1.9 and 2.0 | 3 |
+| three stalled disks | 2.5 to 2.6 | 3 |
+| a machine that loses packets and then dies | 1.5 to 4.2 | 10 |
+| killed workers | up to 0.4 | 1 |
+
+The later scenarios were not part of this run.
 
 ## The later scenarios
 
