@@ -162,11 +162,15 @@ end of a connection is not logged:
   try after the healing was thus due at 19:18:40.06, and the command had failed by 19:18:40.26.
 - When the direct way works, the proxied connection ends at once. Only the `Queries` channel waits
   for its calls, and the request for the standby's digest goes by `Bulk`.
-- `compare` asks for that digest once. The command's second round covers slices that nobody reported
+- `compare` asked for the digest once. The command's second round covers slices that nobody reported
   on, and not those that gave an error.
 
-So `understudy check` can fail needlessly in the seconds after a partition heals. None of that code
-has changed since `964e7cd`. These were the longest small writes:
+So `understudy check` could fail needlessly in the seconds after a partition healed. None of that
+code had changed since `964e7cd`. It has [since been fixed](bugs/check-gives-up-after-one-call.md):
+a comparison whose call is lost starts afresh. A simulated scenario that loses the call gave the
+same message before the fix, and passes with it. `long-partitions` was not run on the fix.
+
+These were the longest small writes:
 
 | fault | seconds | promised |
 | --- | --- | --- |

@@ -255,6 +255,7 @@ issues](../../README.md#known-issues).
 | [A `UNIQUE` array of `numeric`, `interval` or `jsonb` could not be written](arrays-of-decimals-cannot-be-compared.md) |
 | [A few thousand distinct arrays of `numeric` or floats got `53200`](groups-are-charged-for-their-batch.md) |
 | [With two down, a query was refused although it named only rows on healthy workers](cached-table-needs-every-slice.md) |
+| [`check` failed on a healthy slice just after a partition had healed](check-gives-up-after-one-call.md) |
 | [A check named `t_pkey` kept its table from having a primary key](check-takes-the-name-of-the-key.md) |
 | [With two workers down, a bulk insert under a foreign key was refused wherever its rows were](checked-insert-needs-every-slice.md) |
 | [A condition that hundreds of wide rows passed got `53200`](condition-gathers-wide-rows.md) |

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use understudy_host::probe;
 use understudy_placement::{Epoch, Position, SliceId};
 
@@ -17,9 +17,12 @@ use crate::error::CompareError;
 use crate::files::{repair, transfer};
 use crate::machine::{FilePath, Machine};
 use crate::messages::Request;
+use crate::node::health;
 
 const MAX_SAVED_SNAPSHOTS: usize = 4;
 const SAVED_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_ATTEMPTS: usize = 3;
+const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 
 /// The digests of a slice's two copies at one position of its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,29 +45,55 @@ impl Comparison {
 }
 
 /// Digests both copies at one position of the log. It must be called on the acting primary.
+///
+/// A connection to a healthy standby can break, as when a detour ends. The standby gives up its
+/// snapshot when it is asked, so the comparison then starts afresh.
 pub async fn compare<M: Machine>(copy: &SliceCopy<M>) -> Result<Comparison, CompareError> {
-    let slice = copy.slice.id;
+    let (node, slice) = (&copy.node, copy.slice.id);
+    let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
+    let mut saved = save_on_both_copies(copy).await?;
+    let mut attempts = 1;
+    loop {
+        let position = saved.position;
+        let theirs = node.ask::<Result<u64, String>>(copy.peer, slice, Request::Digest(position));
+        let (ours, theirs) = futures::join!(digest_of(copy, saved), theirs);
+        // Damage has been repaired by now, so another attempt would hide it.
+        let acting_digest = ours.map_err(unreadable(node.me.worker))?;
+        let unanswered = match theirs {
+            Ok(digest) => {
+                let standby_digest = digest.map_err(unreadable(copy.peer))?;
+                return Ok(Comparison { slice, position, acting_digest, standby_digest });
+            }
+            Err(error) => unreadable(copy.peer)(error.to_string()),
+        };
+        if attempts == MAX_ATTEMPTS {
+            return Err(unanswered);
+        }
+        attempts += 1;
+        sleep(PAUSE_BETWEEN_ATTEMPTS).await;
+        // An entry would wait for a dead standby until its eviction, which needs the council.
+        saved = tokio::select! {
+            biased;
+            () = health::unreachable(&node.health, copy.peer) => return Err(unanswered),
+            saved = save_on_both_copies(copy) => saved?,
+        };
+    }
+}
+
+/// Returns this copy's snapshot, once the standby has the entry at which it saves its own.
+async fn save_on_both_copies<M: Machine>(
+    copy: &SliceCopy<M>,
+) -> Result<SavedSnapshot<M>, CompareError> {
     copy.wait_for_epoch(Epoch::default()).await;
     let (ticket, saved) = {
         let mut primary = copy.primary(Epoch::default())?;
         if !copy.published.borrow().has_standby {
-            return Err(CompareError::OneCopy(slice));
+            return Err(CompareError::OneCopy(copy.slice.id));
         }
         (primary.append_own(Body::Compare), save(copy, &primary, primary.position()))
     };
     copy.received(ticket).await?;
-    let position = saved.position;
-    let theirs = copy.node.ask::<Result<u64, String>>(copy.peer, slice, Request::Digest(position));
-    let (ours, theirs) = futures::join!(digest_of(copy, saved), theirs);
-    let theirs = theirs.unwrap_or_else(|error| Err(error.to_string()));
-    let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
-    let acting_digest = ours.map_err(unreadable(copy.node.me.worker))?;
-    Ok(Comparison {
-        slice,
-        position,
-        acting_digest,
-        standby_digest: theirs.map_err(unreadable(copy.peer))?,
-    })
+    Ok(saved)
 }
 
 fn save<M: Machine>(copy: &SliceCopy<M>, machine: &M, position: Position) -> SavedSnapshot<M> {

@@ -1,15 +1,16 @@
 //! One test for each fault that has a promise of its own.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tokio::time::sleep;
-use understudy_fallback::{DiskFull, Role, Settings};
-use understudy_host::Bug;
+use tokio::time::{sleep, timeout};
+use understudy_fallback::{CompareError, Comparison, DiskFull, Role, Settings};
 use understudy_host::simulated::{self, DiskFaults, DiskImage};
-use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
+use understudy_host::{Bug, Service};
+use understudy_placement::{CouncilId, Epoch, Layout, SliceId, WorkerId};
 
 use crate::ledger::FILES_KEPT;
-use crate::system::{System, milliseconds, run, run_with, seconds, small_settings};
+use crate::system::{COUNCIL, System, milliseconds, run, run_with, seconds, small_settings};
 
 const A: WorkerId = WorkerId(0);
 const B: WorkerId = WorkerId(1);
@@ -472,6 +473,63 @@ fn a_damaged_file_is_found_by_comparison_and_repaired() {
         assert!(!understudy_fallback::compare(&copies[0]).await.unwrap().agrees());
         understudy_fallback::repair(&copies[1], &file).await.unwrap();
         assert!(understudy_fallback::compare(&copies[0]).await.unwrap().agrees());
+    });
+}
+
+/// Leaves files on both copies, and nothing for them to ask of each other.
+async fn write_and_settle(system: &System) {
+    sleep(seconds(5)).await;
+    system.stop_writing();
+    sleep(seconds(1)).await;
+}
+
+/// Compares the first slice's copies, while the first `lost` calls for the standby's digest break.
+async fn compare_losing_calls(system: &System, lost: usize) -> Result<Comparison, CompareError> {
+    let calls = AtomicUsize::new(0);
+    system.world.filter_calls(move |from, _, service, _| {
+        from != A.into() || service != Service::Transfer || calls.fetch_add(1, Relaxed) >= lost
+    });
+    let primary = &system.copies(SliceId(0))[0];
+    timeout(seconds(3), understudy_fallback::compare(primary)).await.expect("it ends soon")
+}
+
+#[test]
+fn a_comparison_outlives_a_broken_connection() {
+    run(1, (2, 2), async |system| {
+        write_and_settle(&system).await;
+        assert!(compare_losing_calls(&system, 1).await.unwrap().agrees());
+    });
+}
+
+#[test]
+fn a_comparison_that_loses_a_call_still_reports_differences_and_damage() {
+    run(1, (2, 2), async |system| {
+        write_and_settle(&system).await;
+        let file = system.copies(SliceId(0))[0].inspect().files[0].clone();
+        for damaged in [A, B] {
+            system.world.disk(damaged).flip_bit(&file, 1_000);
+            let error = compare_losing_calls(&system, 1).await.unwrap_err().to_string();
+            assert!(error.contains(&format!("{damaged} could not be read: damaged")), "{error}");
+        }
+        system.world.disk(B).flip_bit(&file, 10);
+        assert!(!compare_losing_calls(&system, 1).await.unwrap().agrees());
+    });
+}
+
+#[test]
+fn a_comparison_soon_gives_up_on_a_standby_that_gives_no_digest() {
+    run(1, (2, 2), async |system| {
+        write_and_settle(&system).await;
+        let outcome = compare_losing_calls(&system, usize::MAX).await;
+        assert!(matches!(outcome, Err(CompareError::Unreadable { worker: B, .. })), "{outcome:?}");
+
+        // The standby dies after the first call, and no council is there to evict it.
+        (0..COUNCIL).for_each(|member| system.world.pause(CouncilId(member)));
+        let (outcome, ()) = tokio::join!(compare_losing_calls(&system, usize::MAX), async {
+            sleep(milliseconds(100)).await;
+            system.world.kill(B);
+        });
+        assert!(matches!(outcome, Err(CompareError::Unreadable { worker: B, .. })), "{outcome:?}");
     });
 }
 
