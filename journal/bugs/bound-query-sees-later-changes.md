@@ -31,3 +31,4 @@ as `DECLARE` starts it, and an error in its values is kept for its own `Execute`
 **Cost.** A query of a table may call `nextval` when it starts. A conflict or a timeout at that
 point is the answer to the later statement. A portal of a change, or of a query with `FOR UPDATE` or
 with a call such as `setval` or `pg_sleep`, is still planned and run at its `Execute`.
+The last kind has [an open case](../../tests/open_bugs/test_bound_query_with_an_effect.py).

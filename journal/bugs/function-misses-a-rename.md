@@ -15,6 +15,11 @@ function](../../crates/sql/src/catalog/function_reads.rs), as it is for a view. 
 `a_views_reader_cannot_redirect_the_names_in_its_functions` are now strings, since only those can
 still be redirected. Its assertions are unchanged.
 
+A second reader found that test as strict. With `RETURN`, its assertion that a direct call finds the
+caller's table is wrong, as it is in PostgreSQL, and those about the views would pass without the
+guard that they test. Run by hand with `RETURN`, the view could not be redirected either, even once
+the function's table had been dropped. A direct call then does use the caller's path.
+
 **Cost.** The catalog has one more kind of entry. No encoding has changed.
 
 **What remains.** Such a function does not keep its table or column from being dropped, where
