@@ -2,28 +2,33 @@
 
 **How it showed.** `FROM t, LATERAL (VALUES (nextval('s'), k), (nextval('s'), 0)) l` gave every
 second row the same number. So did `SET id = (SELECT n FROM (SELECT nextval('s')) v (n) WHERE k >
-0)`, and likewise with `random()`.
+0)`, and likewise with `random()`, over a table or a series, and in `SET (a, b) = (..)`. Also, a
+`WHERE` over a `VALUES` list with a subquery or an outer column skipped the `nextval` or `setval` of
+the rows that it rejected.
 
 **Cause.** Decorrelation computes once any part of a subquery that refers to no outer column, and
-joins it to the outer rows. PostgreSQL runs the whole subquery again for each.
+joins it to the outer rows. PostgreSQL runs the whole subquery again for each. The `WHERE` was
+pushed beneath the calls.
 
-**Fix.** A volatile call over listed rows, or over one aggregated row, is made to refer to the outer
-rows before they are joined. What PostgreSQL computes once is left alone: a `WITH` query, a function
-in `FROM`, an uncorrelated subquery, and a subquery so simple that it becomes a join.
+**Fix.** A volatile call is made to refer to the outer rows before they are joined, and before a
+subquery is shared among its columns. What PostgreSQL computes once is left alone: a `WITH` query, a
+function in `FROM`, an uncorrelated subquery, and a subquery so simple that it becomes a join. A
+list with effects gets the limit that keeps conditions out of a `WITH` query.
 
 **Test.** `tests/sql/volatile_lists.slt`.
 
-**Cost.** Such a list is computed for each outer row, and those rows are tagged and materialized.
+**Cost.** Such a part is computed for each outer row, and those rows are tagged and materialized. A
+condition such as `v.k = t.k` still moves beneath the call and becomes the key of a join. If it
+cannot, as with a `LIMIT` between them, the call is made for each pair of rows, as in PostgreSQL.
+Each such subquery also makes the plan larger: two `IN` subqueries in one select list, each over a
+union of volatile branches, now get `0A000` for having over 10,000 steps. And a `CASE` does not
+guard a subquery of `IN` whose shared rows now refer to the outer query.
 
-**Still open.** The call is made once for all outer rows if it is over a table or a series that the
-outer row does not restrict first, as in `(SELECT n FROM (SELECT nextval('s') n, k FROM u) v WHERE
-v.k = t.k)`. The same cure would make the call for each pair of rows, where PostgreSQL moves the
-condition beneath it, and so would turn a join of two large tables into their product. A list is
-also still computed once beneath uncorrelated grouping sets, if its rows are materialized for
-another subquery or for `SET (a, b) = (..)`, or in a lateral subquery whose only outer reference is
-in its select list.
+**Still open.** A call is still made once for all outer rows in these places:
 
-Also, a `WHERE` over a `VALUES` list with a subquery or an outer column is pushed beneath its calls,
-and skips those of the rows that it rejects. No number is repeated, but a `setval` can be lost. The
-limit that keeps conditions out of a `WITH` query cured this for uncorrelated lists. It was left out
-because it has not been tested with the reading of a list in turn, which a limit brings about.
+- Beneath uncorrelated grouping sets, through which decorrelation cannot carry the outer rows, or in
+  an uncorrelated recursion.
+- Where its rows are materialized for a further subquery.
+- In a lateral subquery whose only outer reference is in its select list.
+- On one side of a join of two tables, if it has no effects. It would be made for each pair of rows,
+  and PostgreSQL too computes it once if it hashes that side.

@@ -14,10 +14,10 @@ use datafusion::logical_expr::{
 
 use super::nodes::{self, named};
 use super::query::{Output, Rows, refuse};
-use super::volatility::with_effects_kept;
+use super::volatility::with_effects_for_all_rows;
 use super::{Binder, catch_stop};
 use crate::materialization::share;
-use crate::repeatability::{has_effect, is_repeatable_but_for_tags};
+use crate::repeatability::is_repeatable_but_for_tags;
 use crate::shared::Shared;
 use crate::{Barrier, Result, SqlError, SqlState, SqlType, ast, identifier};
 
@@ -156,12 +156,7 @@ impl Binder<'_> {
         if is_repeatable_but_for_tags(&rows.plan) {
             return Ok(rows);
         }
-        if nodes::plan_contains(&rows.plan, has_effect) {
-            // No condition of a reader is pushed beneath a limit, where it would spare calls.
-            let all = LogicalPlanBuilder::new(with_effects_kept(rows.plan)?)
-                .limit(0, Some(i64::MAX as usize))?;
-            rows.plan = all.build()?;
-        }
+        rows.plan = with_effects_for_all_rows(rows.plan)?;
         // Decorrelating copies of one plan separately would give two columns one name.
         let plan = match nodes::plan_contains(&rows.plan, |part| {
             matches!(part, Expr::OuterReferenceColumn(..))

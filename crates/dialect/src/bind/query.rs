@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr};
 use super::listed_rows::{Part, constant_rows, slots_of};
 use super::nodes::{self, named};
 use super::scope::{Clause, Scope, ScopeColumn};
+use super::volatility::with_effects_for_all_rows;
 use super::{Binder, ResultColumn, Typed};
 use crate::{Result, SqlError, SqlState, ast};
 
@@ -239,7 +240,10 @@ impl Binder<'_> {
                 let plan = self.join_subqueries(nodes::one_row(), &mut exprs)?;
                 parts.push(Part { plan, exprs });
             }
-            self.listed(parts, &slots, false)?
+            // PostgreSQL computes each row of such a list before it tests any condition on it.
+            let is_scanned = parts.len() > 1 && targets.is_empty();
+            let plan = self.listed(parts, &slots, false)?;
+            if is_scanned { with_effects_for_all_rows(plan)? } else { plan }
         } else {
             constant_rows(rows, &slots)?
         };

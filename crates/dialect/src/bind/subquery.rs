@@ -244,8 +244,9 @@ impl Binder<'_> {
 
     /// A subquery's rows, of which several questions will be asked.
     fn shared_rows(&mut self, rows: Rows) -> Result<Rows> {
-        let rows = self.projected(rows)?;
-        Ok(Rows { plan: share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?, ..rows })
+        let Rows { plan, columns } = self.projected(rows)?;
+        let plan = self.with_calls_for_each_row(plan)?;
+        Ok(Rows { plan: share(plan.clone(), &nodes::columns_of(&plan))?, columns })
     }
 
     /// A value that uses no column, computed once as the subquery `(SELECT value)` would be.

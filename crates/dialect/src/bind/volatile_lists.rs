@@ -1,4 +1,4 @@
-//! Computing the volatile lists within a correlated subquery again for each outer row.
+//! Computing the volatile parts of a correlated subquery again for each outer row.
 //!
 //! PostgreSQL runs the whole of such a subquery each time. [Decorrelation](super::decorrelate)
 //! computes once whatever part refers to no outer column, so in `LATERAL (VALUES (nextval('s'), k),
@@ -6,8 +6,11 @@
 //! refer to the outer rows.
 //!
 //! PostgreSQL does keep the rows of a `WITH` query, of a function in `FROM` and of an uncorrelated
-//! subquery, so those are left alone. So is a volatile call over a table, which would be made for
-//! each pair of rows.
+//! subquery, so those are left alone. It may also keep one side of a join of two tables. A call
+//! there would be made for each pair of rows, so it is left alone unless it has effects.
+
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -15,12 +18,12 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::decorrelate::is_correlated;
 use super::{Binder, nodes};
-use crate::repeatability::is_volatile_call;
+use crate::repeatability::{has_effect, is_volatile_call};
 use crate::shared::Shared;
 use crate::{Result, functions};
 
 impl Binder<'_> {
-    /// The same plan, whose volatile lists refer to all the outer columns that it refers to.
+    /// The same plan, whose volatile parts refer to all the outer columns that it refers to.
     pub(super) fn with_lists_for_each_row(
         &mut self,
         plan: LogicalPlan,
@@ -34,29 +37,56 @@ impl Binder<'_> {
         if !nodes::plan_contains(&plan, is_volatile_call) || !plan.exists(is_run_apart)? {
             return Ok(plan);
         }
-        let mut exprs = Vec::new();
-        plan.apply(|node| {
-            exprs.extend(node.expressions());
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        let references = nodes::find_all(&exprs, |it| matches!(it, Expr::OuterReferenceColumn(..)));
-        let always_true = functions::call("unchanged", [vec![lit(true)], references].concat());
-        let depend = |input| Ok(Transformed::yes(nodes::filter(input, vec![always_true.clone()])?));
-        let vary = |node: LogicalPlan| {
-            let is_free = !is_correlated(&node, outer);
-            if Shared::of(&node).is_some() || (is_free && self.is_computed_once(&node)) {
-                return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
-            }
-            if !is_free || !nodes::node_contains(&node, is_volatile_call) {
-                return Ok(Transformed::no(node));
-            }
-            match node {
-                LogicalPlan::Values(list) => self.computed_by_place(list)?.map_children(depend),
-                _ if node.inputs().into_iter().all(has_listed_rows) => node.map_children(depend),
-                _ => Ok(Transformed::no(node)),
-            }
+        let references = outer_references(&plan)?;
+        self.with_calls_after(&always_true(references), plan, outer, false)
+    }
+
+    /// The same for a subquery that is about to be shared, which would hide its calls.
+    pub(super) fn with_calls_for_each_row(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if !nodes::plan_contains(&plan, is_volatile_call) {
+            return Ok(plan);
+        }
+        let (references, mut outer) = (outer_references(&plan)?, DFSchema::empty());
+        if references.is_empty() {
+            return Ok(plan);
+        }
+        for reference in &references {
+            let Expr::OuterReferenceColumn(field, column) = reference else { continue };
+            let field = Arc::new(field.as_ref().clone().with_name(&column.name));
+            let fields = vec![(column.relation.clone(), field)];
+            outer.merge(&DFSchema::new_with_metadata(fields, HashMap::new())?);
+        }
+        self.with_calls_after(&always_true(references), plan, &outer, false)
+    }
+
+    /// Puts a `test` of the outer rows beneath the volatile calls that do not depend on them yet.
+    #[recursive::recursive]
+    fn with_calls_after(
+        &mut self,
+        test: &Expr,
+        mut node: LogicalPlan,
+        outer: &DFSchema,
+        is_joined: bool,
+    ) -> Result<LogicalPlan> {
+        let is_free = !is_correlated(&node, outer);
+        if Shared::of(&node).is_some() || (is_free && self.is_computed_once(&node)) {
+            return Ok(node);
+        }
+        let tables = node.inputs().into_iter().filter(|input| !has_listed_rows(input)).count();
+        let may_be_kept = is_joined && tables > 0 && !nodes::node_contains(&node, has_effect);
+        let varies = is_free && !may_be_kept && nodes::node_contains(&node, is_volatile_call);
+        let is_joined = is_joined || (matches!(node, LogicalPlan::Join(_)) && tables > 1);
+        if varies && let LogicalPlan::Values(list) = node {
+            node = self.computed_by_place(list)?;
+        }
+        let vary = |input| {
+            let input = self.with_calls_after(test, input, outer, is_joined)?;
+            Ok(match varies {
+                true => Transformed::yes(nodes::filter(input, vec![test.clone()])?),
+                false => Transformed::yes(input),
+            })
         };
-        Ok(plan.transform_down(vary)?.data)
+        Ok(node.map_children(vary)?.data)
     }
 
     /// Whether it is a function in `FROM`, or a node beneath which there can be no outer reference.
@@ -72,6 +102,19 @@ impl Binder<'_> {
             _ => matches!(node, LogicalPlan::RecursiveQuery(_)),
         }
     }
+}
+
+fn outer_references(plan: &LogicalPlan) -> Result<Vec<Expr>> {
+    let mut exprs = Vec::new();
+    plan.apply(|node| {
+        exprs.extend(node.expressions());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(nodes::find_all(&exprs, |it| matches!(it, Expr::OuterReferenceColumn(..))))
+}
+
+fn always_true(references: Vec<Expr>) -> Expr {
+    functions::call("unchanged", [vec![lit(true)], references].concat())
 }
 
 /// Whether the number of its rows depends only on how the query is written.

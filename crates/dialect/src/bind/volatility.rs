@@ -19,7 +19,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 
 use super::nodes::{self, text};
 use super::query::Output;
@@ -117,6 +117,17 @@ pub fn with_effects_kept(plan: LogicalPlan) -> Result<LogicalPlan> {
     let always_true =
         needed.map(|(_, column)| functions::call("unchanged", [lit(true), column])).collect();
     nodes::filter(plan, always_true)
+}
+
+/// Likewise, and even for the rows that a reader's condition rejects.
+pub fn with_effects_for_all_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !nodes::plan_contains(&plan, has_effect) {
+        return Ok(plan);
+    }
+    // No condition is pushed beneath a limit, where it would spare calls.
+    let all =
+        LogicalPlanBuilder::new(with_effects_kept(plan)?).limit(0, Some(i64::MAX as usize))?;
+    Ok(all.build()?)
 }
 
 /// Equal aggregates, windows and keys are computed once between them. So a volatile result that
