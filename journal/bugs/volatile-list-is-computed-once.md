@@ -26,8 +26,8 @@ guard a subquery of `IN` whose shared rows now refer to the outer query.
 
 **Still open.** A call is still made once for all outer rows in these places:
 
-- Beneath uncorrelated grouping sets, through which decorrelation cannot carry the outer rows, or in
-  an uncorrelated recursion.
+- In an uncorrelated recursion, or beneath uncorrelated grouping sets. Decorrelation cannot carry
+  the outer rows through those sets, so a call with effects there gets `0A000`.
 - Where its rows are materialized for a further subquery.
 - In a lateral subquery whose only outer reference is in its select list.
 - On one side of a join of two tables, if it has no effects. It would be made for each pair of rows,

@@ -6,11 +6,11 @@ import lab
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_grouping_sets_draw_for_each_outer_row():
+def test_rows_that_a_further_subquery_reads_are_drawn_for_each_outer_row():
     with lab.System(workers=2) as system, system.connect() as client:
         client.execute("CREATE SEQUENCE s; CREATE TABLE t AS SELECT generate_series(1, 3) k")
-        source = "SELECT max(nextval('s')) FROM t GROUP BY ROLLUP (k)"
-        drawn = f"SELECT max(n) FROM ({source}) v (n) WHERE k > 0"
+        test = "k > 0 AND n >= (SELECT min(k) FROM t u WHERE u.k <> n)"
+        drawn = f"SELECT max(n) FROM (VALUES (nextval('s')), (nextval('s'))) v (n) WHERE {test}"
         assert lab.outcome(client, f"SELECT count(DISTINCT ({drawn})) FROM t") == [(3,)]
 
 

@@ -95,8 +95,10 @@ impl Binder<'_> {
             LogicalPlan::Projection(_) => {
                 node.schema().columns().first().is_some_and(|it| self.function_columns.contains(it))
             }
+            // Decorrelation refuses such a reference, which is better than repeating drawn numbers.
             LogicalPlan::Aggregate(grouped) => {
                 matches!(grouped.group_expr[..], [Expr::GroupingSet(_)])
+                    && !nodes::plan_contains(node, has_effect)
             }
             LogicalPlan::Limit(_) => node.expressions().iter().any(|it| it.as_literal().is_none()),
             _ => matches!(node, LogicalPlan::RecursiveQuery(_)),
