@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use understudy_host::simulated::Firewall;
+use understudy_host::MachineId;
+use understudy_host::simulated::{Firewall, PacketLoss};
 use understudy_placement::GatewayId;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, Result};
@@ -92,5 +93,24 @@ fn a_fill_stops_waiting_for_a_gateway_once_its_target_has_been_looked_for() {
         assert_eq!(sqlstate(fill.join().await), "40001");
         assert!(began.elapsed() < Duration::from_secs(2));
         system.world.heal();
+    });
+}
+
+/// An open bug: see `journal/bugs/lossy-gateway-fails-a-fill.md`.
+#[test]
+#[should_panic(expected = "TargetUsed")]
+fn a_fill_succeeds_although_another_gateway_loses_half_its_packets() {
+    transcript(async |system| {
+        let machine = MachineId(1);
+        system.world.place(GatewayId(1), machine);
+        let loss = PacketLoss { outgoing_percent: 50, incoming_percent: 50 };
+        let fill = fill_after(&system, || system.world.set_packet_loss(machine, loss)).await;
+        let began = Instant::now();
+        tokio::select! {
+            biased;
+            outcome = fill.join() => assert_eq!(outcome, Ok(()), "after {:?}", began.elapsed()),
+            () = keep_reading(&system, 100) => panic!("the fill hangs"),
+        }
+        system.world.set_packet_loss(machine, PacketLoss::default());
     });
 }

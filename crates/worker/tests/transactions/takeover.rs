@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout};
 use understudy_host::simulated::DiskFaults;
 use understudy_host::{Bug, TAKEOVER_TIMEOUT};
 use understudy_placement::{Slice, WorkerId};
-use understudy_transaction::BulkAction;
+use understudy_transaction::{BulkAction, TransactionError};
 
 use crate::bulk::{lock_all, many};
 use crate::system::*;
@@ -173,5 +173,22 @@ fn a_copy_that_dies_during_its_takeover_does_not_put_off_a_refusal() {
             timeout(Duration::from_secs(10), writer.join()).await.expect("it still waits");
         assert_eq!(sqlstate(outcome), "58000");
         set_sync_ms(&system, slice.fallback, 1);
+    });
+}
+
+/// An open bug: see `journal/bugs/slow-network-hides-a-third-worker.md`.
+#[test]
+#[should_panic(expected = "NoSecondDisk")]
+fn a_slow_network_is_not_taken_for_the_lack_of_a_third_worker() {
+    transcript(async |system| {
+        system.open(0..1).await;
+        system.world.set_latency_ms(0..=900);
+        system.world.kill(system.slice_of(0).fallback);
+        for _ in 0..5 {
+            // The gateway may be taken for silent on such a network, which is another matter.
+            let outcome = system.spawn(0, |it| add_and_commit(it, vec![(0, 1)])).join().await;
+            assert!(!matches!(outcome, Err(TransactionError::NoSecondDisk { .. })), "{outcome:?}");
+        }
+        system.world.set_latency_ms(0..=2);
     });
 }

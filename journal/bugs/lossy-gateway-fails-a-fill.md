@@ -1,0 +1,19 @@
+# A fill gets `40001` while another gateway loses half its packets
+
+This bug is open. It costs a retry, and no row. It is what an [earlier
+fix](fill-gives-up-on-a-live-gateway.md) has left.
+
+**How it showed.** In seed 10013000782, a `CREATE TABLE AS` on a healthy gateway got `40001` after
+11 s. The other gateway's machine was losing half its packets in each direction. The checker is
+right to complain, since a lossy machine is promised to cost no request.
+
+**Cause.** The fill asked the other gateway who had read its target. For 10 s no answer got through,
+and for the last nine the council gave that gateway no timestamp, so `until_silent` took it for
+gone. The fill could then not be backdated, and its source had changed. The gateway was heard again
+under two seconds later, when the loss ended.
+
+**Test.** `a_fill_succeeds_although_another_gateway_loses_half_its_packets` is expected to fail.
+
+**What to try.** No fix has been tried. Without the answer the fill cannot safely commit, so it can
+only wait longer, say while the gateway's machine is in quarantine. It would hold its locks
+meanwhile, and some limit must remain, since such a gateway cannot be told from one that has died.
