@@ -10,8 +10,9 @@ the rows that it rejected.
 joins it to the outer rows. PostgreSQL runs the whole subquery again for each. The `WHERE` was
 pushed beneath the calls.
 
-**Fix.** A volatile call is made to refer to the outer rows before they are joined, and before a
-subquery is shared among its columns. What PostgreSQL computes once is left alone: a `WITH` query, a
+**Fix.** A volatile call over listed rows is made to refer to the outer rows before they are joined.
+So is a call with effects, such as `nextval`, over any rows, and also before its subquery is shared
+among several columns. What PostgreSQL computes once is left alone: a `WITH` query, a
 function in `FROM`, an uncorrelated subquery, and a subquery so simple that it becomes a join. A
 list with effects gets the limit that keeps conditions out of a `WITH` query.
 
@@ -21,8 +22,16 @@ list with effects gets the limit that keeps conditions out of a `WITH` query.
 condition such as `v.k = t.k` still moves beneath the call and becomes the key of a join. If it
 cannot, as with a `LIMIT` between them, the call is made for each pair of rows, as in PostgreSQL.
 Each such subquery also makes the plan larger: two `IN` subqueries in one select list, each over a
-union of volatile branches, now get `0A000` for having over 10,000 steps. And a `CASE` does not
+union of branches that draw, now get `0A000` for having over 10,000 steps. And a `CASE` does not
 guard a subquery of `IN` whose shared rows now refer to the outer query.
+
+A derived table that draws and is joined to another table within the subquery is also computed for
+each outer row. With 2,000 and 100,000 rows that went from 0.13 s to over 2.5 s, and was cancelled.
+
+**A failed attempt.** Calls without effects were made for each outer row too, over tables and
+series. But PostgreSQL often hashes such rows once, and sampling relies on that: `EXISTS` over
+`ORDER BY random() LIMIT 500` then chose 487 or 506 rows. Lateral subqueries over a sample of
+100,000 rows went from 0.1 s to over 15 s. That was worse than the bug, and was undone.
 
 **Still open.** A call is still made once for all outer rows in these places:
 
@@ -30,5 +39,4 @@ guard a subquery of `IN` whose shared rows now refer to the outer query.
   the outer rows through those sets, so a call with effects there gets `0A000`.
 - Where its rows are materialized for a further subquery.
 - In a lateral subquery whose only outer reference is in its select list.
-- On one side of a join of two tables, if it has no effects. It would be made for each pair of rows,
-  and PostgreSQL too computes it once if it hashes that side.
+- If it has no effects: over a table or a series, or in a subquery of `IN` or `SET (a, b) = (..)`.

@@ -6,8 +6,9 @@
 //! refer to the outer rows.
 //!
 //! PostgreSQL does keep the rows of a `WITH` query, of a function in `FROM` and of an uncorrelated
-//! subquery, so those are left alone. It may also keep one side of a join of two tables. A call
-//! there would be made for each pair of rows, so it is left alone unless it has effects.
+//! subquery, so those are left alone. It may also hash the rows of a table or a series once, and a
+//! sample such as `ORDER BY random() LIMIT 500` relies on that. So a call over such rows is left
+//! alone too, unless it has effects.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -38,12 +39,12 @@ impl Binder<'_> {
             return Ok(plan);
         }
         let references = outer_references(&plan)?;
-        self.with_calls_after(&always_true(references), plan, outer, false)
+        self.with_calls_after(&always_true(references), plan, outer)
     }
 
-    /// The same for a subquery that is about to be shared, which would hide its calls.
+    /// The same for a subquery with effects that is about to be shared, which would hide its calls.
     pub(super) fn with_calls_for_each_row(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if !nodes::plan_contains(&plan, is_volatile_call) {
+        if !nodes::plan_contains(&plan, has_effect) {
             return Ok(plan);
         }
         let (references, mut outer) = (outer_references(&plan)?, DFSchema::empty());
@@ -56,7 +57,7 @@ impl Binder<'_> {
             let fields = vec![(column.relation.clone(), field)];
             outer.merge(&DFSchema::new_with_metadata(fields, HashMap::new())?);
         }
-        self.with_calls_after(&always_true(references), plan, &outer, false)
+        self.with_calls_after(&always_true(references), plan, &outer)
     }
 
     /// Puts a `test` of the outer rows beneath the volatile calls that do not depend on them yet.
@@ -66,21 +67,19 @@ impl Binder<'_> {
         test: &Expr,
         mut node: LogicalPlan,
         outer: &DFSchema,
-        is_joined: bool,
     ) -> Result<LogicalPlan> {
         let is_free = !is_correlated(&node, outer);
         if Shared::of(&node).is_some() || (is_free && self.is_computed_once(&node)) {
             return Ok(node);
         }
-        let tables = node.inputs().into_iter().filter(|input| !has_listed_rows(input)).count();
-        let may_be_kept = is_joined && tables > 0 && !nodes::node_contains(&node, has_effect);
+        let may_be_kept = !node.inputs().into_iter().all(has_listed_rows)
+            && !nodes::node_contains(&node, has_effect);
         let varies = is_free && !may_be_kept && nodes::node_contains(&node, is_volatile_call);
-        let is_joined = is_joined || (matches!(node, LogicalPlan::Join(_)) && tables > 1);
         if varies && let LogicalPlan::Values(list) = node {
             node = self.computed_by_place(list)?;
         }
         let vary = |input| {
-            let input = self.with_calls_after(test, input, outer, is_joined)?;
+            let input = self.with_calls_after(test, input, outer)?;
             Ok(match varies {
                 true => Transformed::yes(nodes::filter(input, vec![test.clone()])?),
                 false => Transformed::yes(input),
