@@ -325,7 +325,7 @@ issues](../../README.md#known-issues).
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |
-| [A slow network is taken for the lack of a third worker](slow-network-hides-a-third-worker.md) (open) |
+| [A slow network is taken for the lack of a third worker](slow-network-hides-a-third-worker.md) |
 | [A fill gets `40001` while another gateway loses half its packets](lossy-gateway-fails-a-fill.md) (open) |
 
 ## Tests that could not fail

@@ -1,7 +1,5 @@
 # A slow network is taken for the lack of a third worker
 
-This bug is open. It costs a refusal, and no row.
-
 **How it showed.** In seed 13006169, every message was delayed by up to 0.9 s. A slice's survivor
 had no third worker, and a write got `58000` after 7 s. One candidate had been up and reachable all
 that time, so the refusal was needless and the checker is right.
@@ -12,8 +10,14 @@ ping it, but gives them half a second, so they could not reach it either. Their 
 too, and was believed although the candidate had by then been answering again for 2.7 s. The council
 had just changed its leader, and had appointed no third worker when the gateway's wait ran out.
 
-**Test.** `a_slow_network_is_not_taken_for_the_lack_of_a_third_worker` is expected to fail. It needs
-only the delays and one dead worker.
+**Fix.** The survivor looks at its candidates again when the verdict comes, and does not count
+itself stranded if one is answering by then.
 
-**What to try.** No fix has been tried. Look at the candidate's health again when the verdict comes,
-and let a late answer to the members' ping count. The second would delay a refusal that is due.
+**Test.** `a_slow_network_is_not_taken_for_the_lack_of_a_third_worker` fails without the fix. It
+needs only the delays and one dead worker. The seed now passes too.
+
+**Cost.** A refusal that is due waits for the next verdict if a candidate has just answered.
+
+**Limit.** A candidate whose answers are late for the survivor and for the council at the same time
+is still taken for down. Letting a late answer to the members' ping count was not tried, since it
+would delay a refusal that is due.

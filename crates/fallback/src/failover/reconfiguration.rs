@@ -161,7 +161,10 @@ pub(crate) async fn confirm_lack_of_third_worker<M: Machine>(copy: Arc<SliceCopy
             !is_fit && (has_said_why || is_down(worker).await)
         };
         let unusable = join_all(copy.candidates.all().map(is_unusable)).await;
-        set_stranded(&copy, epoch, unusable.into_iter().all(|is_unusable| is_unusable));
+        // On a slow network, a candidate may be answering again by the time the verdict comes.
+        let health = node.health.borrow().clone();
+        let has_hope = copy.candidates.all().any(|candidate| health.is_promising(candidate));
+        set_stranded(&copy, epoch, !has_hope && unusable.into_iter().all(|it| it));
         sleep(node.settings.tick()).await;
     }
 }

@@ -176,9 +176,7 @@ fn a_copy_that_dies_during_its_takeover_does_not_put_off_a_refusal() {
     });
 }
 
-/// An open bug: see `journal/bugs/slow-network-hides-a-third-worker.md`.
 #[test]
-#[should_panic(expected = "NoSecondDisk")]
 fn a_slow_network_is_not_taken_for_the_lack_of_a_third_worker() {
     transcript(async |system| {
         system.open(0..1).await;
