@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Each bug's page says what its fix costs in availability, formats and limits. This page has the speed
-of all of them together. It was measured twice. Each time `e762e96` and a later commit ran
+of all of them together. It was measured three times. Each time `e762e96` and a later commit ran
 alternately, three times each, on a 32-core machine that ran nothing else. No answer was wrong, no
 request failed, and no slice failed over. Nothing was measured with a worker down.
 
@@ -12,11 +12,33 @@ understudy bench night --profile box --seed 51 --batch commit --duration 3s --wa
 understudy bench tpch --scale-factor 5 --runs 3
 ```
 
+## At `8fa27d1`
+
+The few fixes after this commit are to volatile calls in subqueries, to `check`, and to a slice that
+has no third worker. These workloads use none of those. The host was short of cores during the first
+run of `e762e96`.
+
+| each of the three runs | `e762e96` | `8fa27d1` |
+| --- | --- | --- |
+| dashboard, p50 in ms | 4.1, 3.5, 3.7 | 4.9, 5.8, 5.1 |
+| dashboard, p99 in ms | 20, 15, 15 | 62, 95, 72 |
+| basket, p99 in ms | 41, 28, 26 | 127, 408, 98 |
+| basket, worst in ms | 167, 83, 58 | 354, 975, 544 |
+| upload, p99 in ms | 49, 45, 34 | 90, 106, 82 |
+| report, p99 in ms | 868, 239, 427 | 234, 390, 288 |
+| ad hoc query, worst of 49, in ms | 2,810, 888, 1,260 | 729, 1,360, 1,060 |
+| changes a second | 49,791, 49,750, 49,783 | 49,982, 49,912, 49,981 |
+| nightly batch, millions of rows a second | 20.3, 21.1, 20.8 | 21.3, 18.6, 19.9 |
+| TPC-H, geometric mean in ms | 57.7, 61.1, 62.8 | 59.2, 66.1, 62.2 |
+
+By the medians, the dashboards' p99 is 4.7 times what it was, the baskets' 4.5 times and the
+uploads' twice. For reports, ad hoc queries, the batch and TPC-H the ranges overlap, so the reports'
+gain in the tables below did not show here.
+
 ## At `d416147`
 
 The host was short of cores in every run, and more so in those of `e762e96`. So compare the two
-columns with each other, and not with the earlier table. Later fixes have not been measured,
-among them the positions that each commit now sends to the council.
+columns with each other, and not with the earlier table.
 
 | each of the three runs | `e762e96` | `d416147` |
 | --- | --- | --- |
