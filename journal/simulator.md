@@ -170,11 +170,10 @@ which came from reading, and it is too small to find races as rare as the four a
 The ordinary seeds are consecutive. The other kinds are the first 30 of every 120, or for lossy
 machines the first 12.
 
-## The last sweep
+## A sweep beside the fixes
 
 It ran 25,500 new seeds of every kind, for 245 simulated hours, and the code was mended as seeds
 failed. None gave a wrong answer or lost a commit. Twelve had a refusal that was needless or late.
-Only the last row ran on the final protocols, and that is too few seeds for a rare race.
 
 | code | from, in each range | ordinary | lossy | wrong eviction | small budget | damage | weak third copy | failed |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -196,3 +195,32 @@ The seeds of each kind are consecutive. All of these failures have been fixed.
 | 50008400203 | [`58000` just before a catch-up ended](bugs/write-is-refused-during-a-catch-up.md) |
 | 8401956, 8701068, 8800269 | [a refusal after just over the promised 10 s](bugs/refusal-waits-twice.md) |
 | 10008900099 | [a lossy gateway took the council for down](bugs/stalled-gateway-blames-the-council.md) |
+
+## The last sweep
+
+It ran 103,800 new seeds of every kind, for 960 simulated hours. None gave a wrong answer or lost a
+commit. The protocols were still being mended, so **only the last row ran on the final code**. The
+row before it differs by two small fixes: `check` tries a failed call again, and a survivor looks
+again for a third worker. The lost commits that were fixed meanwhile came from reading.
+
+| code | from, in each range | ordinary | lossy | wrong eviction | small budget | damage | weak third copy | failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `964e7cd6` | 9,000,000 | 16,200 | 1,800 | 1,680 | 1,680 | 1,680 | 1,680 | 3 |
+| `85ab0cb0` | 10 and 11 million | 15,120 | 1,560 | 1,560 | 1,560 | 1,440 | 1,440 | 0 |
+| `8fa27d18` | 12, 13 and 14 million | 31,320 | 3,240 | 3,240 | 3,240 | 3,240 | 3,240 | 3 |
+| `a55b2c3f` | 15 and 16 million | 6,480 | 480 | 480 | 480 | 480 | 480 | 0 |
+
+| seed | what happened | fixed |
+| --- | --- | --- |
+| 9002649 | [the checker missed an outage of 33 ms](weak-fault-tests.md) | yes |
+| 9006727 | [`53100` from old reports of full disks](bugs/woken-survivor-believes-old-reports.md) | yes |
+| 10009001111 | [a lossy gateway took the council for down](bugs/stalled-gateway-blames-the-council.md) | yes |
+| 13006169 | [`58000` on a slow network](bugs/slow-network-hides-a-third-worker.md) | yes |
+| 10013000782 | [`40001` for a fill, beside a lossy gateway](bugs/lossy-gateway-fails-a-fill.md) | no |
+| 12010475 | a file arrived damaged, although no damage had been injected | no |
+
+The last seems to be a false alarm. A primary offers a new file to its standby while it is still
+syncing it. Here the primary lost power, with a torn write, and restarted. Only then did the other
+copy fetch a file that the earlier process had made. It found it damaged and discarded it, as it
+should, and never asked for it again. That the file was the torn one is inferred. The simulator
+takes any damage that it did not inject for a failure, and that rule has been left as it is.
