@@ -19,6 +19,7 @@ scenarios](#the-later-scenarios) judge six more promises.
 | `1c2422f` | 3571 | 421,434 | none |
 | `964e7cd` | 7841 | 479,337 | none |
 | `ae2ddff` | 2953 | 462,640 | P57, in 1 scenario of 29 |
+| `a55b2c3` | 7523 | 468,692 | none |
 
 ## `d585369`
 
@@ -182,6 +183,27 @@ These were the longest small writes:
 | killed workers | up to 0.4 | 1 |
 
 The later scenarios were not part of this run.
+
+## `a55b2c3`
+
+All 52 promises were kept in all 29 scenarios. Of the transactions, 423,119 committed and 660 were
+left in doubt. The machine was reserved for the check, but had been busy until just before. The load
+average, with the check's own share, was from 57 to 116. These were the longest small writes:
+
+| fault | seconds | promised |
+| --- | --- | --- |
+| eleven partial partitions | 1.4 to 2.2 | 3 |
+| a machine whose calls to others are dropped | 2.5 | 3 |
+| workers, council members and a gateway paused together | 1.9 and 2.8 | 3 |
+| two stalled disks | 2.1 and 2.4 | 3 |
+| a machine that loses packets and then dies | 1.1 to 2.8 | 10 |
+| killed workers | up to 0.3 | 1 |
+
+Small requests waited up to 3.6 s in `survivor`, `mixed` and `two-down`, while a second worker or
+the council's majority was lost. The check sets no limit of 3 s for those.
+
+P57 was kept in `long-partitions`. The run before failed there by an accident of timing, so this one
+does not prove the fix. The later scenarios were not part of this run.
 
 ## The later scenarios
 
