@@ -217,10 +217,16 @@ again for a third worker. The lost commits that were fixed meanwhile came from r
 | 10009001111 | [a lossy gateway took the council for down](bugs/stalled-gateway-blames-the-council.md) | yes |
 | 13006169 | [`58000` on a slow network](bugs/slow-network-hides-a-third-worker.md) | yes |
 | 10013000782 | [`40001` for a fill, beside a lossy gateway](bugs/lossy-gateway-fails-a-fill.md) | no |
-| 12010475 | a file arrived damaged, although no damage had been injected | no |
+| 12010475 | a file arrived damaged, although no damage had been injected | yes |
 
-The last seems to be a false alarm. A primary offers a new file to its standby while it is still
-syncing it. Here the primary lost power, with a torn write, and restarted. Only then did the other
-copy fetch a file that the earlier process had made. It found it damaged and discarded it, as it
-should, and never asked for it again. That the file was the torn one is inferred. The simulator
-takes any damage that it did not inject for a failure, and that rule has been left as it is.
+The last was a false alarm. A primary offers a new file to its standby while it is still syncing it.
+Here a power cut at 13.026 s tore `slice-15/5-1-000022.parquet`, and the primary restarted. At
+13.838 s the other copy fetched that very file, found it damaged and discarded it, as it should. No
+log entry ever named it. A worker gives out files that its state does not name on purpose, since one
+may be the last good copy, and whoever takes a file checks it.
+
+The checker took any damage that it had not injected for a failure. It now excuses a file that
+arrives damaged if the simulated disk has reported tearing it, and no entry names it in the whole
+run. The second condition keeps the rule as strict as it was for a file that is named without having
+been synced. The test is `a_damaged_file_is_excused_only_if_it_was_torn_and_no_entry_ever_names_it`,
+and the seed passes with the same run as before.

@@ -120,15 +120,19 @@ impl Bug {
     ];
 }
 
-/// Marks a rare path, so that the simulator can show that it ran.
+/// Marks a rare path, so that the simulator can show that it ran. It may name the file that the
+/// path is about.
 #[macro_export]
 macro_rules! probe {
     ($name:literal) => {
-        $crate::note_probe($name)
+        $crate::note_probe($name, None)
+    };
+    ($name:literal, $file:expr) => {
+        $crate::note_probe($name, Some($file))
     };
 }
 
 #[doc(hidden)]
-pub fn note_probe(name: &'static str) {
-    tracing::debug!(probe = name);
+pub fn note_probe(name: &'static str, file: Option<&str>) {
+    tracing::debug!(probe = name, file);
 }

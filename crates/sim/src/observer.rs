@@ -4,7 +4,7 @@
 //! A run has a thread to itself, so what is heard is kept by thread.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::hash::{DefaultHasher, Hash};
 use std::io::{self, Write};
@@ -29,6 +29,12 @@ pub struct Observed {
     /// Nodes whose disks have misbehaved, and which therefore have something to complain of.
     excused: Vec<NodeId>,
     expects_damage: bool,
+    /// The files of which a power cut has lost some bytes that were not yet synced.
+    torn: BTreeSet<String>,
+    /// The files that a log entry has named.
+    named: BTreeSet<String>,
+    /// Each file that was torn and then arrived damaged, with the report of that.
+    torn_arrivals: Vec<(String, String)>,
     ambush: Option<(&'static str, oneshot::Sender<NodeId>)>,
 }
 
@@ -68,8 +74,15 @@ pub fn start_clock() {
     observed(|observed| observed.start = Some(Instant::now()));
 }
 
+/// A new file is offered to the other copy while it is being synced, so it may be fetched after a
+/// power cut has torn it. That is harmless only if no entry ever names it.
 pub fn end() -> Observed {
-    OBSERVED.take().unwrap_or_default()
+    let mut observed = OBSERVED.take().unwrap_or_default();
+    let needed = observed.torn_arrivals.iter().find(|(file, _)| observed.named.contains(file));
+    if let Some((_, report)) = needed {
+        observed.unexpected_error.get_or_insert_with(|| report.clone());
+    }
+    observed
 }
 
 pub fn count(name: &str) {
@@ -107,7 +120,7 @@ impl Subscriber for Observer {
             || PRINTED_LEVEL.get() == Some(&Level::TRACE);
         metadata.is_event()
             && is_heard
-            && (wanted || ["probe", "committed_at"].into_iter().any(has))
+            && (wanted || ["probe", "committed_at", "torn_file", "named_file"].into_iter().any(has))
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -132,6 +145,8 @@ impl Subscriber for Observer {
                     .commits
                     .insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
             }
+            observed.torn.extend(fields.get("torn_file").map(str::to_owned));
+            observed.named.extend(fields.get("named_file").map(str::to_owned));
             let is_ours = event.metadata().target().starts_with("understudy");
             let is_failure = is_ours
                 && level == Level::ERROR
@@ -139,7 +154,12 @@ impl Subscriber for Observer {
             // The other copy would hide a file that was deleted too soon, or never synced.
             let is_damage = fields.get("probe").is_some_and(|probe| probe.contains("damage"));
             if is_failure || is_damage && !observed.expects_damage {
-                observed.unexpected_error.get_or_insert_with(|| format!("{name}:{fields}"));
+                let report = format!("{name}:{fields}");
+                let has_arrived = fields.get("probe") == Some("a file arrives damaged");
+                match fields.get("file").filter(|it| has_arrived && observed.torn.contains(*it)) {
+                    Some(file) => observed.torn_arrivals.push((file.to_owned(), report)),
+                    None => _ = observed.unexpected_error.get_or_insert(report),
+                }
             }
             if PRINTED_LEVEL.get().is_some_and(|printed| level <= *printed) {
                 // The reader may have had enough, as `head` does.
@@ -194,5 +214,48 @@ impl fmt::Display for Fields {
                 write!(formatter, "{name}={value}")
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_host::{probe, simulated};
+    use understudy_placement::WorkerId;
+
+    use super::*;
+
+    /// Whether a run fails if `then` follows a power cut. Both files were written, but only one was
+    /// synced.
+    fn fails(then: fn()) -> bool {
+        begin();
+        simulated::run(0, async |world| {
+            let disk = world.boot(WorkerId(0)).disk;
+            let files = ["torn", "synced"].map(|path| disk.create(path).unwrap());
+            disk.sync_directory("").await.unwrap();
+            // Each write is kept or lost by itself, so with this many some are lost.
+            for offset in 0..100 {
+                files.iter().for_each(|file| file.write_at(offset, &[1]).unwrap());
+            }
+            files[1].sync().await.unwrap();
+            world.cut_power(WorkerId(0));
+            then();
+        });
+        end().unexpected_error.is_some()
+    }
+
+    #[test]
+    fn a_damaged_file_is_excused_only_if_it_was_torn_and_no_entry_ever_names_it() {
+        assert!(!fails(|| probe!("a file arrives damaged", "torn")));
+        assert!(fails(|| probe!("a file arrives damaged", "synced")));
+        assert!(fails(|| probe!("a file arrives damaged")));
+        assert!(fails(|| probe!("a new file is found damaged", "torn")));
+        assert!(fails(|| {
+            tracing::trace!(named_file = "torn");
+            probe!("a file arrives damaged", "torn");
+        }));
+        assert!(fails(|| {
+            probe!("a file arrives damaged", "torn");
+            tracing::trace!(named_file = "torn");
+        }));
     }
 }

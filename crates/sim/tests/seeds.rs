@@ -22,14 +22,6 @@ fn every_seed_keeps_every_promise_and_the_rare_paths_run() {
     assert!(missed.is_empty(), "no seed reached {missed:#?}");
 }
 
-/// An open issue, which the README lists. A change of the protocols makes this another run, and it
-/// must then be replaced by a scenario.
-#[test]
-#[should_panic(expected = "a file arrives damaged")]
-fn a_file_that_a_power_cut_tore_before_any_entry_named_it_is_not_reported() {
-    simulate(12_010_475, None).verdict.unwrap();
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {

@@ -295,6 +295,8 @@ impl<M: Machine> Primary<'_, M> {
         if !named.is_empty() {
             let index = self.state.last.index + 1;
             self.state.file_ages.note(&named, index);
+            // The simulator learns from this line which files must be durable.
+            named.iter().for_each(|file| tracing::trace!(named_file = file));
             let unshipped = self.copy.files.lock().name(named);
             assert!(unshipped.is_empty(), "an entry names {unshipped:?}, which were not shipped");
             self.state.primary.as_mut().expect("the acting primary has its state").files_named_at =

@@ -340,7 +340,7 @@ pub(crate) async fn download_if_intact<M: Machine>(
     let _pinned = copy.pin(vec![partial.clone()]);
     download(&copy.node, source, copy.slice.id, file, &partial, bad_sectors, progress).await?;
     if !is_intact_at(copy, file, &partial).await {
-        probe!("a file arrives damaged");
+        probe!("a file arrives damaged", file);
         _ = copy.node.host.disk.remove(&partial);
         return Ok(false);
     }

@@ -93,7 +93,8 @@ impl Edit {
 }
 
 impl Contents {
-    fn lose_unsynced(&mut self, dice: &Dice) {
+    /// Returns true if some of what had been written is lost.
+    fn lose_unsynced(&mut self, dice: &Dice) -> bool {
         for edit in std::mem::take(&mut self.unsynced).into_values() {
             match (dice.roll(0..=2), edit) {
                 (0, edit) => edit.apply(&mut self.durable),
@@ -109,7 +110,7 @@ impl Contents {
                 _ => crate::probe!("disk: an unsynced write is lost"),
             }
         }
-        self.cached = self.durable.clone();
+        std::mem::replace(&mut self.cached, self.durable.clone()) != self.durable
     }
 }
 
@@ -137,7 +138,10 @@ impl SimulatedDisk {
             let names =
                 if self.dice.roll(0..=1) == 0 { &device.names } else { &device.durable_names };
             let inode = names.get(&path)?.clone();
-            inode.lock().lose_unsynced(&self.dice);
+            if inode.lock().lose_unsynced(&self.dice) {
+                // The simulator learns from this line which files a power cut has damaged.
+                tracing::debug!(torn_file = path);
+            }
             Some((path, inode))
         };
         let survivors: BTreeMap<_, _> = paths.into_iter().filter_map(survivor).collect();
