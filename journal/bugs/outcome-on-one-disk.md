@@ -16,10 +16,10 @@ orphan. The list is replicated, so the council's own failures change nothing.
 
 - The gateway judges by its map. A slice therefore answers a settlement only in the epoch of the
   request. Otherwise it could commit the entry after an eviction that the gateway had not heard of.
-- A commit that is decided while the copy is away does not wait. That bounds the list: only the
+- A commit that is proposed while the copy is away does not wait. That bounds the list: only the
   commits that were under way at the eviction stay on it, however long the absence.
-- That excuse lapses if the copy comes back before the commit is settled, or if the gateway has
-  missed an epoch of the slice, in which it may have.
+- That excuse lapses if the copy comes back or takes over before the commit is settled, or if the
+  gateway has missed an epoch of the slice, in which it may have.
 - A gateway that adopts the commits of a dead one asks the council where their writes are. A commit
   does not wait for a slice with one copy if it wrote nothing there, or wrote in the slice's present
   epoch and so was decided while the copy was away. All the others wait.
@@ -38,6 +38,23 @@ Real processes showed that gap too. Sixteen clients wrote to two workers, and th
 paused while one worker came back and was killed again. The salvage lost 3 and 9 acknowledged
 commits in two runs before the fix, and none in four runs after it.
 
+**Two more gaps.** An independent review found these by reading, and each lost a commit in a
+transcript.
+
+1. The gateway judged by the map that it had when it heard of the decision. If it was paused, others
+   could read the commit, and a copy could be evicted, before it heard. It then excused a commit
+   that had been decided with two copies. It now judges by the map from before its proposal. The
+   test is `a_salvage_keeps_a_commit_whose_gateway_heard_of_it_after_the_eviction`.
+2. A survivor stopped just after a commit, and the evicted copy took over. The slice never had a
+   standby, so the excuse held, and a salvage of the former survivor lost that commit. An excuse now
+   lapses with any change of the acting worker. The test is
+   `a_salvage_keeps_a_commit_from_just_before_a_survivor_was_taken_over_from`.
+
+Random transcripts then killed, paused and cut off gateways, and stopped copies, third workers and
+members of the council, around commits. Each ended with the loss of every disk but one copy's. Of
+600, 26 lost a commit before these two fixes. Of 1,400 with them, none lost one, kept half of one,
+or left one listed.
+
 **Tests.** The transcripts in `evicted_copies.rs`, and on real processes
 `in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario
 `two-workers` of the check of the promises again excuses no commit from before the copy stopped.
@@ -47,7 +64,8 @@ are about as many as they carry anyway. A settlement that meets a change of role
 An adoption while a worker is away takes one more question to the council, which is a new kind of
 message. No file changes its format. If a slice changes its third worker between a commit's writes
 and its adoption, that commit waits needlessly. So a gateway that dies at such a change still adds
-the commits that it had under way, until the worker is back.
+the commits that it had under way, until the worker is back. The commits that are under way at a
+takeover stay listed until then too.
 
 **Limits.** A disk that is put back to an old image [still loses](cache-keeps-salvaged-rows.md) the
 commits that were unsettled when the image was taken.
@@ -56,7 +74,7 @@ commits that were unsettled when the image was taken.
 statements. That made [another bug](salvage-keeps-half-a-commit.md) likelier, which is fixed too.
 The test of a deposed primary that takes a forgotten commit for an abort had to change, since its
 commit was no longer forgotten. Its gateway now hears of the decision only after the eviction, and
-the planted bug is caught as before.
+has the first of those two gaps planted in it. The worker's planted bug is caught as before.
 
 **Not done.** The council could keep these outcomes apart from the list, which would spare the
 reads. That changes its stored state, and a salvaged copy would have to log them before it served.

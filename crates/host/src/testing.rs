@@ -76,10 +76,12 @@ pub enum Bug {
     AcknowledgeAcrossEpochs,
     /// The council's members go on hearing one that was absent from another's recovery.
     HearAbsentMembers,
+    /// A commit does not wait for a copy that was evicted before its gateway heard of the decision.
+    ExcuseByLaterMap,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 37] = [
+    pub const ALL: [Bug; 38] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -117,6 +119,7 @@ impl Bug {
         Bug::SkipFence,
         Bug::AcknowledgeAcrossEpochs,
         Bug::HearAbsentMembers,
+        Bug::ExcuseByLaterMap,
     ];
 }
 

@@ -17,8 +17,9 @@ use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
 
 pub(super) struct StateCache {
     pub map: watch::Sender<Arc<Map>>,
-    /// For each slice, the last epoch in which it had a standby or whose roles this client missed.
-    pub maybe_paired: Mutex<BTreeMap<SliceId, Epoch>>,
+    /// For each slice, the last epoch that had a standby or a new acting worker, or that followed
+    /// one whose roles this client missed.
+    pub maybe_regained: Mutex<BTreeMap<SliceId, Epoch>>,
     pub catalog: RwLock<Catalog>,
     pub unsettled: RwLock<Unsettled>,
     pub reservations: Mutex<Reservations>,
@@ -60,7 +61,7 @@ impl StateCache {
     pub fn new(layout: Arc<Layout>) -> StateCache {
         StateCache {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
-            maybe_paired: Mutex::default(),
+            maybe_regained: Mutex::default(),
             catalog: RwLock::default(),
             unsettled: RwLock::default(),
             reservations: Mutex::default(),
@@ -143,13 +144,14 @@ impl StateCache {
             {
                 return false;
             }
-            let (map, mut maybe_paired) = (Arc::make_mut(map), self.maybe_paired.lock());
+            let (map, mut maybe_regained) = (Arc::make_mut(map), self.maybe_regained.lock());
             for &(slice, new) in roles {
-                let known = map.roles(slice).epoch;
-                if new.epoch > known && new.standby.is_some() {
-                    maybe_paired.insert(slice, new.epoch);
-                } else if new.epoch.0 > known.0 + 1 {
-                    maybe_paired.insert(slice, Epoch(new.epoch.0 - 1));
+                let known = map.roles(slice);
+                let is_same_survivor = new.epoch.0 == known.epoch.0 + 1
+                    && new.standby.is_none()
+                    && new.acting.worker == known.acting.worker;
+                if new.epoch > known.epoch && !is_same_survivor {
+                    maybe_regained.insert(slice, new.epoch);
                 }
                 map.learn(slice, new);
             }

@@ -218,9 +218,10 @@ impl Client {
         self.cache.map.borrow().clone()
     }
 
-    /// Whether the slice may have had a standby in some epoch after this one, up to the map's.
-    pub fn may_have_had_standby_after(&self, slice: SliceId, epoch: Epoch) -> bool {
-        self.cache.maybe_paired.lock().get(&slice).is_some_and(|last| *last > epoch)
+    /// Whether a copy that had no role in this epoch may have had one since, up to the map's epoch.
+    /// The slice must have had one copy in `epoch`, by a map that this client has held.
+    pub fn may_have_regained_copy_after(&self, slice: SliceId, epoch: Epoch) -> bool {
+        self.cache.maybe_regained.lock().get(&slice).is_some_and(|last| *last > epoch)
     }
 
     /// Notifies the receiver whenever [`map`](Self::map) changes.

@@ -147,7 +147,7 @@ impl Transaction {
         decision: Decision,
         client: oneshot::Sender<Result<Timestamp>>,
     ) {
-        let id = self.ensure_id();
+        let (id, map_before) = (self.ensure_id(), self.coordinator.council().map());
         let result = self.reach_outcome(id, decision).await;
         let outcome = match &result {
             Ok(timestamp) => Some(Outcome::Committed(*timestamp)),
@@ -157,7 +157,8 @@ impl Transaction {
         if result.is_ok() || outcome.is_none() {
             self.keep_tables_in_use();
         }
-        let completion = self.completion().expect("the transaction has an id");
+        let mut completion = self.completion().expect("the transaction has an id");
+        completion.second_copies = SecondCopies::of_proposed(&map_before, &completion.participants);
         let (coordinator, session) = (self.coordinator.clone(), self.session);
         drop(self);
         if let Some(outcome) = outcome {

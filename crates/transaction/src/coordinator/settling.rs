@@ -58,14 +58,20 @@ pub struct Completion {
 /// What a commit needs of the copies beside its participants' acting primaries.
 #[derive(Default)]
 pub struct SecondCopies {
-    /// The participants that had one copy when it was decided, and so need log it on only that one.
-    /// Each comes with an epoch in which it had one copy.
+    /// The participants that had one copy before it was decided, and so need log it on only that
+    /// one. Each comes with an epoch in which it had one copy.
     excused: BTreeMap<SliceId, Epoch>,
     /// Each participant that is left has logged it on one copy, and must still do so on two.
     are_awaited: bool,
 }
 
 impl SecondCopies {
+    /// `map` must be from before the commit was proposed. The gateway may hear of the decision long
+    /// after others have read the commit, and a copy may have been evicted in between.
+    pub fn of_proposed(map: &Map, slices: &[SliceId]) -> SecondCopies {
+        SecondCopies::excusing(map, slices.iter().copied().filter(|&it| !has_two_copies(map, it)))
+    }
+
     /// An adopter did not see the decision, so it judges by the commit's writes. One in a slice's
     /// present epoch shows that the decision came in that epoch too. `map` must be as new as the
     /// decision, and `slices` may include some that the commit never wrote to.
@@ -82,10 +88,10 @@ impl SecondCopies {
         SecondCopies { excused, are_awaited: false }
     }
 
-    /// An excuse lapses once the other copy has come back. It then has the commit's rows, and may
-    /// be evicted again without the outcome.
+    /// An excuse lapses once the other copy has come back, as the standby or by taking over. Both
+    /// copies then have the commit's rows, and either may be evicted without the outcome.
     fn is_excused(&self, council: &Client, slice: SliceId) -> bool {
-        let has_lapsed = |since| council.may_have_had_standby_after(slice, since);
+        let has_lapsed = |since| council.may_have_regained_copy_after(slice, since);
         self.excused.get(&slice).is_some_and(|&since| !has_lapsed(since))
     }
 }
@@ -117,9 +123,10 @@ impl Coordinator {
     pub(super) fn complete(&self, mut completion: Completion, outcome: Outcome) {
         self.registry().set_phase(completion.id, Phase::Ended(outcome));
         completion.is_listed |= outcome != Outcome::Aborted;
-        let (map, participants) = (self.council().map(), completion.participants.iter().copied());
-        completion.second_copies =
-            SecondCopies::excusing(&map, participants.filter(|&it| !has_two_copies(&map, it)));
+        if self.host().planted(Bug::ExcuseByLaterMap) {
+            let map = self.council().map();
+            completion.second_copies = SecondCopies::of_proposed(&map, &completion.participants);
+        }
         let Queue { waiting, wake } = &self.0.unsettled;
         let mut waiting = waiting.lock();
         completion.is_urgent |=

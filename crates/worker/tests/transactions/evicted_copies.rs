@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
+use understudy_host::Bug;
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{CouncilId, GatewayId, Slice, Timestamp, WorkerId};
 use understudy_transaction::{Operation, Transaction};
@@ -20,8 +21,13 @@ async fn commit(system: &System) -> Slice {
     system.slice_of(0)
 }
 
-/// Destroys the survivor and its third worker, and salvages the evicted copy, which is running.
 async fn lose_the_others(system: &System, slice: Slice, evicted: WorkerId) {
+    assert_eq!(salvaged_balance(system, slice, evicted).await, 105);
+}
+
+/// Destroys the survivor and its third worker, and salvages the evicted copy, which is running.
+/// Gives the balance of account 0, which must stay the same when the others return.
+async fn salvaged_balance(system: &System, slice: Slice, evicted: WorkerId) -> i64 {
     let map = system.gateway(1).council().refresh_map().await.unwrap();
     let (roles, world) = (map.roles(slice.id), &system.world);
     let lost = [roles.acting.worker, roles.third_worker.unwrap().worker];
@@ -43,13 +49,14 @@ async fn lose_the_others(system: &System, slice: Slice, evicted: WorkerId) {
         worker.salvage(offer.assessment).await.unwrap();
     });
     salvage.join().await;
-    assert_eq!(system.balances(&[0]).await, [105]);
+    let balance = system.balances(&[0]).await[0];
     for (worker, image) in lost.into_iter().zip(images) {
         world.disk(worker).restore(image);
         system.start_worker(worker).await;
     }
     system.await_serving().await;
-    assert_eq!(system.balances(&[0]).await, [105]);
+    assert_eq!(system.balances(&[0]).await, [balance]);
+    balance
 }
 
 async fn listed(system: &System) -> usize {
@@ -184,6 +191,48 @@ fn a_salvage_keeps_a_commit_whose_rows_its_copy_got_by_catching_up() {
         world.heal();
         sleep(Duration::from_secs(10)).await;
         lose_the_others(&system, slice, slice.fallback).await;
+    });
+}
+
+/// The commit is decided and read while both copies are current. Only its gateway does not know.
+#[test]
+fn a_salvage_keeps_a_commit_whose_gateway_heard_of_it_after_the_eviction() {
+    // A gateway that is silent for 10 s has its commits adopted.
+    for seconds in [1, 15] {
+        catches(Bug::ExcuseByLaterMap, (105, 100), async |system| {
+            system.open(0..10).await;
+            sleep(Duration::from_secs(2)).await;
+            let (slice, world) = (system.slice_of(0), &system.world);
+            let writer = prepare(&system, 0..1).await.remove(0);
+            (0..3).for_each(|member| world.cut_one_way(CouncilId(member), GatewayId(0)));
+            let commit = on(system.gateway(0).host(), writer.commit());
+            sleep(Duration::from_millis(50)).await;
+            world.pause(GatewayId(0));
+            assert_eq!(system.balances(&[0]).await, [105]);
+            world.cut_power(slice.fallback);
+            sleep(Duration::from_secs(seconds)).await;
+            world.heal();
+            world.resume(GatewayId(0));
+            _ = commit.join().await;
+            sleep(Duration::from_secs(5)).await;
+            salvaged_balance(&system, slice, slice.fallback).await
+        });
+    }
+}
+
+/// The slice never has two copies, but the one that has the commit's rows is evicted in its turn.
+#[test]
+fn a_salvage_keeps_a_commit_from_just_before_a_survivor_was_taken_over_from() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let (slice, world) = (system.slice_of(0), &system.world);
+        world.cut_power(slice.fallback);
+        sleep(Duration::from_secs(5)).await;
+        prepare(&system, 0..1).await.remove(0).commit().await.unwrap();
+        world.cut_power(slice.primary);
+        system.start_worker(slice.fallback).await;
+        sleep(Duration::from_secs(10)).await;
+        lose_the_others(&system, slice, slice.primary).await;
     });
 }
 

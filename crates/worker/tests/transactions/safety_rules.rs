@@ -44,8 +44,12 @@ async fn read_at_deposed(system: &System, deposed: NodeId, mut reader: Transacti
 #[test]
 fn a_deposed_primary_does_not_take_a_forgotten_commit_for_an_abort() {
     catches(Bug::AbortWithoutConfirming, (101, 100), async |system| {
+        // A sound gateway would keep this commit listed, and so hide the worker's mistake. This one
+        // does not, since it hears of the commit only after the eviction.
+        system.world.plant(Bug::ExcuseByLaterMap);
+        system.world.kill(GatewayId(0));
+        system.start_gateway(0).await;
         let deposed = NodeId::from(open_and_settle(&system).await.primary);
-        // Its gateway hears of the commit only after the eviction, or it would keep it listed.
         let mut writer = system.begin(0).await;
         deposit(&mut writer, &[(0, 1)]).await;
         (0..3).for_each(|id| system.world.cut_one_way(CouncilId(id), GatewayId(0)));
