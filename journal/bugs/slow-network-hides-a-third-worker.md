@@ -21,3 +21,9 @@ needs only the delays and one dead worker. The seed now passes too.
 **Limit.** A candidate whose answers are late for the survivor and for the council at the same time
 is still taken for down. Letting a late answer to the members' ping count was not tried, since it
 would delay a refusal that is due.
+
+**Review.** In 400 random transcripts the possible third workers were filled, paused, killed and
+restarted while one copy was away. About a quarter had every message delayed, by up to 0.9 s. No
+write was lost or hung for good. On the slow networks, 41 had a write that waited from 40 s to 3
+minutes for its answer or its refusal. So did 40 without the fix, so that is not its cost. Why they
+wait so long has not been traced.
