@@ -23,5 +23,10 @@ parenthesis, a period, or an interval's string follows.
 
 **Cost.** `INTERVAL 1 DAY`, which PostgreSQL does not have, is now a syntax error as it is there.
 
+**Later.** `TABLE t` now takes `ORDER BY`, `LIMIT` and the like, `GROUPING SETS` may be nested, and
+`EXPLAIN` takes any query in parentheses. The results `N'a'` and `(t.*)::text` have PostgreSQL's
+names. The cases are at the end of the same file.
+
 **Still open.** Rarer spellings, each of which needs a change of its own to the grammar, are in
 `tests/open_bugs/test_rare_spellings.py`. So are some invalid statements that we answer.
+Refusing those would make any stored view that has one unreadable.

@@ -61,8 +61,8 @@ pub use parameters::{
     with_values,
 };
 pub use parse::{
-    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts,
-    parse_expression, parse_name, parse_query, reserved_words,
+    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier,
+    is_table_with_clauses, name_parts, parse_expression, parse_name, parse_query, reserved_words,
 };
 pub use postgres_names::{PostgresSetting, quote_identifier};
 pub use repeatability::{is_repeatable, is_repeatable_expression, is_volatile_call};

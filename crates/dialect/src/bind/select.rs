@@ -57,6 +57,10 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
         Form::Identifier(name) => return Some((identifier(name), true)),
         Form::CompoundIdentifier(parts) => return Some((identifier(parts.last()?), true)),
         Form::Function(function) => return Some((crate::name_parts(&function.name).pop()?, true)),
+        Form::QualifiedWildcard(table, _) => return Some((crate::name_parts(table).pop()?, true)),
+        Form::Value(it) if matches!(it.value, ast::Value::NationalStringLiteral(_)) => {
+            return Some(("bpchar".to_owned(), false));
+        }
         Form::Nested(inner) | Form::Collate { expr: inner, .. } => return own_name(inner),
         Form::CompoundFieldAccess { root, access_chain } => {
             return own_name(

@@ -24,7 +24,7 @@ use crate::error::too_deep;
 use crate::{Result, SqlError, ast};
 
 pub use names::{MAX_NAME_BYTES, clip_name};
-pub use respelling::EXCLUSION_MARK;
+pub use respelling::{EXCLUSION_MARK, is_table_with_clauses};
 pub use text::SqlText;
 pub use tokens::Tokens;
 

@@ -66,7 +66,73 @@ pub fn respelled(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     crate::reserve(size_of_val(tokens.as_slice()))?;
     let mut tokens = relexed(tokens)?;
     order_final_clauses(&mut tokens)?;
-    bracketed(with_grouping_items_enclosed(with_exclusions_as_names(tokens))?)
+    let tokens = with_flat_grouping_sets(with_exclusions_as_names(tokens))?;
+    bracketed(with_grouping_items_enclosed(tokens)?)
+}
+
+/// Whether `tokens[at]` is the `TABLE` of a query such as `TABLE t LIMIT 1`, where no
+/// parenthesis opens before it. `sqlparser` cannot read the clauses after it.
+pub fn is_table_with_clauses(tokens: &[TokenWithSpan], at: usize) -> bool {
+    use Keyword::{
+        ANALYZE, AS, EXCEPT, EXPLAIN, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ONLY, ORDER, TABLE,
+        UNION, VERBOSE,
+    };
+    let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |token| &token.token);
+    let before = token(at.wrapping_sub(1));
+    if keyword(token(at)) != Some(TABLE)
+        || !(matches!(before, Token::EOF | Token::SemiColon | Token::RParen)
+            || matches!(keyword(before), Some(ANALYZE | AS | EXPLAIN | FOR | VERBOSE)))
+    {
+        return false;
+    }
+    let mut name = at + 1 + usize::from(keyword(token(at + 1)) == Some(ONLY));
+    // Before a reserved word it is the alias of a result.
+    let is_reserved = |word: &str| super::reserved_words().any(|it| it.eq_ignore_ascii_case(word));
+    let Token::Word(first) = token(name) else { return false };
+    if first.quote_style.is_none() && is_reserved(&first.value) {
+        return false;
+    }
+    while *token(name + 1) == Token::Period {
+        name += 2;
+    }
+    match keyword(token(name + 1)) {
+        // In `CREATE TABLE .. AS TABLE t`, this begins the new table's order on disk.
+        Some(ORDER) => keyword(before) != Some(AS),
+        next => matches!(next, Some(EXCEPT | FETCH | FOR | INTERSECT | LIMIT | OFFSET | UNION)),
+    }
+}
+
+/// `GROUPING SETS` directly within another stands for its own items, and so is left out.
+fn with_flat_grouping_sets(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    use Keyword::{GROUPING, SETS};
+    use Token::{Comma, LBracket, LParen, RBracket, RParen};
+    if !tokens.iter().any(|token| keyword(&token.token) == Some(SETS)) {
+        return Ok(tokens);
+    }
+    let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |token| &token.token);
+    // For each open bracket, its position if it is that of `GROUPING SETS`.
+    let (mut open, mut dropped) = (Vec::<Option<usize>>::new(), Vec::new());
+    for at in 0..tokens.len() {
+        checkpoint()?;
+        match token(at) {
+            LParen => {
+                let words = [2, 1].map(|back| keyword(token(at.wrapping_sub(back))));
+                open.push((words == [Some(GROUPING), Some(SETS)]).then_some(at));
+            }
+            LBracket => open.push(None),
+            RParen | RBracket => {
+                if let (Some(Some(start)), Some(Some(_))) = (open.pop(), open.last())
+                    && matches!(token(start - 3), Comma | LParen)
+                    && matches!((token(at), token(at + 1)), (RParen, Comma | RParen))
+                {
+                    dropped.extend([start - 2, start - 1, start, at]);
+                }
+            }
+            _ => {}
+        }
+    }
+    dropped.sort_unstable();
+    edited(tokens, Vec::new(), &dropped)
 }
 
 /// Begins the name that stands for a frame's `EXCLUDE` clause. No real name has this character.
@@ -292,10 +358,11 @@ fn bracketed(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let mut open = Vec::new();
     // The parentheses that were closed last, and the start of the innermost pair that they repeat.
     let (mut last_pair, mut innermost) = ((0, 0), 0);
-    for at in 1..tokens.len() {
+    for at in usize::from(!is_table_with_clauses(&tokens, 0))..tokens.len() {
         checkpoint()?;
         let before = word_before(at, 1);
         let replacement = match token(at) {
+            _ if is_table_with_clauses(&tokens, at) => "SELECT * FROM",
             Token::LParen => {
                 open.push(at);
                 continue;
@@ -390,7 +457,7 @@ fn edited(
     mut additions: Vec<(usize, Token)>,
     dropped: &[usize],
 ) -> Result<Vec<TokenWithSpan>> {
-    if additions.is_empty() {
+    if additions.is_empty() && dropped.is_empty() {
         return Ok(tokens);
     }
     additions.sort_by_key(|(at, _)| *at);

@@ -11,7 +11,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
-use understudy_dialect::{FORMER_COLUMNS, Result, SqlText, ast, identifier, name_parts};
+use understudy_dialect::{
+    FORMER_COLUMNS, Result, SqlText, ast, identifier, is_table_with_clauses, name_parts,
+};
 use understudy_rows::ColumnId;
 
 use super::Scope;
@@ -180,12 +182,13 @@ fn with_plain_references(query: &SqlText) -> Result<SqlText> {
         matches!(tokens.get(at), Some(token @ TokenWithSpan { token: Token::Word(word), .. })
             if word.quote_style.is_none() && is_word(token, words))
     };
-    for at in 1..tokens.len() {
-        let begins_query = tokens[at - 1].token == Token::LParen
+    for at in usize::from(!is_table_with_clauses(&tokens, 0))..tokens.len() {
+        let begins_query = is_table_with_clauses(&tokens, at)
+            || tokens[at - 1].token == Token::LParen
             || is(at - 1, &["union", "intersect", "except", "all"]);
         if begins_query && is(at, &["table"]) {
             edits.push((tokens[at].span, SqlText::of("SELECT * FROM")));
-        } else if is(at, &["only"]) && is(at - 1, &["from", "join"]) {
+        } else if is(at, &["only"]) && is(at - 1, &["from", "join", "table"]) {
             let mut dropped = vec![&tokens[at]];
             if tokens.get(at + 1).is_some_and(|next| next.token == Token::LParen) {
                 dropped.push(&tokens[at + 1]);

@@ -187,7 +187,9 @@ impl Reader<'_> {
             shows_times: true,
             shows_summary: true,
         };
-        if !self.sees_ahead(1, "SELECT") {
+        let opens_query = ["SELECT", "WITH", "VALUES"].iter().any(|word| self.sees_ahead(1, word))
+            || self.tokens.parser.peek_nth_token_ref(1).token == Token::LParen;
+        if !opens_query {
             self.optional_list(|reader| {
                 match reader.identifier()?.as_str() {
                     "analyze" | "analyse" => options.analyze = reader.switch("analyze")?,

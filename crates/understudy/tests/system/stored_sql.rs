@@ -142,6 +142,17 @@ async fn the_text_of_a_function_outlives_renames() {
 }
 
 #[tokio::test]
+async fn the_text_of_a_view_that_begins_with_table_outlives_renames() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    let setup = "CREATE TABLE t AS SELECT 1 a; CREATE VIEW v AS TABLE ONLY t LIMIT 1;
+        ALTER TABLE t ADD b int; ALTER TABLE t RENAME TO u";
+    rows(&client, setup).await;
+    let shown = definition(&client, "SELECT pg_get_viewdef('v')").await;
+    assert_eq!(rows(&client, &shown).await, ["1"], "{shown}");
+}
+
+#[tokio::test]
 async fn the_text_of_a_view_gives_no_schema_to_an_alias() {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
