@@ -77,6 +77,8 @@ issues](../../README.md#known-issues).
 | [A batch whose snapshot was pinned committed later, with stale reads](pinned-batch-commits-stale-reads.md) |
 | [A suspended portal outlived a rollback, and showed half of the undone statement](portal-outlives-rollback.md) |
 | [A function made with `RETURN` read another column after a rename](function-misses-a-rename.md) |
+| [What a function made with `RETURN` read could be dropped](function-loses-what-it-reads.md) |
+| [Loading a dump left some views out](dump-loses-views.md) |
 | [A query that had been bound showed its transaction's later changes](bound-query-sees-later-changes.md) |
 | [A restored sequence gave values that the restored rows already had](restored-sequence-repeats.md) |
 | [A restored table showed the history of a dropped one](restored-table-inherits-history.md) |

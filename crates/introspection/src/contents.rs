@@ -88,6 +88,8 @@ pub struct Function {
     pub is_strict: bool,
     pub volatility: char,
     pub body: String,
+    /// The relations that it keeps from being dropped.
+    pub uses: Vec<Oid>,
     pub comment: Option<String>,
 }
 

@@ -258,9 +258,21 @@ impl<'a> Binder<'a> {
     /// The names of the fields of table sources that the query uses, whether or not its plan would
     /// need them, and whether all of the query could be bound. As in PostgreSQL, a whole row uses
     /// no column in particular.
-    pub fn fields_used(mut self, query: &ast::Query) -> (BTreeSet<String>, Result<()>) {
+    pub fn fields_used(self, query: &ast::Query) -> (BTreeSet<String>, Result<()>) {
+        self.noting_fields(|binder| binder.query(query).map(drop))
+    }
+
+    /// As [`Binder::fields_used`], for a function.
+    pub fn fields_in_body(self, function: &SqlFunction<'a>) -> (BTreeSet<String>, Result<()>) {
+        self.noting_fields(|binder| catch_stop(|| binder.check_function(function))?)
+    }
+
+    fn noting_fields(
+        mut self,
+        bind: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> (BTreeSet<String>, Result<()>) {
         self.used_fields = Some(RefCell::default());
-        let outcome = self.query(query).map(drop);
+        let outcome = bind(&mut self);
         (self.used_fields.unwrap_or_default().into_inner(), outcome)
     }
 

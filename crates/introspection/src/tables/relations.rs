@@ -156,7 +156,8 @@ fn rules() -> Arc<dyn SystemTable> {
 }
 
 /// A view's rule is internal to the view, and depends on the relations that it reads. A sequence
-/// depends on its column, and a default on the sequences that it calls.
+/// depends on its column, and a default on the sequences that it calls. A function made with
+/// `RETURN` depends on what it reads, so that a dump with `--clean` drops it first.
 fn dependencies() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
         let mut rows = Vec::new();
@@ -177,13 +178,22 @@ fn dependencies() -> Arc<dyn SystemTable> {
                 rows.push((PG_CLASS, class.oid, (table, number), identity.map_or("a", |_| "i")));
             }
         }
+        for function in all.functions.values() {
+            let read = function.uses.iter().filter(|used| all.classes.contains_key(used));
+            rows.extend(read.map(|&used| (PG_PROC, function.oid, (used, 0), "n")));
+        }
         let catalog_of = |used| if all.functions.contains_key(&used) { PG_PROC } else { PG_CLASS };
         let own = all.classes.values().filter(|class| class.schema == "understudy");
         let members = own
             .map(|class| (PG_CLASS, class.oid))
             .chain([(PG_NAMESPACE, all.schemas["understudy"].oid)])
             .map(|(catalog, member)| ((catalog, member, (EXTENSION, 0), "e"), PG_EXTENSION));
-        rows.into_iter().map(|row| (row, catalog_of(row.2.0))).chain(members).collect()
+        // `pg_dump` orders the refreshes only of those that have some row of their own here.
+        let in_schemas = (all.classes.values())
+            .filter(|class| matches!(class.kind, Kind::MaterializedView { .. }))
+            .map(|view| ((PG_CLASS, view.oid, (view.namespace, 0), "n"), PG_NAMESPACE));
+        let rows = rows.into_iter().map(|row| (row, catalog_of(row.2.0)));
+        rows.chain(in_schemas).chain(members).collect()
     };
     Table::new("pg_depend", list)
         .column("classid", Oid, |((catalog, ..), _)| *catalog)

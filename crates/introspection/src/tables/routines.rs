@@ -73,6 +73,7 @@ impl Routine {
             is_strict: true,
             volatility: 'i',
             body: name.clone(),
+            uses: Vec::new(),
             comment: None,
         });
         let routine = |function: Function| Routine {

@@ -2,13 +2,18 @@
 //!
 //! As in PostgreSQL, such a body follows its tables and columns through renames, as a view does. A
 //! body that is a string has no such entry, and its names are looked up at each call.
+//!
+//! The function also has a view's pointers from what it reads, which keep that from being dropped.
 
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_dialect::Result;
 use understudy_host::codec;
 use understudy_transaction::{CatalogEntry, Transaction};
 
-use super::{Binding, Entries, Oid};
+use super::{Binding, Entries, Oid, uses_prefix};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FunctionReads(pub Vec<Binding>);
@@ -22,14 +27,29 @@ impl FunctionReads {
         Ok(catalog.decoded(FunctionReads::key(function))?.unwrap_or_default())
     }
 
-    /// Storing none removes the entry, as dropping the function must.
-    pub fn store(self, transaction: &mut Transaction, function: Oid) {
+    /// Storing none removes the entry and its pointers, as dropping the function must.
+    pub fn store(self, transaction: &mut Transaction, function: Oid) -> Result<()> {
         let key = FunctionReads::key(function);
+        transaction.catalog().rely_on(&key);
+        let old = FunctionReads::of(transaction.catalog(), function)?;
+        let pointers = self.pointers(function);
+        for stale in old.pointers(function).difference(&pointers) {
+            transaction.change_catalog(stale.clone(), None);
+        }
+        for pointer in pointers {
+            let entry = CatalogEntry { value: Bytes::new(), table: None };
+            transaction.change_catalog(pointer, Some(entry));
+        }
         if !self.0.is_empty() {
             let entry = CatalogEntry { value: codec::encode(&self), table: None };
             transaction.change_catalog(key, Some(entry));
-        } else if transaction.catalog().get(&key).is_some() {
+        } else if !old.0.is_empty() {
             transaction.change_catalog(key, None);
         }
+        Ok(())
+    }
+
+    fn pointers(&self, function: Oid) -> BTreeSet<String> {
+        self.0.iter().map(|read| format!("{}{}", uses_prefix(read.oid), function.0)).collect()
     }
 }

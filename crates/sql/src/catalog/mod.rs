@@ -6,7 +6,7 @@
 //! | `name/S.R` | the [`Oid`] of the relation with that name |
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
 //! | `function/S.F/N` | the [`Oid`] of the function of that name that has N parameters |
-//! | `use/OID/VIEW` | nothing: it makes dropping a relation conflict with making a view of it |
+//! | `use/OID/USER` | nothing: a view, or a function made with `RETURN`, needs the relation |
 //! | `index/S.I/OID` | nothing: the table has an index or a primary key of that name |
 //! | `owned/OID/SEQUENCE` | nothing: the sequence belongs to a column of the table |
 //! | `drawn/SEQUENCE/OID` | nothing: a default of the table names the sequence |
@@ -154,8 +154,9 @@ pub fn temporary_relations(
     names.map(|(_, name)| relation(catalog, decode(&name.value)?)).collect()
 }
 
-/// The views, materialized or not, whose queries name a relation.
-pub fn views_of(catalog: &Catalog, used: Oid) -> Result<Vec<Relation>> {
+/// The views, materialized or not, whose queries name a relation, and the functions that
+/// [keep it](FunctionReads).
+pub fn dependents_of(catalog: &Catalog, used: Oid) -> Result<Vec<Relation>> {
     pointed_to(catalog, &uses_prefix(used))
 }
 

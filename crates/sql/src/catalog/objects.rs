@@ -132,6 +132,15 @@ pub struct Binding {
 }
 
 impl Binding {
+    /// Marks a view that was made without the bodies of its functions, of which this is one.
+    pub fn skipped_body(function: Oid) -> Binding {
+        Binding { written: vec![String::new()], oid: function, columns: Vec::new() }
+    }
+
+    pub fn is_skipped_body(&self) -> bool {
+        self.written == [""]
+    }
+
     /// Whether the view reads the relation's rows.
     pub fn is_read(&self) -> bool {
         !self.written.is_empty() && self.written.iter().all(|part| !part.is_empty())
@@ -153,8 +162,8 @@ impl Binding {
         new.map(|(position, (_, name))| (position, name)).collect()
     }
 
-    /// Nothing keeps a column that a function reads from being dropped. A newer one of the same
-    /// name then takes its place.
+    /// A function from an old backup does not keep its columns from being dropped. A newer one of
+    /// the same name then takes the place of each.
     pub fn with_successors(mut self, relation: &Relation) -> Binding {
         let present = relation.column_names();
         let ids = |columns: &[(ColumnId, _)]| HashSet::from_iter(columns.iter().map(|it| it.0));

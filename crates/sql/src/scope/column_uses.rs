@@ -1,4 +1,4 @@
-//! Which views use a column, so that it cannot be dropped or given another type.
+//! Which views and functions use a column, so that it cannot be dropped or given another type.
 //!
 //! That a view still binds without the column proves nothing, since the name may then find another
 //! column. So the view is bound as it stands, and the binder says what each name meant. Nothing is
@@ -12,22 +12,42 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Fields, Schema};
 use datafusion::logical_expr::LogicalTableSource;
-use understudy_dialect::{self as dialect, RelationColumn, Result, SqlState, SqlType, checkpoint};
+use understudy_dialect::{
+    self as dialect, Binder, RelationColumn, Result, SqlState, SqlType, checkpoint,
+};
 use understudy_rows::ColumnId;
 
 use super::{Purpose, Scope};
 use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known};
 
 impl Scope {
-    /// The views, materialized or not, that use a column of a table, themselves or in a function.
-    pub fn views_using(&self, table: Oid, column: ColumnId) -> Result<Vec<Relation>> {
+    /// The views, materialized or not, that use a column of a table, themselves or in a function,
+    /// and the functions made with `RETURN` that do.
+    pub fn users_of_column(&self, table: Oid, column: ColumnId) -> Result<Vec<Relation>> {
         let (field, mut found) = (field_name(table, column), Vec::new());
-        for relation in catalog::views_of(&self.catalog, table)? {
-            if relation.view().map_or(Ok(false), |view| self.uses_field(view, &field))? {
-                found.push(relation);
-            }
+        for relation in catalog::dependents_of(&self.catalog, table)? {
+            let uses_it = match relation.view() {
+                Some(view) => self.uses_field(view, &field)?,
+                None => self.body_uses_field(&relation, &field)?,
+            };
+            found.extend(uses_it.then_some(relation));
         }
         Ok(found)
+    }
+
+    fn body_uses_field(&self, relation: &Relation, field: &str) -> Result<bool> {
+        let Some(function) = relation.function() else { return Ok(false) };
+        // The functions that it calls need not be in the path of whoever alters the table.
+        let near = [&*relation.schema, "public"].into_iter().chain(self.search_path());
+        let scope = (self.fork().with_purpose(Purpose::Outlining { binds_bodies: false }))
+            .with_view_path(Some(near.map(str::to_owned).collect()));
+        let function = scope.for_binder(relation.oid, &relation.schema, function)?;
+        let (used, outcome) = Binder::new(&scope, scope.context, &[]).fields_in_body(&function);
+        checkpoint()?;
+        match outcome {
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
+            _ => Ok(used.contains(field)),
+        }
     }
 
     fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {

@@ -174,6 +174,7 @@ impl Scope {
     fn show_function(&self, relation: &Relation) -> Option<shown::Function> {
         let FunctionDefinition { name, parameters, returns, is_strict, volatility, body } =
             relation.function()?.clone();
+        let reads = catalog::FunctionReads::of(&self.catalog, relation.oid).unwrap_or_default();
         Some(shown::Function {
             oid: relation.oid.0,
             schema: relation.schema.clone(),
@@ -183,6 +184,7 @@ impl Scope {
             is_strict,
             volatility,
             body: self.body_text(relation.oid, &body).unwrap_or(body).to_string(),
+            uses: uses(&reads.0),
             comment: catalog::comment(&self.catalog, Subject::Object(relation.oid)),
         })
     }
@@ -235,7 +237,7 @@ impl Scope {
                 let kind = table.query.as_ref().map_or(shown::Kind::Table, |view| {
                     shown::Kind::MaterializedView {
                         query: self.shown_query(view.clone()),
-                        uses: uses(view),
+                        uses: uses(&view.bindings),
                         is_populated: table.is_populated,
                     }
                 });
@@ -247,7 +249,7 @@ impl Scope {
                 (
                     shown::Kind::View {
                         query: self.shown_query(view.clone()),
-                        uses: uses(&view),
+                        uses: uses(&view.bindings),
                         options: ViewOptions::of(&self.catalog, oid).unwrap_or_default().shown(),
                     },
                     columns.collect(),
@@ -330,9 +332,9 @@ fn layout_of(table: &TableDefinition) -> Option<shown::Layout> {
     (!clauses.is_empty()).then_some(shown::Layout { clauses, is_default })
 }
 
-fn uses(view: &ViewDefinition) -> Vec<shown::Oid> {
+fn uses(bindings: &[catalog::Binding]) -> Vec<shown::Oid> {
     Vec::from_iter(std::collections::BTreeSet::from_iter(
-        view.bindings.iter().map(|binding| binding.oid.0),
+        bindings.iter().map(|binding| binding.oid.0),
     ))
 }
 

@@ -168,6 +168,17 @@ pub enum Purpose {
     Outlining { binds_bodies: bool },
 }
 
+/// How much must be there of what a text names. A plan may be run only if that was the rows.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Needed {
+    #[default]
+    Rows,
+    /// A materialized view need not have been populated.
+    Definitions,
+    /// Moreover, a function that is called is only its signature.
+    Signatures,
+}
+
 impl Dependencies {
     /// Whether the transaction sees the same entries. Looking them up also adds them to its reads.
     pub fn are_valid_in(&self, transaction: &Transaction) -> bool {
@@ -226,6 +237,7 @@ pub struct Notes {
     /// The plan is generic, so `now()` is one of its parameters, even within a view.
     pub leaves_now_open: bool,
     pub purpose: Purpose,
+    needed: Needed,
     /// By the scope's `view_path`, since the catalog's functions look names up.
     inventories: HashMap<Option<Arc<[String]>>, Arc<SystemCatalog>>,
 }
@@ -262,6 +274,19 @@ impl Scope {
     pub fn with_purpose(self, purpose: Purpose) -> Scope {
         self.notes.lock().purpose = purpose;
         self
+    }
+
+    pub fn needing(self, needed: Needed) -> Scope {
+        self.notes.lock().needed = needed;
+        self
+    }
+
+    fn needed(&self) -> Needed {
+        let notes = self.notes.lock();
+        match notes.purpose {
+            Purpose::Outlining { binds_bodies: false } => Needed::Signatures,
+            _ => notes.needed,
+        }
     }
 
     fn is_outlining(&self) -> bool {

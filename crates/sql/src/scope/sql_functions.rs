@@ -9,12 +9,12 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use foldhash::HashSet;
 use understudy_dialect::{
-    self as dialect, BuiltInRival, KnownRelation, Result, Returns, SqlError, SqlFunction, SqlText,
-    SqlType,
+    self as dialect, BuiltInRival, KnownRelation, Result, Returns, SqlError, SqlFunction, SqlState,
+    SqlText, SqlType,
 };
 use understudy_placement::Timestamp;
 
-use super::{Purpose, Scope};
+use super::{Needed, Scope};
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
 use crate::syntax::{FunctionDefinition, Name, Privileges, build};
@@ -76,6 +76,11 @@ impl Scope {
         Ok(path)
     }
 
+    /// A dump turns this off, since it makes functions before the tables that they read.
+    pub fn checks_function_bodies(&self) -> Result<bool> {
+        Ok(self.variables.get("check_function_bodies")?.1 == "on")
+    }
+
     fn may_call_in(&self, schema: &str) -> Result<()> {
         if self.is_outlining() { Ok(()) } else { self.may_in_schema(schema, Privileges::USAGE) }
     }
@@ -96,7 +101,7 @@ impl Scope {
     ) -> Result<Option<SqlFunction<'_>>> {
         let Body::Function(function) = &relation.body else { return Ok(None) };
         let mut function = self.for_binder(relation.oid, &relation.schema, function)?;
-        if self.notes.lock().purpose == (Purpose::Outlining { binds_bodies: false }) {
+        if self.needed() == Needed::Signatures {
             let count =
                 if let Returns::Rows(columns) = &function.returns { columns.len() } else { 1 };
             function.body = build::select(vec![build::null(); count], Vec::new(), None);
@@ -194,7 +199,7 @@ impl Scope {
         }
         if found.len() > 1 {
             let message = format!("function name \"{own}\" is not unique");
-            return Err(understudy_dialect::SqlState::new("42725").error(message));
+            return Err(SqlState::new("42725").error(message));
         }
         found.pop().map_or(Ok(None), |function| self.find_oid(function.oid))
     }
@@ -267,6 +272,57 @@ impl BodyScope<'_> {
         find(&["public".to_owned(), bare.clone()])
     }
 
+    /// A view that was made without the bodies can only guess what a bare name in one means. The
+    /// reader's path, by which PostgreSQL would go, may not decide that. But it must not disagree.
+    fn check_guess(
+        &self,
+        name: &[String],
+        state: SqlState,
+        disagrees: impl FnOnce(&Scope) -> Result<bool>,
+    ) -> Result<()> {
+        if let [bare] = name
+            && self.bindings.iter().any(Binding::is_skipped_body)
+            && !self.scope.is_outlining()
+            && disagrees(&self.scope.with_view_path(None))?
+        {
+            let message = format!("the view does not know which \"{bare}\" its function means");
+            return Err(state
+                .error(message)
+                .with_hint("Make the view again, with the right schema in search_path."));
+        }
+        Ok(())
+    }
+
+    /// A function that the view was not made with may compete with one that it was made with, or
+    /// with a built-in one, only if it is [trusted](Self::is_trusted). Otherwise whoever may create
+    /// functions in one of these schemas could take a call over with parameters that fit better.
+    fn candidates(
+        &self,
+        name: &[String],
+        arguments: usize,
+        rival: BuiltInRival,
+    ) -> Result<Vec<SqlFunction<'_>>> {
+        let (schema, own) = self.scope.split(name)?;
+        if let Some(schema) = schema {
+            let found = self.scope.function_in(schema, own, arguments)?;
+            return found.map_or(Ok(None), |it| self.callable(&it, false)).map(Vec::from_iter);
+        }
+        let mut functions = self.bound_functions(name, arguments)?;
+        if rival == BuiltInRival::ExactMatch {
+            return Ok(functions);
+        }
+        for schema in self.scope.call_path(self.calls())? {
+            let is_alone = functions.is_empty() && rival == BuiltInRival::None;
+            if let Some(found) = self.scope.function_in(&schema, own, arguments)?
+                && functions.iter().all(|known| known.oid != found.oid.0)
+                && (is_alone || self.is_trusted(&found)?)
+            {
+                functions.extend(self.callable(&found, false)?);
+            }
+        }
+        Ok(functions)
+    }
+
     fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<dialect::Relation>> {
         let system_table = |name: &[String]| match (self.scope.system_table(name)?, as_of) {
             (Some(_), Some(_)) => Err(SqlError::unsupported("AS OF for a system table")),
@@ -275,6 +331,10 @@ impl BodyScope<'_> {
         let stored = |name: &[String]| self.scope.relation_to_read(name, self.owners, as_of);
         let mut found = system_table(name)?;
         if found.is_none() {
+            self.check_guess(name, SqlState::UNDEFINED_TABLE, |reader| {
+                let ours = self.search(name, |name| self.scope.find(name))?.map(|it| it.oid);
+                Ok(reader.find(name)?.is_some_and(|theirs| Some(theirs.oid) != ours))
+            })?;
             found = self.search(name, stored)?;
         }
         // The view's maker may have had one of these in the path. Their tables leave no binding.
@@ -330,33 +390,18 @@ impl dialect::Catalog for BodyScope<'_> {
         self.scope.session_function(name, arguments)
     }
 
-    /// A function that the view was not made with may compete with one that it was made with, or
-    /// with a built-in one, only if it is [trusted](Self::is_trusted). Otherwise whoever may create
-    /// functions in one of these schemas could take a call over with parameters that fit better.
     fn sql_functions(
         &self,
         name: &[String],
         arguments: usize,
         rival: BuiltInRival,
     ) -> Result<Vec<SqlFunction<'_>>> {
-        let (schema, own) = self.scope.split(name)?;
-        if let Some(schema) = schema {
-            let found = self.scope.function_in(schema, own, arguments)?;
-            return found.map_or(Ok(None), |it| self.callable(&it, false)).map(Vec::from_iter);
-        }
-        let mut functions = self.bound_functions(name, arguments)?;
-        if rival == BuiltInRival::ExactMatch {
-            return Ok(functions);
-        }
-        for schema in self.scope.call_path(self.calls())? {
-            let is_alone = functions.is_empty() && rival == BuiltInRival::None;
-            if let Some(found) = self.scope.function_in(&schema, own, arguments)?
-                && functions.iter().all(|known| known.oid != found.oid.0)
-                && (is_alone || self.is_trusted(&found)?)
-            {
-                functions.extend(self.callable(&found, false)?);
-            }
-        }
+        let functions = self.candidates(name, arguments, rival)?;
+        self.check_guess(name, SqlState::UNDEFINED_FUNCTION, |reader| {
+            let theirs = reader.find_functions(name, arguments, rival)?;
+            let are_same = theirs.iter().map(|it| it.oid).eq(functions.iter().map(|it| it.oid));
+            Ok(!theirs.is_empty() && !are_same)
+        })?;
         Ok(functions)
     }
 

@@ -31,7 +31,7 @@ impl Scope {
         text: &SqlText,
         bind: impl FnOnce(&mut Binder) -> Result<()>,
     ) -> Result<SqlText> {
-        let scope = self.fork();
+        let scope = self.fork().needing(self.needed());
         let mut binder = Binder::new(&scope, self.context, &[]).noting_literals();
         bind(&mut binder)?;
         // The text will be bound among the parameters of other statements.

@@ -18,7 +18,7 @@ use understudy_rows::ColumnId;
 
 use super::column_uses::outline;
 use super::sql_functions::{BodyScope, called_name};
-use super::{Concealment, Scope, computed};
+use super::{Concealment, Needed, Scope, computed};
 use crate::access::{Actor, RoleId};
 use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
 
@@ -71,7 +71,7 @@ impl Scope {
                 Err(SqlState::WRONG_OBJECT_TYPE.error(format!("{} is a function", relation.name)))
             }
             Body::Sequence(_) => self.sequence_as_table(&relation),
-            Body::Table(table) if !table.is_populated => {
+            Body::Table(table) if !table.is_populated && self.needed() == Needed::Rows => {
                 Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!(
                     "materialized view \"{}\" has not been populated",
                     relation.name

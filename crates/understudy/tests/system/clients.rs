@@ -96,6 +96,45 @@ fn a_schema_and_its_rows_survive_pg_dump_in_both_directions() {
     }
 }
 
+/// A dump empties the search path, and makes `early` and `earlier` before the table.
+#[test]
+fn a_dump_restores_the_views_whose_functions_have_bare_names() {
+    const SETUP: &str = "CREATE SCHEMA app; SET search_path = app, public;
+        CREATE TABLE price (id int, amount numeric(8,2), label varchar(9));
+        INSERT INTO price VALUES (1, 2.50, 'x');
+        CREATE FUNCTION public.twice(n numeric) RETURNS numeric LANGUAGE sql AS 'SELECT n * 2';
+        CREATE FUNCTION cost(n int) RETURNS numeric
+            LANGUAGE sql AS 'SELECT twice(amount) FROM price WHERE id = n';
+        CREATE FUNCTION prices() RETURNS TABLE (amount numeric, label varchar)
+            LANGUAGE sql AS 'SELECT amount, label FROM price';
+        CREATE VIEW early AS SELECT cost(1), * FROM prices();
+        CREATE VIEW earlier AS SELECT cost + 1 AS more FROM early;
+        CREATE VIEW summed AS SELECT sum(cost(id)) FROM price";
+    const CHECK: &str = "SET search_path = app, public; SELECT * FROM early, earlier, summed";
+    let postgres = Postgres::start();
+    let systems = [(); 2].map(|()| System::start(&["--workers", "2"]));
+    let urls = [postgres.database("first"), systems[0].url(), systems[1].url()];
+    succeed(&mut psql(&urls[0], &[SETUP]));
+    let file = systems[0].directory.path().join("dump.sql");
+    let copy = |from: &str, to: &str| {
+        succeed(Command::new("pg_dump").args(["--no-table-access-method", from, "-f"]).arg(&file));
+        succeed(psql(to, &[]).arg("--file").arg(&file));
+        assert_eq!(succeed(&mut psql(to, &[CHECK])).trim(), "5.00|2.50|x|6.00|5.00");
+    };
+    copy(&urls[0], &urls[1]);
+    let keep = "SET search_path = app, public; CREATE MATERIALIZED VIEW kept AS SELECT cost(1);
+        CREATE MATERIALIZED VIEW again AS SELECT * FROM kept;
+        CREATE VIEW top AS SELECT * FROM again";
+    succeed(&mut psql(&urls[1], &[keep]));
+    copy(&urls[1], &urls[2]);
+    assert_eq!(succeed(&mut psql(&urls[2], &["TABLE app.top"])).trim(), "5.00");
+
+    // No rows are ever computed from a function's signature alone.
+    let fill = "CREATE MATERIALIZED VIEW unfilled AS SELECT app.cost(1)";
+    let refusal = fail(&mut psql(&urls[2], &["SET check_function_bodies = off", fill]));
+    assert!(refusal.contains("42P01"), "{refusal}");
+}
+
 #[test]
 fn dbt() {
     python("with_dbt.py");

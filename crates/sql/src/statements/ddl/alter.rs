@@ -242,7 +242,7 @@ async fn alter_table(
             Ok(&mut catalog::ColumnDefinition { id, .. }) => {
                 drop_column(table, id, name)?;
                 // The catalog still has the table with the column.
-                let mut views = views_using(context, oid, id).await?;
+                let mut users = users_of_column(context, oid, id).await?;
                 drop_broken_references(
                     context,
                     relation,
@@ -250,13 +250,13 @@ async fn alter_table(
                     *cascade,
                 )?;
                 drop_relations(context, sequences_of(context, oid, Some(id))?, *cascade).await?;
-                if let Some(view) = views.first().filter(|_| !cascade) {
+                if let Some(user) = users.first().filter(|_| !cascade) {
                     let column = format!("column {name} of table {}", relation.name);
-                    return Err(super::drop::still_needed(&column, view));
+                    return Err(super::drop::still_needed(&column, user));
                 }
                 // Some may have gone with the column's sequence.
-                views.retain(|view| context.scope().relation_of(view.oid).is_ok());
-                drop_relations(context, views, true).await?;
+                users.retain(|user| context.scope().relation_of(user.oid).is_ok());
+                drop_relations(context, users, true).await?;
                 // Other columns may have lost their defaults with that sequence.
                 *relation = context.scope().relation_of(oid)?;
             }
@@ -518,7 +518,9 @@ async fn set_types(
             column.default = Some(compile_default(&scope, name, sql_type, &default)?.0);
         }
         (column.sql_type, column.precision, column.missing) = (sql_type, *precision, Value::Null);
-        if !views_using(context, relation.oid, column.id).await?.is_empty() {
+        // A function's result is cast to the type that it declares, whatever the column's is.
+        let users = users_of_column(context, relation.oid, column.id).await?;
+        if users.iter().any(|user| user.view().is_some()) {
             return Err(SqlError::unsupported("altering the type of a column that a view uses"));
         }
 
@@ -593,14 +595,14 @@ async fn validate_row_constraints(
     context.stream(&query).await?.try_for_each(|_| async { Ok(()) }).await
 }
 
-/// The views that use a column of the table, as the catalog now has it.
-async fn views_using(
+/// The views and functions that use a column of the table, as the catalog now has it.
+async fn users_of_column(
     context: &mut StatementContext<'_>,
     table: Oid,
     column: ColumnId,
 ) -> Result<Vec<Relation>> {
     let scope = context.scope();
-    context.services.on_planning_thread(move || scope.views_using(table, column)).await
+    context.services.on_planning_thread(move || scope.users_of_column(table, column)).await
 }
 
 fn no_constraint(name: &str, table: &str) -> SqlError {

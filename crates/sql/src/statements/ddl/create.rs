@@ -20,7 +20,7 @@ use crate::catalog::{
 use crate::context::StatementContext;
 use crate::error::no_parameter;
 use crate::expression::Compiler;
-use crate::scope::{Purpose, Scope};
+use crate::scope::{Needed, Purpose, Scope};
 use crate::statements::bulk::run_bulk_write;
 use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use crate::targets::RowPattern;
@@ -49,11 +49,19 @@ pub(super) async fn create_table(
             .error("ON COMMIT can only be used on temporary tables"));
     }
     let (planned, remembered) = match (&new.remembered, &new.query) {
-        (Some(text), _) => {
-            let (planned, view) = define_view(context, text, &new.column_names).await?;
+        (Some(text), _) if new.with_no_data => {
+            let (planned, view, _) = define_unread_view(context, text, &new.column_names).await?;
             (Some(planned), Some(view))
         }
-        (None, Some(query)) => (Some(bind_query(context, query.clone()).await?.0), None),
+        (Some(text), _) => {
+            let (planned, view) =
+                define_view(context, text, &new.column_names, Needed::Rows).await?;
+            (Some(planned), Some(view))
+        }
+        (None, Some(query)) => {
+            let needed = if new.with_no_data { Needed::Definitions } else { Needed::Rows };
+            (Some(bind_query(context, query.clone(), needed).await?.0), None)
+        }
         (None, None) => (None, None),
     };
     let selected =
@@ -134,8 +142,9 @@ pub async fn fill(
 async fn bind_query(
     context: &mut StatementContext<'_>,
     query: Box<ast::Query>,
+    needed: Needed,
 ) -> Result<(BoundQuery, Scope)> {
-    let scope = context.scope();
+    let scope = context.scope().needing(needed);
     let (planned, scope) = (context.services.on_planning_thread(move || {
         let planned = {
             let mut binder = Binder::new(&scope, scope.context, &[]);
@@ -155,8 +164,9 @@ async fn define_view(
     context: &mut StatementContext<'_>,
     written: &SqlText,
     names: &[String],
+    needed: Needed,
 ) -> Result<(BoundQuery, ViewDefinition)> {
-    let (scope, written) = (context.scope(), written.clone());
+    let (scope, written) = (context.scope().needing(needed), written.clone());
     let fixing = move || {
         let tree = written.query()?;
         scope.qualify_system_tables(
@@ -164,7 +174,7 @@ async fn define_view(
         )
     };
     let mut query = context.services.on_planning_thread(fixing).await?;
-    let (planned, scope) = bind_query(context, query.query()?).await?;
+    let (planned, scope) = bind_query(context, query.query()?, needed).await?;
     let columns = result_columns(&planned, names)?;
     if planned.columns.iter().zip(names).any(|(column, name)| column.name != *name) {
         // The text alone must say what the columns are called, since a dump has no more.
@@ -182,13 +192,38 @@ async fn define_view(
             bindings.push(Binding { written: Vec::new(), oid, columns: Vec::new() });
         }
     }
+    if needed == Needed::Signatures {
+        let call = bindings.iter().find(|it| !it.written.is_empty() && !it.is_read());
+        bindings.extend(call.map(|call| Binding::skipped_body(call.oid)));
+    }
     let mut seen = foldhash::HashSet::default();
     bindings.retain(|binding| seen.insert((binding.written.clone(), binding.oid)));
     Ok((planned, ViewDefinition { query, columns, bindings }))
 }
 
+/// As [`define_view`], where the plan will not be run. Also says how much was needed.
+///
+/// A dump empties the search path, and does not know what a body that is a string reads, so it may
+/// make that after the view. The names in such a body are then sought when the view is read, as
+/// they are after a function has been replaced.
+async fn define_unread_view(
+    context: &mut StatementContext<'_>,
+    written: &SqlText,
+    names: &[String],
+) -> Result<(BoundQuery, ViewDefinition, Needed)> {
+    let may_skip = !context.scope().checks_function_bodies()?;
+    let unknown_names = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_FUNCTION];
+    match define_view(context, written, names, Needed::Definitions).await {
+        Err(error) if may_skip && unknown_names.contains(&error.state) => {
+            let (planned, view) = define_view(context, written, names, Needed::Signatures).await?;
+            Ok((planned, view, Needed::Signatures))
+        }
+        defined => defined.map(|(planned, view)| (planned, view, Needed::Definitions)),
+    }
+}
+
 pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewView) -> Result<()> {
-    let (_, view) = define_view(context, &new.query, &new.column_names).await?;
+    let (_, view, needed) = define_unread_view(context, &new.query, &new.column_names).await?;
     let (scope, mut temporary) = (context.scope(), new.temporary);
     for binding in &view.bindings {
         temporary |= scope.find_oid(binding.oid)?.is_some_and(|relation| relation.is_temporary());
@@ -213,7 +248,7 @@ pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewVie
         give_to_user(context, &relation);
     }
     // A replacement may have closed a circle of views.
-    let scope = context.scope().with_purpose(Purpose::Checking);
+    let scope = context.scope().with_purpose(Purpose::Checking).needing(needed);
     let checking = move || scope.bind_view(&name, &view, &[], None).map(drop);
     context.services.on_planning_thread(checking).await
 }

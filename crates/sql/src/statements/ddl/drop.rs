@@ -88,13 +88,13 @@ pub async fn drop_relations(
 ) -> Result<()> {
     let mut seen: HashSet<Oid> = to_drop.iter().map(|relation| relation.oid).collect();
     while let Some(relation) = to_drop.pop() {
-        let views = catalog::views_of(context.transaction.catalog(), relation.oid)?;
-        for view in views.into_iter().filter(|view| seen.insert(view.oid)) {
+        let dependents = catalog::dependents_of(context.transaction.catalog(), relation.oid)?;
+        for user in dependents.into_iter().filter(|user| seen.insert(user.oid)) {
             if !cascade {
-                return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &view));
+                return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &user));
             }
-            context.client.notice(format!("drop cascades to {} {}", view.kind(), view.name));
-            to_drop.push(view);
+            context.client.notice(format!("drop cascades to {} {}", user.kind(), user.name));
+            to_drop.push(user);
         }
         let owned = sequences_of(context, relation.oid, None)?;
         to_drop.extend(owned.into_iter().filter(|sequence| seen.insert(sequence.oid)));
@@ -103,7 +103,7 @@ pub async fn drop_relations(
         ViewOptions::default().store(context.transaction, relation.oid);
         Object::Relation(relation.oid).forget(context.transaction);
         if relation.function().is_some() {
-            FunctionReads::default().store(context.transaction, relation.oid);
+            FunctionReads::default().store(context.transaction, relation.oid)?;
         } else if relation.sequence().is_some() {
             drop_defaults_of(context, &relation, &to_drop, cascade)?;
         } else if relation.table().is_some() {

@@ -6,7 +6,7 @@ use understudy_dialect::{Binder, Result, SqlError, SqlState};
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX};
 use crate::context::StatementContext;
-use crate::scope::Purpose;
+use crate::scope::{Needed, Purpose};
 use crate::syntax::{FunctionDefinition, Name};
 
 pub(super) async fn create_function(
@@ -21,17 +21,25 @@ pub(super) async fn create_function(
     if schema.starts_with(TEMPORARY_PREFIX) {
         return Err(SqlError::unsupported("a temporary function"));
     }
-    // A dump turns this off, since it makes functions before the tables that they read.
-    let must_bind = scope.variables.get("check_function_bodies")?.1 == "on";
+    let must_bind = scope.checks_function_bodies()?;
     let mut reads = FunctionReads::default();
     if must_bind || keeps_names {
-        let (scope, function) = (scope.fork().with_purpose(Purpose::Checking), function.clone());
+        let (scope, function) = (scope.fork(), function.clone());
         let checking = move || {
-            // It has no oid yet, and no call can mean it.
-            let function = scope.for_binder(Oid(0), "", &function)?;
-            match Binder::new(&scope, scope.context, &[]).check_function(&function) {
-                Ok(()) if keeps_names => scope.take_reads(),
-                Err(mistake) if must_bind => Err(mistake),
+            let bind = |needed| {
+                let scope = scope.fork().with_purpose(Purpose::Checking).needing(needed);
+                // It has no oid yet, and no call can mean it.
+                let function = scope.for_binder(Oid(0), "", &function)?;
+                Binder::new(&scope, scope.context, &[]).check_function(&function)?;
+                scope.take_reads()
+            };
+            if must_bind {
+                bind(Needed::Definitions)?;
+            }
+            // What the functions that it calls read is their own affair.
+            match keeps_names.then(|| bind(Needed::Signatures)) {
+                Some(Ok(reads)) => Ok(reads),
+                Some(Err(mistake)) if must_bind => Err(mistake),
                 _ => Ok(FunctionReads::default()),
             }
         };
@@ -63,7 +71,7 @@ pub(super) async fn create_function(
     };
     let relation = Relation { oid, schema, name, body: Body::Function(function.clone()) };
     store_relation(context, &relation);
-    reads.store(context.transaction, oid);
+    reads.store(context.transaction, oid)?;
     if old.is_none() {
         give_to_user(context, &relation);
     }

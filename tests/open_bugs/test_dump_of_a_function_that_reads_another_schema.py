@@ -1,4 +1,4 @@
-"""A dump empties the search path, so the bare names in a function are not found for its view."""
+"""A dump does not say where the bare names in a view's functions were found."""
 
 import subprocess
 
@@ -8,12 +8,13 @@ import lab
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_dump_restores_a_view_whose_function_has_a_bare_name():
+def test_a_restored_view_finds_the_table_of_its_function_in_another_schema():
     with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE SCHEMA app; SET search_path = app, public")
         client.execute("CREATE TABLE t AS SELECT 1 AS a")
-        client.execute("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT a FROM t'")
+        client.execute("CREATE FUNCTION public.f() RETURNS int LANGUAGE sql AS 'SELECT a FROM t'")
         client.execute("CREATE VIEW v AS SELECT f()")
         dump = subprocess.check_output(["pg_dump", system.urls[0]])
-        client.execute("DROP VIEW v; DROP FUNCTION f; DROP TABLE t")
+        client.execute("DROP SCHEMA app CASCADE; DROP FUNCTION f")
         subprocess.run(["psql", "-X", system.urls[0]], input=dump, capture_output=True, check=True)
         assert lab.outcome(client, "SELECT * FROM v") == [(1,)]
