@@ -191,6 +191,7 @@ issues](../../README.md#known-issues).
 | [A subquery's test did not protect the query around it](subquery-test-does-not-guard.md) |
 | [A test of a join key was also made of the other side's keys](test-copied-across-a-join.md) |
 | [A test of another column did not protect a cast or a division](test-of-another-column-does-not-guard.md) |
+| [An aggregate whose result nobody read drew no numbers](unread-aggregate-draws-no-numbers.md) |
 | [Many subqueries were refused in a recursive query](volatile-function-refused-in-recursion.md) |
 | [A volatile list within a correlated subquery was computed once for all outer rows](volatile-list-is-computed-once.md) |
 | [A volatile SQL function that called another, or read a table, ran once for all rows](volatile-function-runs-once.md) |

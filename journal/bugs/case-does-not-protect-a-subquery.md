@@ -27,7 +27,9 @@ gives null for the values that it refuses. A row with a match still fails in the
 batch with such a value is computed again row by row. The cases are in `lateral_guards.slt`.
 
 **Still open.** A test of both sides, or of the other side, protects nothing. The subquery is
-answered on its own side before the join, when it is not known which rows will have a match.
+answered on its own side before the join, when it is not known which rows will have a match. Nor is
+a subquery guarded if it shares rows that refer to the outer query, as a volatile one of `IN` does,
+or one that calls a volatile SQL function. The other copies of those rows must stay the same.
 
 **A flaw in the fix.** Equal calls in a query that groups kept only the guard that they had in
 common, so two sums over `CASE`s with different conditions got `22012`. A row now reaches the one

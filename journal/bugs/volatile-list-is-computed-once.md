@@ -33,10 +33,42 @@ series. But PostgreSQL often hashes such rows once, and sampling relies on that:
 `ORDER BY random() LIMIT 500` then chose 487 or 506 rows. Lateral subqueries over a sample of
 100,000 rows went from 0.1 s to over 15 s. That was worse than the bug, and was undone.
 
-**Still open.** A call is still made once for all outer rows in these places:
+**The second attempt** makes those calls again only where PostgreSQL 15 does whatever its plan
+(`pairing.rs`). It reads a scan, a sort, a limit, a window and a total again each time. It may keep
+the input of a join, a hashed grouping, and the rows of an `EXISTS` that only equalities pick from.
+There either answer is right, and the call is still made once. `TABLESAMPLE` takes the same rows
+each time, and a call whose result nobody reads is left alone. An equality with the outer row is
+copied beneath the call, so it stays the key of a hash join.
 
-- In an uncorrelated recursion, or beneath uncorrelated grouping sets. Decorrelation cannot carry
-  the outer rows through those sets, so a call with effects there gets `0A000`.
-- Where its rows are materialized for a further subquery.
-- In a lateral subquery whose only outer reference is in its select list.
-- If it has no effects: over a table or a series, or in a subquery of `IN` or `SET (a, b) = (..)`.
+Two places where `nextval` was drawn once are fixed too. Rows that were shared only because a
+further subquery reads them twice are now told from those of a `WITH` query. And a lateral subquery
+with a limit, a sort or an aggregate counts as run by itself even if only its select list refers to
+the outer row. An uncorrelated recursion was listed as a third, but PostgreSQL keeps its rows too.
+The tests are in `tests/sql/volatile_tables.slt`.
+
+**What that cost.** Without an equality, the call is made for each pair of rows, and the subquery
+takes as long as one that makes the call itself. In a debug build on a busy machine:
+
+| for each outer row | outer rows | before | after |
+| --- | --- | --- | --- |
+| one of 100,000 rows, by an equality | 100,000 | under 0.7 s | under 0.7 s |
+| `ORDER BY random() LIMIT 1` of 100,000 rows | 100 | under 0.1 s | 2.9 s |
+| `LIMIT 1` of 100,000 rows, where PostgreSQL stops at the first | 100 | under 0.1 s | 3.1 s |
+| `IN` of 100 of 100,000 rows, by an equality | 100,000 | under 0.1 s | 2.4 s |
+| `string_agg` of 8 random letters | 100,000 | 0.1 s | 13 s |
+
+The last is the time of `string_agg` with that many groups, with or without a volatile call. An
+equality in the `ON` of a lateral join is outside the subquery, and does not narrow its pairs.
+Decorrelation cannot carry the outer rows through grouping sets. So a call beneath them gets `0A000`
+if it has effects, or if they have a grand total, which PostgreSQL never keeps.
+
+**Still open.** A call without effects is still made once for all outer rows in these places:
+
+- Over a table or a series, if an equality with the outer row cannot be copied beneath it. That is
+  so if a limit, grouping sets or a security barrier lie between them, if it tests the call's own
+  result or can fail, if it is in a further subquery, or if it is the comparison of `IN`. Making the
+  call again would turn a hash join into a product, which is how the first attempt failed.
+- In the condition of a join.
+- In a union or a join within a subquery of `IN` or `SET (a, b) = (..)`, whose branches are shared
+  one by one. This was tried. Two such subqueries of two branches got `0A000` for the size of their
+  plan, and `CASE` no longer guarded them.

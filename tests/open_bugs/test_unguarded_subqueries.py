@@ -12,6 +12,8 @@ import lab
         "SELECT count(*) FROM t"
         " LEFT JOIN LATERAL (SELECT u.n / t.n q FROM t u WHERE u.n >= t.n LIMIT 1) z ON true"
         " LEFT JOIN generate_series(1, q) ON true WHERE t.n > 0",
+        "SELECT count(CASE WHEN n > 0"
+        " THEN n IN (SELECT 1 / t.n FROM t u WHERE u.n = t.n AND random() < 2) END) FROM t",
     ],
 )
 def test_a_condition_protects_a_subquery(query):

@@ -4,28 +4,31 @@ import pytest
 
 import lab
 
+MADE = "SELECT k, gen_random_uuid()::text u FROM t"
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_rows_that_a_further_subquery_reads_are_drawn_for_each_outer_row():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE SEQUENCE s; CREATE TABLE t AS SELECT generate_series(1, 3) k")
-        test = "k > 0 AND n >= (SELECT min(k) FROM t u WHERE u.k <> n)"
-        drawn = f"SELECT max(n) FROM (VALUES (nextval('s')), (nextval('s'))) v (n) WHERE {test}"
-        assert lab.outcome(client, f"SELECT count(DISTINCT ({drawn})) FROM t") == [(3,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_lateral_subquery_that_only_selects_an_outer_column_draws_for_each_row():
-    with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE SEQUENCE s; CREATE TABLE t AS SELECT generate_series(1, 3) k")
-        drawn = "LATERAL (SELECT n, k FROM (SELECT nextval('s')) v (n) OFFSET 0) l"
-        assert lab.outcome(client, f"SELECT count(DISTINCT n) FROM t, {drawn}") == [(3,)]
+SUBQUERIES = {
+    "an equality above a limit": f"SELECT u FROM ({MADE} ORDER BY u LIMIT 3) v WHERE v.k = t.g",
+    "an equality with a subquery": (
+        f"SELECT u FROM ({MADE}) v WHERE v.k = (SELECT k FROM t x WHERE x.k = t.g)"
+    ),
+    "an equality above grouping sets": (
+        f"SELECT u FROM (SELECT k, max(u) u FROM ({MADE}) m GROUP BY ROLLUP (k)) v WHERE v.k = t.g"
+    ),
+}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize("source", ["t WHERE k = 1", "generate_series(1, 1)"])
-def test_a_derived_table_calls_a_function_without_effects_for_each_outer_row(source):
+@pytest.mark.parametrize("subquery", SUBQUERIES.values(), ids=SUBQUERIES)
+def test_a_derived_table_calls_a_function_without_effects_for_each_outer_row(subquery):
     with lab.System(workers=2) as system, system.connect() as client:
-        client.execute("CREATE TABLE t AS SELECT generate_series(1, 3) k")
-        made = f"SELECT n FROM (SELECT gen_random_uuid() FROM {source}) v (n) WHERE k > 0"
-        assert lab.outcome(client, f"SELECT count(DISTINCT ({made})) FROM t") == [(3,)]
+        client.execute("CREATE TABLE t AS SELECT generate_series(1, 3) k, 1 g")
+        assert lab.outcome(client, f"SELECT count(DISTINCT ({subquery})) FROM t") == [(3,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("rows", ["FROM t WHERE k = 1", "UNION ALL SELECT 2"])
+def test_a_subquery_of_in_tosses_its_coin_for_each_outer_row(rows):
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) k, 1 g")
+        tossed = f"SELECT side FROM (SELECT round(random()) {rows}) v (side) WHERE k > 0"
+        assert lab.outcome(client, f"SELECT count(DISTINCT g IN ({tossed})) FROM t") == [(2,)]

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 };
 
 use super::nodes::{self, named};
+use super::pairing::Usage;
 use super::query::{Output, Rows, refuse};
 use super::volatility::with_effects_for_all_rows;
 use super::{Binder, catch_stop};
@@ -156,6 +157,7 @@ impl Binder<'_> {
         if is_repeatable_but_for_tags(&rows.plan) {
             return Ok(rows);
         }
+        rows.plan = self.with_calls_for_each_row(rows.plan, Usage::Values)?;
         rows.plan = with_effects_for_all_rows(rows.plan)?;
         // Decorrelating copies of one plan separately would give two columns one name.
         let plan = match nodes::plan_contains(&rows.plan, |part| {

@@ -26,8 +26,9 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
 };
 
-use super::dependent_join::{domain, matching};
+use super::dependent_join::matching;
 use super::nodes::{self, named};
+use super::pairing::Usage;
 use super::query::sorted;
 use super::row_order::in_turn;
 use super::{Binder, Coercion, Typed};
@@ -157,8 +158,9 @@ impl Binder<'_> {
         &mut self,
         plan: LogicalPlan,
         outer: &mut LogicalPlan,
+        usage: Usage,
     ) -> Result<Freed> {
-        let plan = self.with_lists_for_each_row(plan, outer.schema())?;
+        let plan = self.with_lists_for_each_row(plan, outer.schema(), usage)?;
         let plan = self.decorrelate_shared(plan, outer)?;
         let plan = self.with_explicit_order(plan, outer.schema())?;
         let plan = computed_only_for_matches(plan, outer)?;
@@ -170,7 +172,7 @@ impl Binder<'_> {
             return Ok((plan, conditions));
         }
         let plan = self.referring_to_bits(plan, outer)?;
-        let domain = domain(&plan, outer, row_tag)?;
+        let domain = self.domain(&plan, outer, row_tag)?;
         let (plan, columns) = self.push_domain_down(&plan, &domain)?;
         Ok((plan, matching(&domain.references, &columns)))
     }
@@ -202,7 +204,7 @@ impl Binder<'_> {
             true => self.lift(&aggregate.input, outer.schema())?,
             false => None,
         };
-        let domain = domain(&plan, outer, row_tag)?;
+        let domain = self.domain(&plan, outer, row_tag)?;
         let (input, columns) = match lifted {
             Some((rows, conditions)) => self.values_with_match(&domain, rows, &conditions)?,
             None => self.push_domain_down(&aggregate.input, &domain)?,
@@ -245,7 +247,7 @@ impl Binder<'_> {
         if let Some(grafted) = graft(&plan, &outer)? {
             return Ok(grafted);
         }
-        let (plan, conditions) = self.decorrelate(plan, &mut outer)?;
+        let (plan, conditions) = self.decorrelate(plan, &mut outer, Usage::Values)?;
         nodes::join(outer, plan, JoinType::Inner, conditions)
     }
 
@@ -266,7 +268,7 @@ impl Binder<'_> {
             if !self.decorrelated.contains_key(id) {
                 let rows = self.decorrelate_shared(input.clone(), outer)?;
                 let (rows, order) = self.ordered(&rows)?;
-                let (rows, mut conditions) = self.decorrelate(rows, outer)?;
+                let (rows, mut conditions) = self.decorrelate(rows, outer, Usage::Joined)?;
                 nodes::rewrite_each(&mut conditions, |condition| {
                     correlated(condition, outer.schema())
                 })?;

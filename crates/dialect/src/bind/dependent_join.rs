@@ -15,30 +15,11 @@ use super::decorrelate::{counts_as_zero, is_correlated, references_in};
 use super::nodes::{self, named, not_distinct};
 use super::row_order::in_turn;
 use crate::drawn_numbers::OUTER_VALUE;
-use crate::materialization::share;
 use crate::shared::Shared;
 use crate::{Barrier, Result, SqlError};
 
 /// A plan, and its columns that hold the domain's values.
 type WithOuterValues = (LogicalPlan, Vec<Expr>);
-
-/// The values for which `plan` must be computed: those of the columns of `outer` to which it
-/// refers, and of `row_tag` if each row needs a computation of its own. They are read from a copy
-/// of `outer`, which is therefore [shared](share) first.
-pub fn domain(
-    plan: &LogicalPlan,
-    outer: &mut LogicalPlan,
-    row_tag: Option<Expr>,
-) -> Result<Domain> {
-    let references = references_in(plan, outer.schema())?;
-    let references = nodes::find_all(references.iter().chain(&row_tag), |_| true);
-    *outer = share(outer.clone(), &references)?;
-    Ok(Domain {
-        outer: outer.schema().clone(),
-        values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
-        references,
-    })
-}
 
 /// The distinct values of the outer columns to which a plan refers.
 pub struct Domain {
@@ -83,6 +64,25 @@ pub fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
 }
 
 impl Binder<'_> {
+    /// The values for which `plan` must be computed: those of the columns of `outer` to which it
+    /// refers, and of `row_tag` if each row needs a computation of its own. They are read from a
+    /// copy of `outer`, which is therefore [shared](Self::share_outer_rows) first.
+    pub(super) fn domain(
+        &mut self,
+        plan: &LogicalPlan,
+        outer: &mut LogicalPlan,
+        row_tag: Option<Expr>,
+    ) -> Result<Domain> {
+        let references = references_in(plan, outer.schema())?;
+        let references = nodes::find_all(references.iter().chain(&row_tag), |_| true);
+        self.share_outer_rows(outer, &references)?;
+        Ok(Domain {
+            outer: outer.schema().clone(),
+            values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
+            references,
+        })
+    }
+
     fn copy_of(&mut self, domain: &Domain) -> Result<WithOuterValues> {
         self.renamed(domain.values.clone(), Vec::new(), domain.references.clone())
     }

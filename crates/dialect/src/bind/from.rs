@@ -10,6 +10,7 @@ use super::catalog::KnownRelation;
 use super::decorrelate::is_correlated;
 use super::narrowing::with_narrow_domains;
 use super::nodes::{self, named};
+use super::pairing::Usage;
 use super::query::{Rows, check_column_count, refuse};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::table_names::Unaliased;
@@ -79,7 +80,7 @@ impl Binder<'_> {
                 binder.table_function(name, &arguments, with_ordinality, alias.as_ref())
             };
             let ((plan, mut scope), _) = self.within(earlier.clone(), Clause::Results, bind)?;
-            self.function_columns.extend(plan.schema().columns().into_iter().next());
+            self.function_columns.push(plan.schema().columns());
             if let [only] = &scope.columns[..]
                 && !super::json::makes_records(&super::calls::function_name(name))
             {
@@ -182,7 +183,7 @@ impl Binder<'_> {
     pub(super) fn derived(&mut self, rows: Rows, name: Option<&str>) -> Result<Source> {
         let rows = self.projected(rows)?;
         let scope = rows.scope(name);
-        Ok((super::volatility::with_effects_kept(rows.plan)?, scope))
+        Ok((super::volatility::with_all_effects_kept(rows.plan)?, scope))
     }
 
     /// The time of an `AS OF`, which is one for the whole statement and so sees no outer query.
@@ -426,7 +427,7 @@ impl Binder<'_> {
         }
         if lateral {
             let correlation;
-            (right, correlation) = self.decorrelate(right, &mut left)?;
+            (right, correlation) = self.decorrelate(right, &mut left, Usage::Values)?;
             conditions.extend(correlation);
         }
         if has_subquery {

@@ -236,13 +236,10 @@ impl Binder<'_> {
                 || (can_fail(part) && part.any_column_refs())
                 || (matches!(part, Expr::ScalarFunction(_)) && nodes::contains(part, refers))
         };
-        // Its other copies must stay the same.
-        let is_shared =
-            |node: &LogicalPlan| Ok(Shared::of(node).is_some() && is_correlated(node, &schema));
         let Some(guard) = guard else { return Ok(plan) };
         if !is_correlated(&plan, &schema)
             || !nodes::plan_contains(&plan, matters)
-            || plan.exists(is_shared)?
+            || shares_correlated_rows(&plan, &schema)?
         {
             return Ok(plan);
         }
@@ -283,6 +280,11 @@ impl Binder<'_> {
         let plan = plan.transform_up(restrict)?.data.transform_up(without_empty_totals)?.data;
         with_references(plan, &pairs)
     }
+}
+
+/// Such a plan gets no guard, since the other copies of those rows must stay the same.
+pub fn shares_correlated_rows(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+    Ok(plan.exists(|node| Ok(Shared::of(node).is_some() && is_correlated(node, outer)))?)
 }
 
 /// Makes null of a value that is computed from `outer` columns alone, unless their row

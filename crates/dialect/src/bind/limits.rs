@@ -125,7 +125,7 @@ impl Binder<'_> {
     }
 
     /// For a number of rows that is not known beforehand.
-    fn limit_by_numbering(
+    pub(super) fn limit_by_numbering(
         &mut self,
         input: LogicalPlan,
         skip: Option<Expr>,
@@ -212,8 +212,17 @@ impl Binder<'_> {
         {
             return Err(SqlState::new("2202H").error("sample percentage must be between 0 and 100"));
         }
-        nodes::filter(plan, vec![(self.call("random", &[])?.expr * lit(100.0)).lt(percent)])
+        let drawn = call("unchanged", [self.call("random", &[])?.expr, nodes::text(SAMPLING)]);
+        nodes::filter(plan, vec![(drawn * lit(100.0)).lt(percent)])
     }
+}
+
+/// Tells the draws of `TABLESAMPLE` from those that a query writes.
+const SAMPLING: &str = "sampling";
+
+pub fn is_sampling(part: &Expr) -> bool {
+    matches!(part, Expr::ScalarFunction(call)
+        if call.name() == "unchanged" && call.args.get(1) == Some(&nodes::text(SAMPLING)))
 }
 
 fn limited(input: LogicalPlan, skip: Option<Expr>, fetch: Option<Expr>) -> LogicalPlan {

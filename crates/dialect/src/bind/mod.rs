@@ -37,6 +37,7 @@ mod long_lists;
 mod narrowing;
 mod nodes;
 mod overloads;
+mod pairing;
 mod postgres_signatures;
 mod query;
 mod records;
@@ -176,8 +177,10 @@ pub struct Binder<'a> {
     subqueries: Vec<Rows>,
     /// The positions of those that are the volatile bodies of functions.
     volatile_calls: Vec<usize>,
-    /// The first column of each function in `FROM`.
-    function_columns: Vec<datafusion::common::Column>,
+    /// The columns of each function in `FROM`.
+    function_columns: Vec<Vec<datafusion::common::Column>>,
+    /// The ids of the subplans that are shared only because a subquery reads its outer rows twice.
+    shared_outer_rows: BTreeSet<u64>,
     /// What became of each shared subplan that referred to an outer query, by its id.
     decorrelated: HashMap<u64, (decorrelate::Freed, Vec<datafusion::logical_expr::SortExpr>)>,
     /// The volatile operands so far of the form that is being bound, if one is.
@@ -223,6 +226,7 @@ impl<'a> Binder<'a> {
             subqueries: Vec::new(),
             volatile_calls: Vec::new(),
             function_columns: Vec::new(),
+            shared_outer_rows: BTreeSet::new(),
             decorrelated: HashMap::new(),
             operands: None,
             qualifiers: BTreeSet::new(),

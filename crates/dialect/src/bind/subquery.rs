@@ -26,12 +26,15 @@ use super::constants::{lone_expression, looks_constant};
 use super::decorrelate::{correlated, is_correlated, localized, varying_with};
 use super::grouping::{not_grouped, representative};
 use super::guards::{
-    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, without_failures,
+    guard, guard_of_any, one_by_one, paths_to_subqueries, shared_by, shares_correlated_rows,
+    without_failures,
 };
 use super::nodes::{self, named};
+use super::pairing::Usage;
 use super::query::{Output, Rows};
 use super::scope::Clause;
-use super::volatility::{is_volatile, once_per_row_value};
+use super::volatile_lists::is_aggregated;
+use super::volatility::{is_volatile, once_per_row_value, with_steps_kept};
 use super::{Binder, Typed};
 use crate::drawn_numbers::COMPUTED_ONCE;
 use crate::failing_tests::can_fail;
@@ -93,9 +96,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
-        let rows = self.subquery(query)?;
+        let mut rows = self.subquery(query)?;
         for output in &rows.columns {
             self.known(output.value.clone())?;
+        }
+        // PostgreSQL drops the select list, unless that has an aggregate.
+        if is_one_aggregated_row(&rows.plan) {
+            rows.plan = with_steps_kept(rows.plan, rows.columns.iter().map(|it| &it.value.expr))?;
         }
         let answer = marker(EXISTS, self.remember(rows), lit(true));
         self.note_question(|| Question::Exists(query.clone()), &answer);
@@ -148,7 +155,7 @@ impl Binder<'_> {
             return self.values_of_only_row(rows);
         }
         // Each value is joined to the outer rows separately.
-        let rows = self.shared_rows(rows)?;
+        let rows = self.shared_rows(rows, Usage::Values)?;
         let values = self.values_of_only_row(rows)?;
         for (nth, value) in values.iter().enumerate() {
             self.note_question(|| Question::Field(nth, query.clone()), &value.expr);
@@ -243,10 +250,17 @@ impl Binder<'_> {
     }
 
     /// A subquery's rows, of which several questions will be asked.
-    fn shared_rows(&mut self, rows: Rows) -> Result<Rows> {
+    fn shared_rows(&mut self, rows: Rows, usage: Usage) -> Result<Rows> {
         let Rows { plan, columns } = self.projected(rows)?;
-        let plan = self.with_calls_for_each_row(plan)?;
-        Ok(Rows { plan: share(plan.clone(), &nodes::columns_of(&plan))?, columns })
+        let used = nodes::columns_of(&plan);
+        let shared = share(plan.clone(), &used)?;
+        // A part that is shared by itself would come to refer to the outer rows. No `CASE` could
+        // then guard the subquery, and each such part would multiply the plan's size.
+        if Shared::of(&shared).is_none() && !nodes::plan_contains(&plan, has_effect) {
+            self.keep_shared_rows(&plan)?;
+            return Ok(Rows { plan: shared, columns });
+        }
+        Ok(Rows { plan: share(self.with_calls_for_each_row(plan, usage)?, &used)?, columns })
     }
 
     /// A value that uses no column, computed once as the subquery `(SELECT value)` would be.
@@ -312,7 +326,8 @@ impl Binder<'_> {
             "comparing a volatile value with a subquery's rows in a join's condition",
         )])?;
         self.compute_each_once(&mut lefts);
-        let rows = self.shared_rows(rows)?;
+        let is_key = operator == Operator::Eq && lefts.iter().any(|it| it.expr.any_column_refs());
+        let rows = self.shared_rows(rows, if is_key { Usage::Compared } else { Usage::Values })?;
         let rights: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
         let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
         let number = self.remember(rows);
@@ -358,7 +373,10 @@ impl Binder<'_> {
                         && self.depends_on(question, plan.schema()) =>
                 {
                     let candidates = self.candidates(number, passes, plan.schema())?;
-                    let (candidates, mut conditions) = self.decorrelate(candidates, &mut plan)?;
+                    let usage =
+                        if is_aggregated(&candidates) { Usage::Tested } else { Usage::Joined };
+                    let (candidates, mut conditions) =
+                        self.decorrelate(candidates, &mut plan, usage)?;
                     let candidates = self.isolated(candidates, &mut conditions)?;
                     plan = nodes::join(plan, candidates, kind, conditions)?;
                 }
@@ -433,12 +451,25 @@ impl Binder<'_> {
         };
         let written = Vec::from_iter(exprs.iter().filter(|it| has_subquery(it)).cloned());
         let paths = paths_to_subqueries(&written);
-        let calls = nodes::find_all(&written, |it| self.is_volatile_marker(it) && needs_plan(it));
+        let mut calls =
+            nodes::find_all(&written, |it| self.is_volatile_marker(it) && needs_plan(it));
         if !calls.is_empty() {
             // They are made anew for each outer row that the expressions beside them refer to.
             let outer = nodes::find_all(&*exprs, |it| matches!(it, Expr::OuterReferenceColumn(..)));
             let always_true = outer.into_iter().map(|it| call("unchanged", [lit(true), it]));
             plan = nodes::filter(plan, always_true.collect())?;
+        }
+        // A subquery that is computed for each row reads its outer rows twice too.
+        let is_drawn = |part: &Expr| {
+            let Some((VALUE, number, _)) = as_marker(part) else { return false };
+            let subquery = &self.subqueries[number].plan;
+            nodes::plan_contains(subquery, is_volatile_call)
+                && !nodes::plan_contains(subquery, has_effect)
+                && is_correlated(subquery, plan.schema())
+        };
+        let drawn = nodes::find_all(&written, |it| needs_plan(it) && is_drawn(it));
+        if drawn.len() > MAX_CALLS_IN_A_CHAIN {
+            calls.extend(drawn);
         }
         let has_many_calls = calls.len() > MAX_CALLS_IN_A_CHAIN;
         let tagged = has_many_calls.then(|| self.tagged_and_shared(&mut plan)).transpose()?;
@@ -474,7 +505,7 @@ impl Binder<'_> {
     fn tagged_and_shared(&mut self, plan: &mut LogicalPlan) -> Result<(LogicalPlan, Expr)> {
         let unique = self.call("gen_random_uuid", &[])?.expr;
         let tag = self.add_column(plan, unique)?;
-        *plan = share(plan.clone(), &nodes::columns_of(plan))?;
+        self.share_outer_rows(plan, &nodes::columns_of(plan))?;
         Ok((plan.clone(), tag))
     }
 
@@ -600,9 +631,16 @@ impl Binder<'_> {
             (plan, results.remove(0).gt(lit(0i64)))
         };
         let (aggregate, mut value) = beneath_projections(plan, value)?;
-        let plan =
-            self.with_lists_for_each_row(LogicalPlan::Aggregate(aggregate), outer.schema())?;
-        let guarded = self.guarded(plan, guard, outer)?;
+        let usage = if name == VALUE { Usage::Values } else { Usage::Tested };
+        let plan = LogicalPlan::Aggregate(aggregate);
+        let varied = self.with_lists_for_each_row(plan.clone(), outer.schema(), usage)?;
+        // Shared rows cannot be guarded once they refer to the outer query.
+        let guarded = if shares_correlated_rows(&varied, outer.schema())? {
+            let guarded = self.guarded(plan, guard, outer)?;
+            self.with_lists_for_each_row(guarded, outer.schema(), usage)?
+        } else {
+            self.guarded(varied, guard, outer)?
+        };
         let LogicalPlan::Aggregate(aggregate) = guarded else { unreachable!("it keeps its nodes") };
         let (right, mut exprs, kind) =
             if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
@@ -612,7 +650,8 @@ impl Binder<'_> {
                 (right, conditions, JoinType::Left)
             } else {
                 // It has one value for the statement, even within the rounds of a recursive query.
-                let plan = LogicalPlan::Aggregate(aggregate);
+                let plan =
+                    self.with_calls_for_each_row(LogicalPlan::Aggregate(aggregate), usage)?;
                 let varies = nodes::plan_contains(&plan, is_volatile_call);
                 (if varies { Shared::over(plan) } else { plan }, Vec::new(), JoinType::Inner)
             };

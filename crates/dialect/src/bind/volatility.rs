@@ -19,13 +19,14 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 
 use super::nodes::{self, text};
 use super::query::Output;
 use super::{Binder, Typed};
 use crate::functions::{self, is_large, variable, with_value};
-use crate::repeatability::{has_effect, is_volatile_call};
+use crate::repeatability::{Positions, has_effect, is_volatile_call, used_columns};
 use crate::{Result, ast};
 
 /// Each takes a label and the value.
@@ -114,19 +115,73 @@ pub fn with_effects_kept(plan: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Projection(projection) = &plan else { return Ok(plan) };
     let results = projection.expr.iter().zip(nodes::columns_of(&plan));
     let needed = results.filter(|(result, _)| nodes::contains(result, has_effect));
-    let always_true =
-        needed.map(|(_, column)| functions::call("unchanged", [lit(true), column])).collect();
+    let always_true = needed.map(|(_, column)| keeping(column)).collect();
     nodes::filter(plan, always_true)
 }
 
-/// Likewise, and even for the rows that a reader's condition rejects.
+/// Likewise for the aggregates, windows and subqueries that those results are computed from.
+pub fn with_all_effects_kept(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match &plan {
+        LogicalPlan::Projection(results) if nodes::plan_contains(&results.input, has_effect) => {
+            let input = with_steps_kept(results.input.as_ref().clone(), &results.expr)?;
+            with_effects_kept(nodes::project(input, results.expr.clone())?)
+        }
+        _ => with_effects_kept(plan),
+    }
+}
+
+/// The same plan, which computes those columns of `results` that take an effect to compute.
+pub fn with_steps_kept<'e>(
+    plan: LogicalPlan,
+    results: impl IntoIterator<Item = &'e Expr>,
+) -> Result<LogicalPlan> {
+    let (used, unkept) = (used_columns(plan.schema(), results), columns_with_effects(&plan));
+    let column = |&at: &usize| Expr::from(plan.schema().qualified_field(at));
+    let always_true = used.intersection(&unkept).map(column).map(keeping).collect();
+    nodes::filter(plan, always_true)
+}
+
+/// A test that is always true, but needs the column.
+fn keeping(column: Expr) -> Expr {
+    functions::call("unchanged", [lit(true), column])
+}
+
+/// The columns whose effects would be lost if nobody used them.
+#[recursive::recursive]
+fn columns_with_effects(plan: &LogicalPlan) -> Positions {
+    let computed = match plan {
+        LogicalPlan::Projection(projection) => projection.expr.as_slice(),
+        LogicalPlan::Aggregate(aggregate) => &aggregate.aggr_expr,
+        LogicalPlan::Window(window) => &window.window_expr,
+        LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
+            return plan.inputs().into_iter().flat_map(columns_with_effects).collect();
+        }
+        _ => &[],
+    };
+    let mut below = Vec::new();
+    for input in plan.inputs() {
+        let column = |at| Expr::from(input.schema().qualified_field(at));
+        below.extend(columns_with_effects(input).into_iter().map(column));
+    }
+    if let LogicalPlan::Filter(filter) = plan {
+        let tests = split_conjunction(&filter.predicate);
+        below.retain(|column| !tests.contains(&&keeping(column.clone())));
+    }
+    let mut sources = nodes::columns_of(plan);
+    sources.truncate(sources.len() - computed.len());
+    let is_lost = |part: &Expr| has_effect(part) || below.contains(part);
+    let sources = sources.iter().chain(computed).enumerate();
+    sources.filter(|(_, source)| nodes::contains(source, is_lost)).map(|(at, _)| at).collect()
+}
+
+/// As [`with_all_effects_kept`], and even for the rows that a reader's condition rejects.
 pub fn with_effects_for_all_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !nodes::plan_contains(&plan, has_effect) {
         return Ok(plan);
     }
     // No condition is pushed beneath a limit, where it would spare calls.
     let all =
-        LogicalPlanBuilder::new(with_effects_kept(plan)?).limit(0, Some(i64::MAX as usize))?;
+        LogicalPlanBuilder::new(with_all_effects_kept(plan)?).limit(0, Some(i64::MAX as usize))?;
     Ok(all.build()?)
 }
 
