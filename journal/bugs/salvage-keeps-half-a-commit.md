@@ -19,7 +19,14 @@ of them. The council keeps the positions of each commit until it is settled. Aft
 salvaged copy asks which commits have writes beyond the end of its log. It undoes what it has of
 those in the first entry of its epoch, which also moves its horizon.
 
-**Tests.** `a_salvage_keeps_no_part_of_a_commit_that_its_copy_has_only_in_part` and
+**A gap in that fix.** One of 4,400 random transcripts still kept half of a commit. Its gateway was
+silent, so another had adopted and settled it. The council then drops a commit's positions, but
+keeps its outcome in case its own gateway wakes. The salvaged copy was not told to undo it, asked
+for the outcome as for any orphan, and committed the part that it had. The council now names all
+such commits too. The copy undoes those that it still has open, as it would had they been forgotten.
+
+**Tests.** `a_salvage_keeps_no_part_of_a_commit_that_its_copy_has_only_in_part`,
+`a_salvage_keeps_no_part_of_a_commit_that_was_settled_for_a_paused_gateway` and
 `a_transaction_does_not_commit_after_a_salvage_has_lost_its_writes`.
 
 **Cost.** The format is now 8, for the proposal, the council's stored state, one question and one

@@ -101,8 +101,8 @@ pub(crate) enum Question {
     HistoryAccounts(BTreeSet<TableId>),
     /// Gives the council's time of day, as an `i64`.
     TimeOfDay,
-    /// Gives the id of each unsettled commit that has a write on the slice after this position.
-    CommitsBeyond(SliceId, Position),
+    /// Gives the id of each commit that a salvage must undo, if the copy's log ends here.
+    CommitsToGiveUp(SliceId, Position),
     /// Gives a `BTreeMap<TransactionId, Positions>`, of those commits that are unsettled.
     WritesOf(Vec<TransactionId>),
 }

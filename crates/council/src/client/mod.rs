@@ -306,13 +306,13 @@ impl Client {
         self.ask(Question::Recorded(slice)).await
     }
 
-    /// The unsettled commits of which a copy lacks some write, if its log ends at `last`.
-    pub async fn commits_beyond(
+    /// The commits that a salvaged copy whose log ends at `last` must undo, if it has them open.
+    pub async fn commits_to_give_up(
         &self,
         slice: SliceId,
         last: Position,
     ) -> Result<Vec<TransactionId>, CouncilError> {
-        self.ask(Question::CommitsBeyond(slice, last)).await
+        self.ask(Question::CommitsToGiveUp(slice, last)).await
     }
 
     /// Where the writes of these commits are. One that has been settled is left out.

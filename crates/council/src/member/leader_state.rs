@@ -259,9 +259,9 @@ impl LeaderState {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().slices.positions.of(slice)))
             }
-            Question::CommitsBeyond(slice, last) => {
+            Question::CommitsToGiveUp(slice, last) => {
                 self.confirmations.call(()).await?;
-                Some(encode(&machine.state().unsettled_writes.beyond(slice, last)))
+                Some(encode(&machine.state().commits_to_give_up(slice, last)))
             }
             Question::WritesOf(ref commits) => {
                 self.confirmations.call(()).await?;

@@ -60,6 +60,11 @@ impl Decisions {
         self.0.get(&gateway).into_iter().flat_map(|decided| decided.committed.keys().copied())
     }
 
+    /// The commits that are not forgotten, of all gateways.
+    pub fn commits(&self) -> impl Iterator<Item = TransactionId> {
+        self.0.values().flat_map(|decided| decided.committed.keys().copied())
+    }
+
     pub fn kept_commits(&self) -> usize {
         self.0.values().map(|decided| decided.committed.len()).sum()
     }

@@ -28,7 +28,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::codec::encode;
 use understudy_placement::{
-    GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Timestamp, TransactionId, WorkerId,
+    GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp,
+    TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -356,6 +357,14 @@ impl State {
             }
         }
         Err(CouncilError::SnapshotTooOld { snapshot, horizon })
+    }
+
+    /// The listed commits that have a write after `last`, and those that an adopter has settled but
+    /// whose outcomes are kept for their own gateways. Nothing says any more where those wrote, and
+    /// no read would show them, so a copy that has not logged one must not commit it later.
+    pub fn commits_to_give_up(&self, slice: SliceId, last: Position) -> Vec<TransactionId> {
+        let unlisted = self.decisions.commits().filter(|&it| self.unsettled.get(it).is_none());
+        self.unsettled_writes.beyond(slice, last).into_iter().chain(unlisted).collect()
     }
 
     pub fn cursor(&self) -> Cursor {

@@ -50,7 +50,7 @@ impl Assessment {
 pub struct Loss {
     /// It is above every snapshot that can have shown the lost entries.
     pub horizon: Timestamp,
-    /// The unsettled commits with writes among those entries. The copy may have their earlier ones.
+    /// The commits that may have writes among those entries. The copy may have their earlier ones.
     pub commits: Vec<TransactionId>,
 }
 
@@ -117,7 +117,7 @@ async fn begin_after_loss<M: Machine>(
 ) {
     let node = &copy.node;
     let ask = async || {
-        let commits = node.council.commits_beyond(copy.slice.id, last).await?;
+        let commits = node.council.commits_to_give_up(copy.slice.id, last).await?;
         node.council.timestamp().await.map(|issued| Loss { horizon: issued.timestamp, commits })
     };
     let loss = loop {

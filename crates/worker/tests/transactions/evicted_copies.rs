@@ -263,6 +263,24 @@ fn a_salvage_keeps_no_part_of_a_commit_that_its_copy_has_only_in_part() {
     }
 }
 
+/// The commit has left the list, but the council keeps its outcome until its gateway wakes.
+#[test]
+fn a_salvage_keeps_no_part_of_a_commit_that_was_settled_for_a_paused_gateway() {
+    transcript(async |system| {
+        let slice = commit(&system).await;
+        let mut writer = span_an_eviction(&system, slice).await;
+        // A write in the survivor's epoch tells the adopter that it need not wait for the copy.
+        assert_eq!(deposit(&mut writer, &[(0, 1)]).await, Some(1));
+        writer.commit().await.unwrap();
+        system.world.pause(GatewayId(0));
+        sleep(Duration::from_secs(20)).await;
+        lose_the_others(&system, slice, slice.fallback).await;
+        // By now the slice has resolved whatever it still had open.
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(system.balances(&[0]).await, [105]);
+    });
+}
+
 /// A bulk statement has the positions of earlier writes recorded, which a salvage disregards.
 #[test]
 fn a_transaction_does_not_commit_after_a_salvage_has_lost_its_writes() {
