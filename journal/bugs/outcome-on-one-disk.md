@@ -52,8 +52,8 @@ transcript.
 
 Random transcripts then killed, paused and cut off gateways, and stopped copies, third workers and
 members of the council, around commits. Each ended with the loss of every disk but one copy's. Of
-600, 26 lost a commit before these two fixes. Of 1,400 with them, none lost one, kept half of one,
-or left one listed.
+600, 26 lost a commit before these two fixes. Of 4,400 with them, none lost one or left one listed,
+but one [kept half of one](salvage-keeps-half-a-commit.md). With that fixed too, 7,500 more passed.
 
 **Tests.** The transcripts in `evicted_copies.rs`, and on real processes
 `in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario
