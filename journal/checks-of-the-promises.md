@@ -20,6 +20,8 @@ scenarios](#the-later-scenarios) judge six more promises.
 | `964e7cd` | 7841 | 479,337 | none |
 | `ae2ddff` | 2953 | 462,640 | P57, in 1 scenario of 29 |
 | `a55b2c3` | 7523 | 468,692 | none |
+| `e1bd2da`, debug | 3319 | 335,931 | P50 and P51, in 1 scenario of 29 |
+| `e1bd2da` | 3319 | 377,761 | P50 and P51, in 1 scenario of 29 |
 
 ## `d585369`
 
@@ -205,6 +207,34 @@ the council's majority was lost. The check sets no limit of 3 s for those.
 P57 was kept in `long-partitions`. The run before failed there by an accident of timing, so this one
 does not prove the fix. The later scenarios were not part of this run.
 
+## `e1bd2da`
+
+The first attempt started no scenario, because the release build was missing. The check was then run
+once on a debug build, and once on the release build when that was ready. Neither had the machine to
+itself: each scenario had four cores where it needs six, and builds shared them. The load average
+reached 654 in the first run, and was from 383 to 862 in the second.
+
+In both, no commit was lost, no answer was wrong, nothing hung, and every error was one that its
+fault excuses. Of the 52 promises, 50 were kept. **P50 and P51 were broken in `wide`**, which has 40
+workers. These were its longest small writes, in seconds:
+
+| fault | debug | release | release, eight cores | promised |
+| --- | --- | --- | --- | --- |
+| none yet (and the median) | 0.9 (0.38) | 0.9 (0.26) | 0.3 (0.10) | |
+| ten killed workers | **1.3** | **3.2** | 0.5 | 1 |
+| a power cut of one machine | **3.7** | **4.2** | 1.7 | 3 |
+| a machine that is cut off | **4.4** | under 3 | 2.5 | 3 |
+
+The records point to a lack of processor time. Writes took up to 0.9 s before any fault. In the
+release run the ten killed workers' ends were logged over 1.9 s, and the slow writes of the power
+cut came as the machine's ten nodes started again, when the council also elected a new leader. To
+test that, `wide` was run once more on eight cores, which were still 94% busy. It kept every
+promise. That supports the explanation, but does not replace a run on an idle machine, and none was
+made.
+
+In the other 28 scenarios of the release run, the longest small write took 0.8 s for killed workers,
+2.8 s for a partial partition, and 5.4 s for a machine that loses packets and then dies.
+
 ## The later scenarios
 
 They were first run on `2c87bf0` with seed 1, on a busy machine. No answer was wrong, and nothing
@@ -260,6 +290,14 @@ nothing hung.
 Without load, `salvage --yes` was run nine times while the only worker with the rows came back. It
 spared them whenever that worker answered before it acted. Once it finished before a killed worker
 had started, and gave the rows up as it had warned.
+
+### At `e1bd2da`
+
+All thirteen were run once with seed 3320, one at a time on eight cores that builds shared. The load
+average was from 57 to 454. Every promise that they judge was kept. Of 209,888 transactions, 186,922
+committed and 164 were left in doubt. The longest small writes took 2.5 s in `hung-disk`, and 2.1 s
+in `clocks` and `secure`. They took up to 4.4 s where both copies were lost, for which the check
+sets no limit of 3 s.
 
 ## A starved run of `bench faults`
 

@@ -12,3 +12,9 @@ cannot be removed, so no thread may starve.
 **Test.** `no_thread_has_a_smaller_share_than_those_of_short_queries`.
 
 **Cost.** As there.
+
+**Later runs.** The case that first showed the bug keeps a whole system and twelve busy programs to
+one core. At `a55b2c3` it failed once, when the cases of overload ran three at a time, all pinned to
+the same core, beside the full test suite. It then passed alone. The failure was not recorded at the
+time, so the shared core is its likely cause, but not a proven one. At `e1bd2da` the ten cases of
+that group were run once, one at a time, on a release build and a busy machine. All passed.
