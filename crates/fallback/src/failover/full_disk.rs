@@ -32,6 +32,8 @@ pub async fn fail_over_from<M: Machine>(
     copy: &SliceCopy<M>,
     DiskFull(full): DiskFull,
 ) -> Result<(), DiskFull> {
+    // After a pause, the peer may long have forgotten the lack of room that it last reported.
+    let was_reported_full = full == copy.peer && copy.node.health.borrow().is_full(full);
     loop {
         let roles = copy.state.lock().roles;
         if full != copy.peer && full != copy.node.me.worker {
@@ -64,7 +66,9 @@ pub async fn fail_over_from<M: Machine>(
         if let Some(Ok(peer)) = asked {
             let own = copy.node.measure_disk();
             let (refusing, other) = if full == copy.peer { (peer, own) } else { (own, peer) };
-            if has_been_given_room(refusing) {
+            if has_been_given_room(refusing)
+                || was_reported_full && !refusing.space.refuses_writes()
+            {
                 return Ok(());
             }
             // A disk that is only short is kept while no third worker could take its place.

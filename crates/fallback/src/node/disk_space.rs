@@ -84,7 +84,10 @@ impl Node {
             _ if free < reserve.saturating_mul(2) => DiskSpace::Low,
             _ => DiskSpace::Ample,
         };
-        found.full_at = space.refuses_writes().then(Instant::now).or(found.full_at);
+        // Writes were refused on the last measurement until now, however long a pause came between.
+        if space.refuses_writes() || found.space.refuses_writes() {
+            found.full_at = Some(Instant::now());
+        }
         if std::mem::replace(&mut found.space, space) != space && space == DiskSpace::Full {
             let worker = self.me.worker;
             tracing::warn!(%worker, "the disk is nearly full: it takes no new writes");

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tokio::time::{sleep, timeout};
-use understudy_fallback::{CompareError, Comparison, DiskFull, Role, Settings};
+use tokio::time::{advance, sleep, timeout};
+use understudy_fallback::{
+    CompareError, Comparison, DiskFull, Role, Settings, fail_over_from, room_on_other_copy,
+};
 use understudy_host::simulated::{self, DiskFaults, DiskImage};
 use understudy_host::{Bug, Service};
 use understudy_placement::{CouncilId, Epoch, Layout, SliceId, WorkerId};
@@ -445,10 +447,7 @@ fn full_disks_refuse_new_writes_by_name_and_evict_nobody_until_they_have_room() 
         sleep(seconds(30)).await;
         let primary = system.copies(SliceId(0))[0].clone();
         assert_eq!(primary.wait_for_room().await, Err(DiskFull(A)));
-        assert_eq!(
-            understudy_fallback::fail_over_from(&primary, DiskFull(A)).await,
-            Err(DiskFull(A))
-        );
+        assert_eq!(fail_over_from(&primary, DiskFull(A)).await, Err(DiskFull(A)));
         assert!(
             system
                 .layout
@@ -458,6 +457,44 @@ fn full_disks_refuse_new_writes_by_name_and_evict_nobody_until_they_have_room() 
         set_all(DiskFaults::default());
         sleep(seconds(1)).await;
         system.verify().await;
+    });
+}
+
+/// Fills both disks of a slice, and has just given them room again when it returns.
+async fn fill_and_mend_both_disks(system: &System) {
+    let set_both = |faults: DiskFaults| {
+        [A, B].into_iter().for_each(|worker| system.world.disk(worker).set_faults(faults.clone()));
+    };
+    set_both(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
+    sleep(milliseconds(5_100)).await;
+    set_both(DiskFaults::default());
+}
+
+#[test]
+fn a_write_is_sent_again_if_the_disk_that_refused_it_was_given_room_during_a_pause() {
+    run(1, (2, 2), async |system| {
+        fill_and_mend_both_disks(&system).await;
+        advance(seconds(20)).await;
+        sleep(milliseconds(100)).await;
+        let primary = system.copies(SliceId(0))[0].clone();
+        for full in [A, B] {
+            assert_eq!(fail_over_from(&primary, DiskFull(full)).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_write_that_was_refused_on_a_heartbeat_from_before_a_pause_is_sent_again() {
+    run(1, (2, 2), async |system| {
+        fill_and_mend_both_disks(&system).await;
+        // Each worker finds that it has room, before any heartbeat tells the other.
+        let copies = system.copies(SliceId(0));
+        for copy in &copies {
+            room_on_other_copy(copy).await.unwrap();
+        }
+        assert_eq!(copies[0].wait_for_room().await, Err(DiskFull(B)));
+        let judged = fail_over_from(&copies[0], DiskFull(B));
+        assert_eq!(futures::join!(judged, advance(seconds(20))).0, Ok(()));
     });
 }
 
