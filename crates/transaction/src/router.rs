@@ -20,7 +20,9 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
-use understudy_host::{HUNG_AFTER, Host, NetworkError, TAKEOVER_TIMEOUT, WaitTimer, codec, probe};
+use understudy_host::{
+    DOWN_AFTER, HUNG_AFTER, Host, NetworkError, TAKEOVER_TIMEOUT, WaitTimer, codec, probe,
+};
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
@@ -58,6 +60,8 @@ pub struct Router {
     pub council: Client,
     /// What the council is being asked for, or lately was. `None` is the whole map.
     refreshing: Arc<Mutex<BTreeSet<Option<SliceId>>>>,
+    /// When each slice last served a request that was late, or had been sent again.
+    served_at: Arc<Mutex<BTreeMap<SliceId, Instant>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +100,7 @@ enum Progress<'r> {
 
 impl Router {
     pub fn new(host: Host, council: Client) -> Router {
-        Router { host, council, refreshing: Arc::default() }
+        Router { host, council, refreshing: Arc::default(), served_at: Arc::default() }
     }
 
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
@@ -268,6 +272,9 @@ impl Router {
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
                 if let Some(answered) = self.classify(slice, result, &mut retry_state) {
+                    if answered.is_ok() {
+                        self.served_at.lock().insert(slice, Instant::now());
+                    }
                     return answered;
                 }
                 next_look = next_look.min(Instant::now() + SHORT_PAUSE.max(started.elapsed() / 20));
@@ -306,7 +313,10 @@ impl Router {
         waited: Duration,
         retry_state: &RetryState,
     ) -> Option<TransactionError> {
-        if self.host.is_slice_down(map, slice) && waited >= MIN_OUTAGE_WAIT {
+        if self.host.is_slice_down(map, slice)
+            && waited >= MIN_OUTAGE_WAIT
+            && !self.has_lately_served(map, slice)
+        {
             return Some(self.unavailable(slice));
         }
         if retry_state.damage.is_some() && waited >= REPAIR_TIMEOUT {
@@ -333,6 +343,14 @@ impl Router {
         let is_hung = waited >= retry_state.waited_for_takeover + HUNG_AFTER;
         let hung = || is_hung.then(|| self.unavailable(slice));
         self.council.outage().map(TransactionError::from).or_else(hung)
+    }
+
+    /// Pings go only by the direct route, so a worker that answers none may still serve through a
+    /// peer. What it served counts for as long as the answer to a ping would.
+    fn has_lately_served(&self, map: &Map, slice: SliceId) -> bool {
+        let may_be_taken_over = self.host.hears_evicted_copy(map, slice);
+        let limit = if may_be_taken_over { TAKEOVER_TIMEOUT } else { DOWN_AFTER };
+        self.served_at.lock().get(&slice).is_some_and(|at| at.elapsed() < limit)
     }
 
     /// For a request that waits for another transaction. That may be in doubt, or an orphan, and

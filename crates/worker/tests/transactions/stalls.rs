@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use understudy_host::simulated::{Firewall, World};
 use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
+use understudy_transaction::Transaction;
 
 use crate::system::*;
 
@@ -248,4 +249,46 @@ fn a_gateway_that_cannot_be_called_and_then_stops_holds_nobody_up_for_three_seco
             system.world.resume(GatewayId(0));
         });
     }
+}
+
+#[test]
+fn a_last_copy_that_answers_through_a_peer_is_not_taken_for_down() {
+    transcript_with(spread(), async |system| {
+        let (writer, _) = reach_a_last_copy_only_through_a_peer(&system).await;
+        // The way through the peer stalls too, as any connection of a lossy machine may.
+        (0..WORKERS).for_each(|worker| system.world.cut(GatewayId(0), WorkerId(worker)));
+        let commit = on(system.gateway(0).host(), writer.commit());
+        sleep(Duration::from_secs(3)).await;
+        system.world.heal();
+        commit.join().await.expect("the write is refused");
+    });
+}
+
+#[test]
+fn a_last_copy_that_has_answered_through_a_peer_is_still_found_down_in_time() {
+    transcript_with(spread(), async |system| {
+        let (writer, survivor) = reach_a_last_copy_only_through_a_peer(&system).await;
+        system.world.pause(survivor);
+        let began = Instant::now();
+        assert_eq!(sqlstate(on(system.gateway(0).host(), writer.commit()).join().await), "58000");
+        assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
+    });
+}
+
+/// Account 1 has one copy left, which has long answered gateway 0's requests but none of its pings.
+/// Returns a writer that has yet to commit, and that copy's worker.
+async fn reach_a_last_copy_only_through_a_peer(system: &System) -> (Transaction, WorkerId) {
+    system.open(0..3).await;
+    let slice = system.slice_of(1);
+    system.world.kill(slice.fallback);
+    sleep(Duration::from_secs(3)).await;
+    system.world.cut(GatewayId(0), slice.primary);
+    let until = Instant::now() + Duration::from_secs(8);
+    while Instant::now() < until {
+        system.spawn(0, |writer| add_and_commit(writer, vec![(1, 1)])).join().await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut writer = system.begin(0).await;
+    writer.add(&[(1, 1)]).await.unwrap();
+    (writer, slice.primary)
 }
