@@ -218,12 +218,16 @@ again for a third worker. The lost commits that were fixed meanwhile came from r
 | 13006169 | [`58000` on a slow network](bugs/slow-network-hides-a-third-worker.md) | yes |
 | 10013000782 | [`40001` for a fill, beside a lossy gateway](bugs/lossy-gateway-fails-a-fill.md) | no |
 | 12010475 | a file arrived damaged, although no damage had been injected | yes |
+| 17001023 | [`53100` after a pause, from a disk with room](bugs/pause-hides-that-a-disk-was-full.md) | yes |
+| 10017000191 | [`58000` for a slice that served through a peer](bugs/serving-copy-is-taken-for-down.md) | yes |
 
-The last was a false alarm. A primary offers a new file to its standby while it is still syncing it.
-Here a power cut at 13.026 s tore `slice-15/5-1-000022.parquet`, and the primary restarted. At
-13.838 s the other copy fetched that very file, found it damaged and discarded it, as it should. No
-log entry ever named it. A worker gives out files that its state does not name on purpose, since one
-may be the last good copy, and whoever takes a file checks it.
+The last two came from a later sweep, of `e1bd2daf`.
+
+Seed 12010475 was a false alarm. A primary offers a new file to its standby while it is still
+syncing it. Here a power cut at 13.026 s tore `slice-15/5-1-000022.parquet`, and the primary
+restarted. At 13.838 s the other copy fetched that very file, found it damaged and discarded it, as
+it should. No log entry ever named it. A worker gives out files that its state does not name on
+purpose, since one may be the last good copy, and whoever takes a file checks it.
 
 The checker took any damage that it had not injected for a failure. It now excuses a file that
 arrives damaged if the simulated disk has reported tearing it, and no entry names it in the whole

@@ -321,6 +321,8 @@ issues](../../README.md#known-issues).
 | [A write got `53100` although a possible third worker was up and had room](full-candidate-hides-an-unheard-one.md) |
 | [A write that took a lock first got `58000`, and not `53100`](lock-does-not-ask-for-room.md) |
 | [A survivor that woke refused a write for disks that had room again](woken-survivor-believes-old-reports.md) |
+| [A write got `53100` after a pause, from a disk that had room again](pause-hides-that-a-disk-was-full.md) |
+| [A slice was taken for down while it served through a peer](serving-copy-is-taken-for-down.md) |
 | [A write was refused while the copy that would give it a second disk was catching up](write-is-refused-during-a-catch-up.md) |
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [A key of `ROLLUP` that began with a parenthesis was refused](leading-parenthesis-is-misread.md) |
