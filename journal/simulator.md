@@ -234,3 +234,8 @@ arrives damaged if the simulated disk has reported tearing it, and no entry name
 run. The second condition keeps the rule as strict as it was for a file that is named without having
 been synced. The test is `a_damaged_file_is_excused_only_if_it_was_torn_and_no_entry_ever_names_it`,
 and the seed passes with the same run as before.
+
+Somebody who had not written the change checked it, and found the old rule wrong and the new one as
+strict. With the sync of new files or of fetched files left out, or a bit flipped in transit, 59 of
+108 runs reported damage, and the new rule excused none of them. In 25 a torn file arrived, and each
+time an entry had named such a file.
