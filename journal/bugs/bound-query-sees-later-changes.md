@@ -29,6 +29,46 @@ as `DECLARE` starts it, and an error in its values is kept for its own `Execute`
 `a_portal_has_no_effect_error_or_cost_until_it_is_executed`.
 
 **Cost.** A query of a table may call `nextval` when it starts. A conflict or a timeout at that
-point is the answer to the later statement. A portal of a change, or of a query with `FOR UPDATE` or
-with a call such as `setval` or `pg_sleep`, is still planned and run at its `Execute`.
-The last kind has [an open case](../../tests/open_bugs/test_bound_query_with_an_effect.py).
+point is the answer to the later statement. A portal of a change is planned and run at its
+`Execute`, as in PostgreSQL.
+
+## Queries that cannot start early
+
+**How it showed.** A query with `FOR UPDATE`, or with a call such as `setval`, `currval`,
+`set_config` or `pg_sleep`, was left alone, and so still saw the later changes. Any bound query
+looked its tables up by a later `search_path`. And in `ROLLBACK TO s; CREATE ..`, the second
+statement started a portal that the first had ended, and could get its `42P01`.
+
+**Fix.** `Bind` notes the transaction's statement number, its own catalog entries and the search
+path, which sends no message. If any has changed by `Execute`, the query is planned with those, for
+the workers, and reads beneath the later statements' rows, as a cursor does. Its locks and effects
+come at `Execute`, and it uses sequences as they are then. Ended portals are closed before any is
+started.
+
+One plan cannot read two states, so these get `0A000`:
+
+- A query that locks rows, after rows of a table that it reads were updated or deleted. PostgreSQL
+  leaves those rows out. Inserts, and changes that were rolled back, do not count.
+- A query that reads a table within an SQL function, after a change to the search path or to a
+  definition that it uses. PostgreSQL looks up a body's names at the call.
+- Such a query that also calls a volatile SQL function, after a write to a table that it reads, even
+  a bulk one that found no row. In PostgreSQL that function sees the new rows.
+
+**Tests.** `a_portal_with_an_effect_reads_as_of_its_bind_and_acts_at_its_execute`,
+`a_portal_is_refused_only_if_it_needs_both_the_old_rows_and_the_new` and
+`a_portal_that_a_rollback_has_closed_fails_no_later_statement`. The earlier tests asked only that
+such a portal have no effect, and never read its rows. In 2,208 combinations of a query, an earlier
+change and a later one, none gave other rows than PostgreSQL 15 did. 204 got `0A000`, and in 141
+PostgreSQL refused the DDL, while this gave the rows as of `Bind`.
+
+**Cost.** Such a query is planned anew, and never takes the keyed path. Each write notes its table's
+last statement. The refusals include some answers that used to be right, as when another row was
+updated than the one to be locked.
+
+## What remains
+
+A query that has started, as a cursor or a plain bound query has, keeps the rows that it began with.
+With `FOR UPDATE` it so gives a row that its transaction has since replaced, and a volatile function
+in it does not see the later changes. Both have
+[an open case](../../tests/open_bugs/test_cursor_beside_later_changes.py). To refuse them would fail
+the ordinary loop that fetches a row and updates it.

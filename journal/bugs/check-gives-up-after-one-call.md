@@ -28,6 +28,10 @@ calls, so this cause does not reach them. By the code, a connection that breaks 
 does: `drain`, `restart`, `backup` and `restore` then fail, `status` shows the node as not
 answering, and `salvage` says that a slice may not have been salvaged. Each can be run again.
 
+The first four have since been tried, by resetting the command's sockets. Each exits with an error,
+while the node finishes what it was asked for: the backup and the restore were whole, and no
+client's request failed. [The operations guide](../../docs/operations.md#planned-work) says so.
+
 **Review.** In 150 random transcripts, up to three comparisons ran at once beside a writer, while up
 to 70% of the calls for digests and files broke, and a peer was killed, paused, restarted or cut
 off. None reported a difference or took more than 15 s.

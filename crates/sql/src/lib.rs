@@ -59,7 +59,7 @@ pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use results::{Notice, Rows};
 pub use rounds::{Rounds, TaskFailure};
 pub use session::{Prepared, SavepointNumber, Session};
-pub use statements::{CopyOut, Response, serve_loads};
+pub use statements::{BindPoint, CopyOut, Response, serve_loads};
 pub use syntax::Parsed;
 pub use understudy_query::MessageTurn;
 pub use variables::parse_milliseconds;

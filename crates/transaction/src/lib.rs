@@ -49,7 +49,7 @@ mod sizes;
 pub use bulk::{BulkGrant, BulkWriter, MAX_LISTED_VALUES};
 pub use coordinator::{
     Audience, Catalog, Coordinator, Listing, LockPolicy, OpenTransaction, PreparedTransaction,
-    ReadBack, Savepoint, Transaction,
+    ReadBack, ReadPoint, Savepoint, Transaction,
 };
 pub use error::{Result, TransactionError};
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};

@@ -10,7 +10,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_sql::{Parsed, Prepared, Response, SavepointNumber, TransactionStatus};
+use understudy_sql::{BindPoint, Parsed, Prepared, Response, SavepointNumber, TransactionStatus};
 
 use super::Connection;
 use super::results::{Unsent, row_description};
@@ -35,7 +35,7 @@ pub struct Portal {
 }
 
 enum Progress {
-    Bound(Vec<ScalarValue>),
+    Bound(Vec<ScalarValue>, Option<BindPoint>),
     Suspended(Unsent),
     Ended,
 }
@@ -116,10 +116,8 @@ impl Connection<'_> {
             None => Vec::new(),
         };
         let (excerpt, savepoint) = (self.current.clone(), self.session.last_savepoint());
-        self.portals.insert(
-            name,
-            Portal { statement, excerpt, formats, progress: Progress::Bound(values), savepoint },
-        );
+        let progress = Progress::Bound(values, self.session.bind_point(&statement));
+        self.portals.insert(name, Portal { statement, excerpt, formats, progress, savepoint });
         self.outbox.put(BindComplete::new())
     }
 
@@ -153,10 +151,11 @@ impl Connection<'_> {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.current = portal.excerpt.clone();
         let unsent = match portal.progress {
-            Progress::Bound(values) => {
+            Progress::Bound(values, point) => {
                 self.start_queries_before(portal.statement.parsed()).await?;
                 portal.savepoint = self.session.last_savepoint();
-                let response = self.session.execute(&portal.statement, &values).await?;
+                let response =
+                    self.session.execute(&portal.statement, &values, point.as_ref()).await?;
                 check_types(&response, &portal.statement)?;
                 self.respond(response, portal.formats.clone(), limit).await?
             }
@@ -180,20 +179,23 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// A query gives the rows as they were when it was bound, as a cursor does. It is otherwise
-    /// started only when it is executed, so it must be started before anything changes them.
+    /// A query gives the rows as they were when it was bound, as a cursor does. So it is started
+    /// before anything changes them, unless that would show. Any other looks back when it is run.
     pub async fn start_queries_before(&mut self, next: &Parsed) -> Result {
         if self.portals.is_empty() || !next.affects_later_queries() {
             return Ok(());
         }
+        // An earlier statement of the same query string may have rolled back.
+        self.close_ended_portals();
         for portal in self.portals.values_mut() {
-            if let Progress::Bound(values) = &portal.progress
+            if let Progress::Bound(values, point) = &portal.progress
                 && portal.statement.may_start_early()
             {
                 let of_next = std::mem::replace(&mut self.current, portal.excerpt.clone());
                 portal.savepoint = self.session.last_savepoint();
                 let response =
-                    Box::pin(self.session.start_early(&portal.statement, values)).await?;
+                    Box::pin(self.session.start_early(&portal.statement, values, point.as_ref()))
+                        .await?;
                 check_types(&response, &portal.statement)?;
                 if let Response::Rows(rows) = response {
                     let unsent = Unsent::new(rows, portal.formats.clone());

@@ -229,10 +229,14 @@ impl Plan {
         matches!(self.path, ExecutionPath::Keyed(_))
     }
 
-    /// Whether a change could alter its rows, and nothing else would show that it had begun.
+    /// Whether a change could alter its rows.
+    pub fn reads_rows(&self) -> bool {
+        self.is_keyed() || self.dependencies.reads_rows
+    }
+
+    /// Whether it reads rows, and nothing else would show that it had begun.
     pub fn gains_by_early_start(&self) -> bool {
-        let Dependencies { reads_rows, has_effects, .. } = self.dependencies;
-        (self.is_keyed() || reads_rows) && !has_effects && self.pause.is_zero()
+        self.reads_rows() && !self.dependencies.has_effects && self.pause.is_zero()
     }
 
     /// The table that it changes, or finds rows of by key.

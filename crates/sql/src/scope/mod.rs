@@ -182,12 +182,13 @@ pub enum Needed {
 impl Dependencies {
     /// Whether the transaction sees the same entries. Looking them up also adds them to its reads.
     pub fn are_valid_in(&self, transaction: &Transaction) -> bool {
+        !self.is_single_use && self.are_unchanged_in(transaction)
+    }
+
+    pub fn are_unchanged_in(&self, transaction: &Transaction) -> bool {
         let catalog = transaction.catalog();
-        !self.is_single_use
-            && self
-                .entries
-                .iter()
-                .all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
+        (self.entries.iter())
+            .all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
     }
 
     /// Tells the transaction which of the plan's tables are temporary, and so need no locks.
@@ -238,6 +239,12 @@ pub struct Notes {
     pub leaves_now_open: bool,
     pub purpose: Purpose,
     needed: Needed,
+    /// Set if the scope's catalog is an earlier one. A sequence is used as it is now.
+    pub present_catalog: Option<Catalog>,
+    /// The functions written in SQL that are called, even within views.
+    called: Vec<Oid>,
+    /// Whether the body of one of them names a relation.
+    pub reads_in_function: bool,
     /// By the scope's `view_path`, since the catalog's functions look names up.
     inventories: HashMap<Option<Arc<[String]>>, Arc<SystemCatalog>>,
 }

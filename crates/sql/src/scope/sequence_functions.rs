@@ -96,7 +96,10 @@ impl Scope {
         self.notes.lock().uses_sequences = true;
         self.notes.lock().sequence_reads += usize::from(matches!(name, "currval" | "lastval"));
         let drawn_early = self.notes.lock().drawn_early.clone();
-        let caller = Caller { scope: self.fork(), drawn_early, found: Mutex::default() };
+        let catalog = self.notes.lock().present_catalog.clone();
+        let scope =
+            Scope { catalog: catalog.unwrap_or_else(|| self.catalog.clone()), ..self.fork() };
+        let caller = Caller { scope, drawn_early, found: Mutex::default() };
         let undefined = |what| {
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                 .error(format!("{what} is not yet defined in this session"))

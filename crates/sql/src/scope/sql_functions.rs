@@ -90,8 +90,21 @@ impl Scope {
         self.may_call_in(&function.schema)?;
         let written = written_call(name, function.parameters.len());
         let binding = Binding { written, oid: Oid(function.oid), columns: Vec::new() };
-        self.notes.lock().bindings.push(binding);
+        let mut notes = self.notes.lock();
+        notes.called.push(binding.oid);
+        notes.bindings.push(binding);
         Ok(())
+    }
+
+    /// Whether what has been bound calls a function that is declared volatile.
+    pub fn calls_volatile_function(&self) -> Result<bool> {
+        let called = HashSet::from_iter(self.notes.lock().called.iter().copied());
+        for oid in called {
+            if self.relation_of(oid)?.function().is_some_and(|it| it.volatility == 'v') {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn callable(
@@ -154,6 +167,7 @@ impl Scope {
         owners: &[RoleId],
         as_of: Option<Timestamp>,
     ) -> Result<Option<KnownRelation>> {
+        self.notes.lock().reads_in_function = true;
         let FunctionReads(reads) = FunctionReads::of(self, function)?;
         let Some(binding) = reads.into_iter().find(|it| it.written == name) else {
             return Ok(None);

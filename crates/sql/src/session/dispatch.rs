@@ -9,12 +9,14 @@ use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast}
 
 use super::{Prepared, Session};
 use crate::activity::TransactionStatus;
+use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler, Inputs};
 use crate::plan::Plan;
 use crate::results::{Rows, text_columns};
 use crate::statements::{
-    CopyIn, CopyOut, Response, current_plan, define, describe_shape, drop_temporary_relations,
-    execute, explain, explain_columns, export, find_plan, load, lock_tables, maintain, run_generic,
+    BindPoint, CopyIn, CopyOut, Response, current_plan, define, describe_shape,
+    drop_temporary_relations, execute, explain, explain_columns, export, find_plan, load,
+    lock_tables, maintain, run_as_bound, run_generic,
 };
 use crate::syntax::{Command, Discard, Parsed};
 
@@ -41,6 +43,7 @@ impl Session {
                         statement: parsed.clone(),
                         parameter_types: Arc::default(),
                         columns: plan.columns.clone(),
+                        reads_rows: plan.reads_rows(),
                         gains_by_early_start: plan.gains_by_early_start(),
                         plan: None,
                         charge: None,
@@ -91,6 +94,7 @@ impl Session {
             statement: parsed.clone(),
             parameter_types,
             columns,
+            reads_rows: plan.as_ref().is_some_and(|plan| plan.reads_rows()),
             gains_by_early_start: plan.as_ref().is_some_and(|plan| plan.gains_by_early_start()),
             plan,
             charge: None,
@@ -107,10 +111,7 @@ impl Session {
     ) -> Result<Response> {
         match &*parsed.command {
             Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => {
-                let mut context = self.statement_context().await?;
-                if let Command::Select { never_waits: true, .. } = *parsed.command {
-                    context.transaction.set_lock_timeout(Some(Duration::ZERO));
-                }
+                let mut context = self.context_for(&parsed.command).await?;
                 // A prepared statement needs its shape only if its own plan is not ready to run.
                 let mode = context.client.variables.plan_cache_mode();
                 let of_prepared = plan
@@ -133,6 +134,25 @@ impl Session {
             // Boxed, so that the futures of the common statements stay small.
             other => Box::pin(self.utility(other, plan, values)).await,
         }
+    }
+
+    /// Runs a query whose session has changed something since it was bound.
+    pub(super) async fn dispatch_as_bound(
+        &mut self,
+        query: &Prepared,
+        values: &[ScalarValue],
+        point: &BindPoint,
+    ) -> Result<Response> {
+        let mut context = self.context_for(&query.statement.command).await?;
+        run_as_bound(&mut context, &query.statement, (&query.parameter_types, values), point).await
+    }
+
+    async fn context_for(&mut self, command: &Command) -> Result<StatementContext<'_>> {
+        let context = self.statement_context().await?;
+        if let Command::Select { never_waits: true, .. } = command {
+            context.transaction.set_lock_timeout(Some(Duration::ZERO));
+        }
+        Ok(context)
     }
 
     /// Runs any statement other than a query, a change of rows or transaction control.

@@ -32,6 +32,7 @@ impl Session {
             statement: Parsed { command, bytes, ..parsed.clone() },
             parameter_types: Arc::default(),
             columns: plan.columns.clone(),
+            reads_rows: false,
             gains_by_early_start: false,
             plan: None,
             charge: None,

@@ -37,7 +37,7 @@ use crate::plan::{Plan, PlanCache};
 use crate::results::{Notice, Tag};
 use crate::scope::Identity;
 use crate::services::Services;
-use crate::statements::{CopyIn, Response, sweep_schemas};
+use crate::statements::{BindPoint, CopyIn, Response, sweep_schemas};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
 
@@ -89,6 +89,7 @@ pub struct Prepared {
     statement: Parsed,
     parameter_types: Arc<[SqlType]>,
     columns: Option<Arc<[ResultColumn]>>,
+    reads_rows: bool,
     gains_by_early_start: bool,
     /// The plan of the query or change, or of the one inside an `EXPLAIN` or `DECLARE`. A statement
     /// that was described by its shape has none.
@@ -297,7 +298,7 @@ impl Session {
     /// Runs a statement of a simple query: `prepare` and `execute` in one, and cheaper.
     pub async fn run(&mut self, parsed: &Parsed) -> Result<Response> {
         self.client.report_truncation(&parsed.truncated_names);
-        self.answer(parsed, None, &[], Manner::Usual).await
+        self.answer(parsed, None, &[], None, Manner::Usual).await
     }
 
     /// Runs the last statement of a simple query. If that is a `CREATE TABLE AS` in a transaction
@@ -311,10 +312,25 @@ impl Session {
         }
         match self.sync().await {
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
-                Box::pin(self.answer(parsed, None, &[], Manner::LockingSources)).await
+                Box::pin(self.answer(parsed, None, &[], None, Manner::LockingSources)).await
             }
             committed => committed.map(|()| response),
         }
+    }
+
+    /// What a query that is bound now must later be executed with. As in PostgreSQL, any other
+    /// statement sees all that precedes its execution.
+    pub fn bind_point(&self, prepared: &Prepared) -> Option<BindPoint> {
+        let is_query = matches!(*prepared.statement.command, Command::Select { .. });
+        (is_query && prepared.reads_rows).then(|| BindPoint {
+            changes: self.open.as_ref().map(SessionTransaction::read_point).unwrap_or_default(),
+            search_path: self.client.variables.search_path.clone(),
+        })
+    }
+
+    fn has_changed_since(&self, point: &BindPoint) -> bool {
+        self.client.variables.search_path != point.search_path
+            || self.open.as_ref().is_some_and(|open| open.has_changed_since(&point.changes))
     }
 
     /// Outside `BEGIN`, this opens an implicit transaction that lasts until [`Session::sync`].
@@ -322,8 +338,9 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         values: &[ScalarValue],
+        bound_at: Option<&BindPoint>,
     ) -> Result<Response> {
-        self.answer(&prepared.statement, Some(prepared), values, Manner::Usual).await
+        self.answer(&prepared.statement, Some(prepared), values, bound_at, Manner::Usual).await
     }
 
     /// Fixes what a query will see, as `DECLARE` does, without waiting for its rows. They may never
@@ -332,9 +349,13 @@ impl Session {
         &mut self,
         query: &Prepared,
         values: &[ScalarValue],
+        bound_at: Option<&BindPoint>,
     ) -> Result<Response> {
-        match self.answer(&query.statement, Some(query), values, Manner::Early).await {
-            Err(error) if error.state.code().starts_with(DATA_EXCEPTION_CLASS) => {
+        match self.answer(&query.statement, Some(query), values, bound_at, Manner::Early).await {
+            Err(error)
+                if error.state.code().starts_with(DATA_EXCEPTION_CLASS)
+                    || error.state == SqlState::FEATURE_NOT_SUPPORTED =>
+            {
                 let columns = query.columns.clone().unwrap_or_default();
                 let batches = Box::pin(futures::stream::iter([Err(error)]));
                 Ok(Response::Rows(self.client.rows(columns, batches, Tag::Counting("SELECT"))))
@@ -349,6 +370,7 @@ impl Session {
         parsed: &Parsed,
         prepared: Option<&Prepared>,
         values: &[ScalarValue],
+        bound_at: Option<&BindPoint>,
         manner: Manner,
     ) -> Result<Response> {
         let mut locks_sources = manner == Manner::LockingSources;
@@ -371,7 +393,12 @@ impl Session {
                 if locks_sources {
                     self.lock_sources()?;
                 }
-                let answer = self.dispatch(parsed, plan, values).await;
+                let answer = match prepared.zip(bound_at) {
+                    Some((query, point)) if self.has_changed_since(point) => {
+                        Box::pin(self.dispatch_as_bound(query, values, point)).await
+                    }
+                    _ => self.dispatch(parsed, plan, values).await,
+                };
                 self.confirm_snapshot().await?;
                 let mut answer = self.confirm_answer().await.and(answer)?;
                 match *parsed.command {

@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use futures::TryFutureExt;
 use understudy_dialect::{Result, SqlError, SqlState};
-use understudy_transaction::{Savepoint, Transaction};
+use understudy_transaction::{ReadPoint, Savepoint, Transaction};
 
 use super::Session;
 use super::cursors::Cursor;
@@ -61,6 +61,14 @@ struct NamedSavepoint {
 impl SessionTransaction {
     pub fn may_hold_locks(&self) -> bool {
         self.transaction.may_hold_locks()
+    }
+
+    pub fn read_point(&self) -> ReadPoint {
+        self.transaction.read_point()
+    }
+
+    pub fn has_changed_since(&self, point: &ReadPoint) -> bool {
+        self.transaction.has_changed_since(point)
     }
 
     pub fn is_unseen(&self) -> bool {

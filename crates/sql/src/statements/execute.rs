@@ -92,6 +92,11 @@ pub async fn run_plan_repeatedly(
             let serials = SerialSource { counters, identity, moments: &context.client.moments };
             let arguments = Arguments { values, repetitions, context: context.evaluation };
             let mut result = keyed.run(context.transaction, arguments, serials).await?;
+            if result.as_ref().is_some_and(|result| result.count > 0)
+                && command.change().is_some_and(Change::may_overwrite)
+            {
+                context.transaction.note_overwrite(keyed.table().shape.id);
+            }
             if let Some(rows) = result.as_mut().and_then(|result| result.changed_rows.take()) {
                 Box::pin(enforce_constraints(context, table_change(keyed.table(), Some(rows))))
                     .await?;

@@ -9,6 +9,7 @@
 //! leave some of its changes behind, and the session must then roll back.
 
 mod before_commit;
+mod bound_query;
 mod bulk;
 mod copy;
 mod ddl;
@@ -24,6 +25,7 @@ mod response;
 mod skew;
 
 pub use before_commit::before_commit;
+pub use bound_query::{BindPoint, run_as_bound};
 pub use copy::{CopyIn, CopyOut, export, load, serve_loads};
 pub use ddl::{define, drop_temporary_relations, invented_name, remove_within, sweep_schemas};
 pub use execute::{execute, run_plan_repeatedly};

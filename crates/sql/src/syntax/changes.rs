@@ -83,6 +83,16 @@ pub enum ConflictTarget {
 }
 
 impl Change {
+    /// Whether it may update or delete rows.
+    pub fn may_overwrite(&self) -> bool {
+        let overwrites = |arm: &Arm| matches!(arm.effect, Effect::Update(_) | Effect::Delete);
+        match &self.action {
+            Action::Insert { conflict, .. } => conflict.iter().any(|it| overwrites(&it.arm)),
+            Action::Search { .. } => true,
+            Action::Merge { arms, .. } => arms.iter().any(overwrites),
+        }
+    }
+
     pub fn verb(&self) -> &'static str {
         match self.action {
             Action::Insert { .. } => "INSERT",

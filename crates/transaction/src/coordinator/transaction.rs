@@ -20,6 +20,7 @@ use super::buffer::Buffer;
 use super::listings::Listings;
 use super::operations::Sent;
 use super::provisional::Provisional;
+use super::read_points::LastChanges;
 use super::reading::Reads;
 use super::{Catalog, Coordinator};
 use crate::protocol::{Advice, Answer, Caller, LockMode, LockOrder, Request, RequestNumber};
@@ -93,6 +94,8 @@ pub struct Transaction {
     /// The keys of the new entries that others may have found missing.
     pub(super) new_entries: BTreeSet<String>,
     pub(super) written: BTreeSet<TableId>,
+    /// Shared with the savepoints, which restore it.
+    pub(super) last_changes: Arc<LastChanges>,
     /// It has asked the council for a timestamp at which to validate its reads.
     pub(super) has_early_stamp: bool,
 
@@ -161,6 +164,7 @@ impl Transaction {
             wrote_shared: false,
             new_entries: BTreeSet::new(),
             written: BTreeSet::new(),
+            last_changes: Arc::default(),
             has_early_stamp: false,
             catalog: Catalog::default(),
             catalog_changed: false,

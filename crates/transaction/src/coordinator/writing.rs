@@ -15,6 +15,7 @@ use understudy_rows::{Key, Row, TableId, TableShape};
 use super::Transaction;
 use super::buffer::Buffer;
 use super::catalog::OwnChanges;
+use super::read_points::LastChanges;
 use super::registry::BulkStatement;
 use crate::protocol::{
     Prepared, ReadSet, ReadView, Request, RequestNumber, TableEdits, TableReads, WriteRequest,
@@ -26,6 +27,7 @@ use crate::{BulkGrant, Result, TransactionError, sizes};
 pub struct Savepoint {
     statement: Statement,
     catalog: OwnChanges,
+    last_changes: Arc<LastChanges>,
 }
 
 impl Transaction {
@@ -80,6 +82,7 @@ impl Transaction {
     pub(super) fn note_write(&mut self, table: TableId) {
         self.wrote_shared |= !self.private.contains(&table);
         self.written.insert(table);
+        Arc::make_mut(&mut self.last_changes).writes.insert(table, self.statement);
     }
 
     async fn open_grant(
@@ -186,7 +189,11 @@ impl Transaction {
     pub fn savepoint(&mut self) -> Savepoint {
         self.close_grants();
         self.has_savepoint = true;
-        Savepoint { statement: self.advance_statement(), catalog: self.catalog.own.clone() }
+        Savepoint {
+            statement: self.advance_statement(),
+            catalog: self.catalog.own.clone(),
+            last_changes: self.last_changes.clone(),
+        }
     }
 
     /// Undoes all changes since the savepoint. Locks are kept, since the client has seen what they
@@ -203,6 +210,7 @@ impl Transaction {
     pub async fn retry_from(&mut self, savepoint: &Savepoint) -> Result<()> {
         self.catalog_changed |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
         self.catalog.own = savepoint.catalog.clone();
+        self.last_changes = savepoint.last_changes.clone();
         self.undo(savepoint.statement, None).await
     }
 

@@ -4,8 +4,8 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use rand::{Rng, SeedableRng};
-use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls};
 
 use crate::support::{System, rows, until};
 
@@ -122,6 +122,105 @@ async fn a_portal_gives_the_rows_as_they_were_when_it_was_bound() {
             assert_eq!(found, expected, "{change}");
         }
     }
+}
+
+/// Binds a query, runs the change, and gives the portal's first column or its error's code.
+async fn bound_before(client: &mut Client, query: &str, change: &str) -> String {
+    let transaction = client.transaction().await.unwrap();
+    transaction.batch_execute("UPDATE t SET v = 20 WHERE k = 2").await.unwrap();
+    let portal = transaction.bind(query, &[]).await.unwrap();
+    transaction.batch_execute(change).await.expect(change);
+    match transaction.query_portal(&portal, 0).await {
+        Ok(found) => format!("{:?}", Vec::from_iter(found.iter().map(|it| it.get::<_, i32>(0)))),
+        Err(error) => error.code().unwrap().code().to_owned(),
+    }
+}
+
+const BOUND_QUERY_SCHEMA: &str = "
+    CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 9);
+    CREATE TABLE t (k int PRIMARY KEY REFERENCES parent ON DELETE CASCADE, v int);
+    INSERT INTO t VALUES (1, 1), (2, 2);
+    CREATE SCHEMA other; CREATE TABLE other.t AS SELECT 1 AS k, 7 AS v;
+    CREATE SEQUENCE s; SELECT nextval('s');
+    CREATE VIEW numbered AS SELECT k, v, currval('s') FROM t;
+    CREATE FUNCTION mark(n int) RETURNS bigint LANGUAGE sql AS 'SELECT setval(''s'', n)';
+    CREATE FUNCTION most() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(v) FROM t';
+    CREATE FUNCTION most_now() RETURNS int LANGUAGE sql AS 'SELECT max(v) FROM t'";
+
+#[tokio::test]
+async fn a_portal_with_an_effect_reads_as_of_its_bind_and_acts_at_its_execute() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    client.batch_execute(BOUND_QUERY_SCHEMA).await.unwrap();
+    for (query, expected) in [
+        ("SELECT v, currval('s') FROM t ORDER BY k", "[1, 20]"),
+        ("SELECT setval('s', max(v))::int FROM t", "[20]"),
+        ("SELECT v, set_config('application_name', 'a', true) FROM t WHERE k = 2", "[20]"),
+        ("SELECT (SELECT max(v) FROM t), pg_sleep(0)", "[20]"),
+        ("SELECT v FROM numbered ORDER BY k", "[1, 20]"),
+        ("SELECT mark(v)::int FROM t ORDER BY k", "[1, 20]"),
+        ("SELECT v FROM t WHERE k = 2", "[20]"),
+    ] {
+        for change in [
+            "UPDATE t SET v = v + 5 WHERE k = 2",
+            "UPDATE t SET v = v * 3",
+            "INSERT INTO t VALUES (3, 30)",
+            "DELETE FROM parent",
+            "SAVEPOINT a; DELETE FROM t; ROLLBACK TO a; UPDATE t SET v = 4",
+            "TRUNCATE t",
+            "ALTER TABLE t ADD w int DEFAULT 1; UPDATE t SET v = 4",
+            "DROP TABLE t CASCADE",
+            "CREATE OR REPLACE VIEW numbered AS SELECT k, 0 AS v, currval('s') FROM t",
+            "SET search_path = other, public",
+        ] {
+            let found = bound_before(&mut client, query, change).await;
+            assert_eq!(found, expected, "{query}; {change}");
+        }
+    }
+
+    let query = "SELECT nextval('s')::int, currval('s') FROM t WHERE k = 1";
+    let change = "ALTER SEQUENCE s RESTART 100; DELETE FROM t";
+    assert_eq!(bound_before(&mut client, query, change).await, "[100]");
+}
+
+#[tokio::test]
+async fn a_portal_is_refused_only_if_it_needs_both_the_old_rows_and_the_new() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    client.batch_execute(BOUND_QUERY_SCHEMA).await.unwrap();
+    let (locking, by_key) =
+        ("SELECT v FROM t ORDER BY k FOR UPDATE", "SELECT v FROM t WHERE k = 3 FOR UPDATE");
+    let (stable, volatile) = ("SELECT most(), currval('s')", "SELECT most_now(), currval('s')");
+    let (insert, elsewhere) = ("INSERT INTO t VALUES (3, 30)", "UPDATE other.t SET v = 8");
+    let undone = "SAVEPOINT a; DELETE FROM t; ROLLBACK TO a; DELETE FROM other.t";
+    for (query, change, expected) in [
+        (locking, insert, "[1, 20]"),
+        (by_key, insert, "[]"),
+        (locking, elsewhere, "[1, 20]"),
+        (locking, undone, "[1, 20]"),
+        (locking, "UPDATE t SET v = 0 WHERE v = 99", "[1, 20]"),
+        (locking, "UPDATE t SET v = 0 WHERE k = 1", "0A000"),
+        (locking, "UPDATE t SET v = 0", "0A000"),
+        (locking, "DELETE FROM parent WHERE k = 1", "0A000"),
+        (stable, insert, "[20]"),
+        (stable, "TRUNCATE t", "0A000"),
+        (volatile, elsewhere, "[20]"),
+        (volatile, undone, "[20]"),
+        (volatile, insert, "0A000"),
+        ("SELECT most()", "SET search_path = other, public; DELETE FROM t", "0A000"),
+    ] {
+        assert_eq!(bound_before(&mut client, query, change).await, expected, "{query}; {change}");
+    }
+}
+
+#[tokio::test]
+async fn a_portal_that_a_rollback_has_closed_fails_no_later_statement() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    let transaction = client.transaction().await.unwrap();
+    transaction.batch_execute("SAVEPOINT a; CREATE TABLE t AS SELECT 1 AS v").await.unwrap();
+    let _portal = transaction.bind("SELECT v FROM t", &[]).await.unwrap();
+    transaction.batch_execute("ROLLBACK TO a; CREATE TABLE u (k int)").await.unwrap();
 }
 
 #[tokio::test]

@@ -99,6 +99,9 @@ pub async fn enforce_constraints(
     let mut moved = Vec::new();
     while let Some(table_change) = table_changes.pop_front() {
         let (table, mut immediate) = (&table_change.table, Vec::new());
+        if table_change.overwrites() {
+            context.transaction.note_overwrite(table.shape.id);
+        }
         for key in &table.definition.foreign_keys {
             let Some(mut bounds) = table_change.new_references(key) else { continue };
             if !table_change.written.0.is_empty()

@@ -72,6 +72,11 @@ impl TableChange {
         TableChange { rows, ..TableChange::loading(table) }
     }
 
+    /// Whether it may update or delete rows.
+    pub fn overwrites(&self) -> bool {
+        self.deletes || !self.assigned.is_empty()
+    }
+
     /// Adds what a bulk statement kept of its old rows.
     pub fn with(self, transition: Option<Transition>) -> TableChange {
         TableChange { transition, ..self }
