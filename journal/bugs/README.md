@@ -327,6 +327,7 @@ issues](../../README.md#known-issues).
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [A key of `ROLLUP` that began with a parenthesis was refused](leading-parenthesis-is-misread.md) |
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
+| [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |
 | [A gateway whose connections all stall says that the council is down](stalled-gateway-blames-the-council.md) |

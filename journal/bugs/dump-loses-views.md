@@ -27,3 +27,16 @@ the view under the right path.
 had read the first silently read the second once loaded. Such a view now has a mark among its
 bindings, and gives an error if the reader's path would find another table or function than its own
 search does. The cases are in `views_in_a_dump.slt`.
+
+**What was tried against it.** Dumps with and without `--clean`, result types, circles, and users
+who turn the setting off without the right to read held up. Two things did not. The dump's own
+refresh, whose path finds nothing, filled a materialized view from `public.t` instead of `app.t`.
+And a user who may create in `public` could put a table or a function there, and so choose the rows
+that a loaded view hides. Now, if several schemas have the name, the session's path must confirm the
+guess, and the owner of what was found must be a superuser or own one of the view's functions. So
+anybody's namesake can make such a view fail until it is replaced. The tests are in the same file
+and in `a_stranger_cannot_redirect_the_names_of_a_view_that_came_from_a_dump`.
+
+**Still open.** A namesake in `public` that passes both tests is read, as it would be in PostgreSQL,
+although the original view read another. And a signature gives no constant, so a view that has both
+bare names in a function and a call such as `ntile(f())` is still left out.

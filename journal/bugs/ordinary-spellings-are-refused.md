@@ -25,7 +25,9 @@ parenthesis, a period, or an interval's string follows.
 
 **Later.** `TABLE t` now takes `ORDER BY`, `LIMIT` and the like, `GROUPING SETS` may be nested, and
 `EXPLAIN` takes any query in parentheses. The results `N'a'` and `(t.*)::text` have PostgreSQL's
-names. The cases are at the end of the same file.
+names. The cases are at the end of the same file. About 100 statements with `table` as an alias, a
+name or a query, or with nested sets, were then compared with PostgreSQL and with the earlier
+program. None gave wrong rows, and none that had been answered was refused.
 
 **Still open.** Rarer spellings, each of which needs a change of its own to the grammar, are in
 `tests/open_bugs/test_rare_spellings.py`. So are some invalid statements that we answer.

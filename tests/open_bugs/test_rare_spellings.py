@@ -46,3 +46,7 @@ def test_a_valid_statement_is_answered(client, statement):
 )
 def test_an_invalid_statement_is_refused(client, statement):
     assert lab.outcome(client, statement) == "42601"
+
+
+def test_a_view_may_be_all_of_a_table(client):
+    assert lab.outcome(client, "CREATE VIEW v AS TABLE t") == "CREATE VIEW"

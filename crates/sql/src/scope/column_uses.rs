@@ -39,15 +39,22 @@ impl Scope {
         let Some(function) = relation.function() else { return Ok(false) };
         // The functions that it calls need not be in the path of whoever alters the table.
         let near = [&*relation.schema, "public"].into_iter().chain(self.search_path());
-        let scope = (self.fork().with_purpose(Purpose::Outlining { binds_bodies: false }))
-            .with_view_path(Some(near.map(str::to_owned).collect()));
-        let function = scope.for_binder(relation.oid, &relation.schema, function)?;
-        let (used, outcome) = Binder::new(&scope, scope.context, &[]).fields_in_body(&function);
-        checkpoint()?;
-        match outcome {
-            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
-            _ => Ok(used.contains(field)),
+        let path: Arc<[String]> = near.map(str::to_owned).collect();
+        // Their bodies matter only if one must give a constant.
+        for binds_bodies in [false, true] {
+            let scope = (self.fork().with_purpose(Purpose::Outlining { binds_bodies }))
+                .with_view_path(Some(path.clone()));
+            let function = scope.for_binder(relation.oid, &relation.schema, function)?;
+            let (used, outcome) = Binder::new(&scope, scope.context, &[]).fields_in_body(&function);
+            checkpoint()?;
+            match outcome {
+                _ if used.contains(field) => return Ok(true),
+                Ok(()) => break,
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),
+                Err(_) => {}
+            }
         }
+        Ok(false)
     }
 
     fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {

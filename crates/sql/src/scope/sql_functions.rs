@@ -17,7 +17,7 @@ use understudy_placement::Timestamp;
 use super::{Needed, Scope};
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Binding, Body, Entries, FunctionReads, Oid, Relation, ViewDefinition};
-use crate::syntax::{FunctionDefinition, Name, Privileges, build};
+use crate::syntax::{FunctionDefinition, Kind, Name, Privileges, build};
 
 /// How a view's binding records a call. No name of a table has an empty part.
 fn written_call(name: &[String], arguments: usize) -> Name {
@@ -217,6 +217,15 @@ impl Scope {
         }
         found.pop().map_or(Ok(None), |function| self.find_oid(function.oid))
     }
+
+    /// As [`Scope::function_named`], for a statement that only the function's owner may run.
+    pub fn own_function(&self, name: &[String]) -> Result<Relation> {
+        let message = || format!("function {} does not exist", name.join("."));
+        let function = self.function_named(name)?;
+        let function = function.ok_or_else(|| SqlState::UNDEFINED_FUNCTION.error(message()))?;
+        function.expect_kind(Kind::Function).and(self.must_own_relation(&function))?;
+        Ok(function)
+    }
 }
 
 /// What names mean in the bodies of the functions that one view calls.
@@ -297,7 +306,7 @@ impl BodyScope<'_> {
         if let [bare] = name
             && self.bindings.iter().any(Binding::is_skipped_body)
             && !self.scope.is_outlining()
-            && disagrees(&self.scope.with_view_path(None))?
+            && disagrees(&self.reader())?
         {
             let message = format!("the view does not know which \"{bare}\" its function means");
             return Err(state
@@ -305,6 +314,40 @@ impl BodyScope<'_> {
                 .with_hint("Make the view again, with the right schema in search_path."));
         }
         Ok(())
+    }
+
+    /// A scope with the session's own path, even in a refresh that runs as another role.
+    fn reader(&self) -> Scope {
+        let mut reader = self.scope.with_view_path(None);
+        reader.environment.search_path = reader.variables.search_path.clone();
+        reader
+    }
+
+    /// Whether `ours` may be the wrong ones, where the reader's path finds `theirs`. If several
+    /// schemas have the name, that path must confirm the guess. And its owner must be trusted, or
+    /// whoever may create in one of the schemas that are tried could redirect the name.
+    fn is_doubtful(
+        &self,
+        ours: &[Oid],
+        theirs: &[Oid],
+        find_in: impl Fn(&str) -> Result<Option<Relation>>,
+    ) -> Result<bool> {
+        if ours.is_empty() || (!theirs.is_empty() && theirs != ours) {
+            return Ok(!theirs.is_empty());
+        }
+        let mut are_trusted = true;
+        for &oid in ours {
+            are_trusted &= self.is_trusted(&self.scope.relation_of(oid)?)?;
+        }
+        if are_trusted && theirs == ours {
+            return Ok(false);
+        }
+        let created = catalog::schemas(&self.scope.catalog)?;
+        let mut found = HashSet::default();
+        for schema in created.iter().map(|(name, _)| &**name).chain(["public"]) {
+            found.extend(find_in(schema)?.map(|it| it.oid));
+        }
+        Ok(found.len() > if are_trusted { ours.len() } else { 1 })
     }
 
     /// A function that the view was not made with may compete with one that it was made with, or
@@ -347,7 +390,9 @@ impl BodyScope<'_> {
         if found.is_none() {
             self.check_guess(name, SqlState::UNDEFINED_TABLE, |reader| {
                 let ours = self.search(name, |name| self.scope.find(name))?.map(|it| it.oid);
-                Ok(reader.find(name)?.is_some_and(|theirs| Some(theirs.oid) != ours))
+                let theirs = reader.find(name)?.map(|it| it.oid);
+                let find_in = |schema: &str| reader.find_in(schema, &name[0]);
+                self.is_doubtful(ours.as_slice(), theirs.as_slice(), find_in)
             })?;
             found = self.search(name, stored)?;
         }
@@ -412,9 +457,10 @@ impl dialect::Catalog for BodyScope<'_> {
     ) -> Result<Vec<SqlFunction<'_>>> {
         let functions = self.candidates(name, arguments, rival)?;
         self.check_guess(name, SqlState::UNDEFINED_FUNCTION, |reader| {
-            let theirs = reader.find_functions(name, arguments, rival)?;
-            let are_same = theirs.iter().map(|it| it.oid).eq(functions.iter().map(|it| it.oid));
-            Ok(!theirs.is_empty() && !are_same)
+            let oids = |all: &[SqlFunction]| Vec::from_iter(all.iter().map(|it| Oid(it.oid)));
+            let theirs = oids(&reader.find_functions(name, arguments, rival)?);
+            let find_in = |schema: &str| reader.function_in(schema, &name[0], arguments);
+            self.is_doubtful(&oids(&functions), &theirs, find_in)
         })?;
         Ok(functions)
     }

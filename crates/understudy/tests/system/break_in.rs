@@ -405,6 +405,28 @@ async fn a_strangers_function_that_fits_better_takes_no_call_from_a_view() {
 }
 
 #[tokio::test]
+async fn a_stranger_cannot_redirect_the_names_of_a_view_that_came_from_a_dump() {
+    let (_system, root, ann) = start().await;
+    let setup =
+        "GRANT CREATE ON SCHEMA public TO ann; CREATE SCHEMA rules; SET search_path = rules;
+        CREATE TABLE shown AS SELECT 0 AS id; CREATE FUNCTION open_id() RETURNS int RETURN 0;
+        CREATE FUNCTION public.listed() RETURNS int LANGUAGE sql AS 'SELECT id FROM shown';
+        CREATE FUNCTION public.called() RETURNS int LANGUAGE sql AS 'SELECT open_id()';
+        SET search_path = ''; SET check_function_bodies = off;
+        CREATE VIEW public.by_table AS SELECT word FROM public.secret WHERE id = public.listed();
+        CREATE VIEW public.by_call AS SELECT word FROM public.secret WHERE id = public.called();
+        GRANT SELECT ON public.by_table, public.by_call TO ann";
+    rows(&root, setup).await;
+    let impostors = "CREATE TABLE public.shown AS SELECT 1 AS id;
+        CREATE FUNCTION public.open_id() RETURNS int RETURN 1";
+    rows(&ann, impostors).await;
+    error_text(&ann, "TABLE by_table", "42P01").await;
+    error_text(&ann, "TABLE by_call", "42883").await;
+    error_text(&ann, "COMMENT ON FUNCTION listed IS 'Mine'", "42501").await;
+    error_text(&ann, "ALTER FUNCTION listed OWNER TO ann", "42501").await;
+}
+
+#[tokio::test]
 async fn a_function_named_like_a_keyword_takes_no_call() {
     let (_system, root, ann) = start().await;
     let setup = "GRANT CREATE ON SCHEMA public TO ann;

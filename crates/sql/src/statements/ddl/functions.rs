@@ -36,8 +36,10 @@ pub(super) async fn create_function(
             if must_bind {
                 bind(Needed::Definitions)?;
             }
-            // What the functions that it calls read is their own affair.
-            match keeps_names.then(|| bind(Needed::Signatures)) {
+            // What the functions that it calls read is their own affair. But a call may stand where
+            // a constant is needed, as in `ntile`, and only its body gives that.
+            let own_reads = || bind(Needed::Signatures).or_else(|_| bind(Needed::Definitions));
+            match keeps_names.then(own_reads) {
                 Some(Ok(reads)) => Ok(reads),
                 Some(Err(mistake)) if must_bind => Err(mistake),
                 _ => Ok(FunctionReads::default()),

@@ -95,6 +95,12 @@ pub async fn change_access(
                 Ok(())
             })
         }
+        AccessChange::Owner { kind: Kind::Function, of: Target::Relations(names), owner } => {
+            let scope = context.scope();
+            let in_full = |name: &Name| scope.own_function(name).map(|it| vec![it.schema, it.name]);
+            let of = Target::Relations(names.iter().map(in_full).collect::<Result<_>>()?);
+            change_owner(context, &of, &scope.new_owner(owner)?)
+        }
         AccessChange::Owner { of, owner, .. } => {
             change_owner(context, of, &context.scope().new_owner(owner)?)
         }
