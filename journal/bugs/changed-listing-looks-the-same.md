@@ -11,12 +11,13 @@ are compared. The order counted only if the outermost query had the `ORDER BY`. 
 hashed by DataFusion, which may give unequal arrays the same hash, as a hash table allows.
 
 **Fix.** The order counts if the plan sorts anywhere, makes rows of an array, or has a list of
-`VALUES`, a union of single rows, a window or a recursion. Rows are hashed in Arrow's row format, in
-which unequal rows have unequal bytes.
+`VALUES`, a series, a union of single rows, a window or a recursion. Rows are hashed in Arrow's row
+format, in which unequal rows have unequal bytes.
 
 **Failed attempts.** At first only sorts counted, which missed `unnest(array_agg(.. ORDER BY ..))`.
 Sorts and arrays then missed `SELECT to_regclass(name) IS NULL FROM (VALUES ('old'), ('new'))
-list (name)`, whose two answers change places when `old` is renamed to `new`.
+list (name)`, whose two answers change places when `old` is renamed to `new`. A series of 1,000
+rows or more was missed after that, since it is streamed and is no array.
 
 **Test.** `an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed`. Earlier tests changed
 which rows there were.

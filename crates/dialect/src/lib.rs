@@ -39,9 +39,9 @@ pub use bind::{
     Binder, BoundQuery, BuiltInRival, Catalog, FORMER_COLUMNS, ForeignFunction, KnownRelation,
     NoTables, Relation, RelationColumn, ResultColumn, Returns, RowTable, SessionLiteral,
     SqlFunction, TableMention, Typed, assign_value, assignment_cast, check_collation, column_name,
-    computed_once, explicit_cast, has_written_order, is_built_in, is_list, is_value_keyword,
-    looks_immutable, sort_key, spelled_alike, subquery_result, with_built_ins_qualified,
-    with_effects_kept, without_table,
+    computed_once, explicit_cast, has_written_order, is_built_in, is_list, is_streamed,
+    is_value_keyword, looks_immutable, sort_key, spelled_alike, subquery_result,
+    with_built_ins_qualified, with_effects_kept, without_table,
 };
 pub use datafusion::sql::sqlparser::ast;
 pub use drawn_numbers::{KEPT_ORDER, PLACE_IN_LIST, numbers_to_carry, unfinished_at_reads};

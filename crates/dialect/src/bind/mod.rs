@@ -86,6 +86,7 @@ pub(crate) use logic::guarded;
 pub use row_order::has_written_order;
 pub use scope::without_table;
 pub use select::column_name;
+pub use series::is_streamed;
 pub use session_literals::SessionLiteral;
 pub use sql_functions::{is_built_in, with_built_ins_qualified};
 pub use table_names::TableMention;

@@ -14,7 +14,9 @@ use foldhash::quality::RandomState;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::OnceCell;
-use understudy_dialect::{Materialization, Result, SqlError, SqlType, is_volatile_call};
+use understudy_dialect::{
+    Materialization, Result, SqlError, SqlType, is_streamed, is_volatile_call,
+};
 use understudy_query::{BoundPlan, Engine};
 use understudy_transaction::{Catalog, Listing, ReadView};
 
@@ -73,10 +75,11 @@ pub fn explain_listing(
 }
 
 /// The `ORDER BY` may be in parentheses, or in a view or a subquery whose order is passed on. The
-/// rows of an array, a list, a window or a recursion come in order too.
+/// rows of an array, a series, a list, a window or a recursion come in order too.
 fn has_order(plan: &LogicalPlan) -> bool {
     let gives_order = |node: &LogicalPlan| match node {
         LogicalPlan::Values(list) => list.values.len() > 1,
+        LogicalPlan::TableScan(scan) => is_streamed(scan),
         // A union of single rows is a list too.
         LogicalPlan::Union(union) => {
             union.inputs.iter().all(|branch| branch.max_rows().is_some_and(|rows| rows <= 1))

@@ -84,6 +84,7 @@ async fn an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed() {
             WHERE relname IN ('source', 'theirs')"
             .to_owned(),
         format!("SELECT n = {width} FROM (VALUES (2), (3)) list (n)"),
+        format!("SELECT n = {width} FROM generate_series(1, 1600) n"),
         format!("VALUES ({width} = 2), ({width} = 3)"),
         format!("SELECT {width} = 2 UNION ALL SELECT {width} = 3"),
         format!(
