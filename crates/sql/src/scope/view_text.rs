@@ -337,9 +337,11 @@ impl Scope {
         } else if aliases_suffice && needs_table {
             // A subquery has no primary key, by which the query may group, and cannot be sampled.
             // An added column's name must be unlike any other table's, for the sake of `NATURAL`.
+            // Without that word it need not be, and the copies of a repeated subquery stay alike.
+            let mention = words.unqualifying.get("natural").map_or(0, |_| words.first_from(end));
             let name = |(id, _): &(ColumnId, String)| match old_names.get(id) {
                 Some(old) => none().name(old),
-                None => none().name(&format!("added column {}.{}", words.first_from(end), id.0)),
+                None => none().name(&format!("added column {mention}.{}", id.0)),
             };
             let names =
                 SqlText::of(" (").list(present.iter().filter(is_shown).map(name)).syntax(")");

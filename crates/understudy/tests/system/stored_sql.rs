@@ -87,6 +87,8 @@ async fn the_text_of_a_view_that_groups_by_a_key_and_has_a_star_outlives_a_new_c
         "SELECT count(t) a, count(u) b FROM t FULL JOIN u ON false",
         "SELECT * FROM t TABLESAMPLE BERNOULLI (100) JOIN ONLY u USING (k) WHERE n = 3",
         "SELECT * FROM (TABLE t) z",
+        "SELECT (SELECT max(n) FROM u WHERE k = t.k) FROM t
+            GROUP BY (SELECT max(n) FROM u WHERE k = t.k)",
     ];
     for (number, query) in views.iter().enumerate() {
         rows(&client, &format!("CREATE VIEW v{number} AS {query}")).await;
