@@ -76,6 +76,7 @@ issues](../../README.md#known-issues).
 | [`LOCK TABLE` and `DECLARE` were refused in a query string, and `LOCK TABLE` when read-only](lock-refused-in-a-query-string.md) |
 | [A batch whose snapshot was pinned committed later, with stale reads](pinned-batch-commits-stale-reads.md) |
 | [A suspended portal outlived a rollback, and showed half of the undone statement](portal-outlives-rollback.md) |
+| [A subquery or a call that a view repeated did not keep its meaning](view-repeats-a-subquery.md) |
 | [A function made with `RETURN` read another column after a rename](function-misses-a-rename.md) |
 | [What a function made with `RETURN` read could be dropped](function-loses-what-it-reads.md) |
 | [Loading a dump left some views out](dump-loses-views.md) |

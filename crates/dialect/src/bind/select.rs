@@ -510,6 +510,9 @@ impl Binder<'_> {
         let earlier = earlier.find(|(written, _)| written == unparenthesized(expr));
         let known = chosen.map(|output| &output.value).or(earlier.map(|(_, value)| value));
         if let Some(value) = known.cloned() {
+            if chosen.is_none() && self.notes_places() {
+                self.bind_known(expr)?;
+            }
             return self.known(value);
         }
         let value = self.bind_known(expr)?;

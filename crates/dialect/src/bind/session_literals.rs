@@ -61,6 +61,12 @@ impl Binder<'_> {
         self.literal_notes.as_ref().map_or(&[], |notes| &notes.calls)
     }
 
+    /// Whether places in the text are noted, so that it can be edited. An expression that repeats
+    /// an earlier one must then be bound too, although it takes that one's value.
+    pub(super) fn notes_places(&self) -> bool {
+        self.literal_notes.is_some() || (self.table_mentions.is_some() && self.calls.is_empty())
+    }
+
     pub(super) fn note_call(&mut self, name: &ast::ObjectName, schema: &str) {
         if let (Some(notes), [ast::ObjectNamePart::Identifier(bare)]) =
             (&mut self.literal_notes, &name.0[..])

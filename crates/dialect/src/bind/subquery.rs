@@ -132,10 +132,12 @@ impl Binder<'_> {
         {
             return Ok(value);
         }
-        if let Some((_, value)) =
-            self.scope().subqueries.iter().flatten().find(|(known, _)| known == query)
-        {
-            return Ok(value.clone());
+        let earlier = self.scope().subqueries.iter().flatten().find(|(known, _)| known == query);
+        if let Some(value) = earlier.map(|(_, value)| value.clone()) {
+            if self.notes_places() {
+                self.subquery(query)?;
+            }
+            return Ok(value);
         }
         let Ok([value]) = <[Typed; 1]>::try_from(self.row_subquery(query)?) else {
             return Err(SqlError::syntax("subquery must return only one column"));
