@@ -187,6 +187,7 @@ issues](../../README.md#known-issues).
 | [`statement_timestamp()` varied within a statement](statement-timestamp-varies.md) |
 | [A correlated subquery failed for rows that match no outer row](subquery-computed-for-unmatched-rows.md) |
 | [A subquery in FROM or ON was refused for a column that nothing had grouped](subquery-is-taken-for-grouped.md) |
+| [A subquery's test of the outer row did not protect its key](subquery-key-fails-on-rejected-rows.md) |
 | [A key that repeated a subquery was not taken for the same value](subquery-differs-from-itself.md) |
 | [A correlated subquery mixed the rows for which it was computed](subquery-mixes-its-outer-rows.md) |
 | [A subquery's test did not protect the query around it](subquery-test-does-not-guard.md) |

@@ -23,10 +23,12 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
+    Aggregate, BinaryExpr, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator,
+    SortExpr, lit,
 };
 
 use super::dependent_join::matching;
+use super::logic::lazy_case;
 use super::nodes::{self, named};
 use super::pairing::Usage;
 use super::query::sorted;
@@ -168,6 +170,7 @@ impl Binder<'_> {
         if row_tag.is_none()
             && let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())?
         {
+            guard_keys(&mut conditions, outer.schema())?;
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
@@ -195,6 +198,7 @@ impl Binder<'_> {
         if row_tag.is_none()
             && let Some((plan, mut conditions)) = self.lift_aggregate(aggregate, outer.schema())?
         {
+            guard_keys(&mut conditions, outer.schema())?;
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
@@ -444,6 +448,26 @@ impl Binder<'_> {
             [Expr::Column(position).gt(lit(skip))].into_iter().chain(last).collect(),
         )
     }
+}
+
+/// A join computes its keys before its other conditions. So a key of the outer rows that can fail
+/// is made null, which matches nothing, for those that the lifted tests of them alone reject.
+fn guard_keys(lifted: &mut [Expr], outer: &DFSchema) -> Result<()> {
+    let may_fail = |part: &Expr| nodes::contains(part, can_fail);
+    let guards = lifted.iter().filter(|test| !test.any_column_refs() && !may_fail(test));
+    let rejections = Vec::from_iter(guards.map(|test| test.clone().is_not_true()));
+    if rejections.is_empty() {
+        return Ok(());
+    }
+    for test in lifted.iter_mut().filter(|test| test.any_column_refs()) {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = test else { continue };
+        for key in [left, right].into_iter().filter(|it| !it.any_column_refs() && may_fail(it)) {
+            let null = lit(ScalarValue::try_from(key.get_type(outer)?)?);
+            let branches = rejections.iter().map(|test| (test.clone(), null.clone())).collect();
+            **key = lazy_case(branches, std::mem::take(key));
+        }
+    }
+    Ok(())
 }
 
 /// Keeps what can fail from the rows that match no outer row, by a barrier beneath it. No condition
