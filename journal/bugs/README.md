@@ -247,6 +247,7 @@ issues](../../README.md#known-issues).
 | [A view that hid rows by `EXCEPT ALL` or `unnest` got no security barrier](view-without-a-filter-gets-no-barrier.md) |
 | [Aggregates and keys copied one long value until both copies died](aggregates-copy-a-long-value.md) |
 | [An export, a long path or a grown manifest killed a gateway](exports-have-no-budget.md) |
+| [A huge `array_agg` took a gateway past its memory](huge-array-passes-the-memory.md) |
 | [Cancelled DDL and many window aggregates kept a gateway's thread for good](search-for-a-name-never-ends.md) |
 | [A stranger could shut out logins, fill a log, or hold memory in handshakes](strangers-repeat-themselves.md) |
 | [A window over millions of rows took its node past its memory](window-answers-are-not-counted.md) |

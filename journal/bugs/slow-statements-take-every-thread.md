@@ -4,7 +4,7 @@
 statement was planned until they had ended. If they read a row by key and computed slowly, the
 gateway answered nobody and took no login.
 
-**Cause.** A long turn keeps a thread to itself, and a gateway's runtime has 512. When they were all
+**Cause.** A long turn keeps a thread to itself, and a gateway's runtime had 512. When they were all
 taken, further planning waited. A worker of the runtime that was then detached had no successor, so
 all the tasks that it had carried stood still.
 
@@ -22,8 +22,45 @@ still for everybody.
 **Rejected.** More threads would take memory that no budget counts. Pausing a user's sessions would
 pause the places that they hold in queues that others share.
 
-**What remains.** Two users together can still take every thread. And 600 queries of 30 windows each
-took a gateway of 512 MiB to 790 MiB, where they had taken it to 890. Threads are in no budget.
-
 A related check found that a timeout, while a foreign key was being added, could be reported as
 `42804`. It is now `57014`.
+
+## Several users
+
+**How it showed.** Two users together still took every thread. And 600 queries of 30 windows each
+took a gateway of 512 MiB to 790 MiB, and some got `53200`.
+
+**Cause.** The shares had no total, and no test had two users flood a gateway. A hundred plans grew
+side by side, at a quarter of the cores between them. A throttled thread paused for at most 250 ms,
+so hundreds of them could take every core of a small machine.
+
+**Fix.**
+
+- Long turns have a total that follows `gateway_memory`, and the runtime may start more threads than
+  all the totals. A user may have at most eight times what is still free, which leaves some to those
+  who have few.
+- A turn that finds the total used up stays where it is, so that others wait. It gets `53000` after
+  100 ms, and for the next 5 s others get it after 20 ms. Planning is never refused a thread.
+- Few plans are begun at a time. One that has lasted 500 ms makes room for the next, if a third of
+  the memory would still be free should each such plan take 8 MiB more. Going by the free memory
+  alone let plans pile up on a busy machine. Each user also has a claim to one thread of a second
+  pool.
+- The pauses go on, a user at a time, until the threads use at most half of the cores.
+- A gateway waits for its own list of sessions. It used to give up when it was busy, so that
+  `pg_stat_activity` was empty, and nobody could be found to terminate.
+
+**Test.** `the_slow_statements_of_many_users_leave_the_gateway_to_another` and
+`few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning`. The peak of memory
+depends on timing, so it was measured by hand, on four cores. The 600 queries all succeeded within
+240 MiB. So did 1,500 statements of 40 ms from 50 users, within 913 MiB of 1 GiB.
+
+**Cost.** Slow statements beyond the total get `53000`, where they used to stop the gateway. One
+user may have 342 long turns on a gateway of 512 MiB and 304 on one of 1 GiB, where it was 384. On a
+gateway of 512 MiB, about 40 slow plans of one user keep that user's next waiting.
+
+**Limits.** Each refused statement first has its 20 ms. On four cores a burst of 900 kept other
+users waiting for up to 15 s. If 128 users or more each keep a plan going for minutes, and so fill
+the second pool too, further plans wait for those. Logins and cancels need no plan.
+
+**What remains.** With five busy systems on four cores, 260 queries of 60 windows each still took a
+gateway of 512 MiB to 650 MiB. Before the fix they took it to 694 with the cores to themselves.

@@ -1,4 +1,4 @@
-"""Hundreds of slow statements at once can take a gateway's threads, or more than its memory."""
+"""Hundreds of slow statements at once can take a gateway past its memory."""
 
 import contextlib
 import re
@@ -6,7 +6,6 @@ import resource
 import time
 from pathlib import Path
 
-import psycopg
 import pytest
 
 import lab
@@ -32,24 +31,14 @@ def flooded(users, statement):
         yield system, process
 
 
-# Not strict, since a slow machine may not have started them all.
-@pytest.mark.xfail(strict=False, raises=psycopg.OperationalError)
-def test_two_users_leave_a_thread_for_a_login():
-    slow = "SELECT translate(repeat(v, 100000), repeat('é', 100000), '') FROM t WHERE k = 1"
-    with flooded(["ann", "bob"] * 450, lambda _: slow) as (system, _):
-        for _ in range(30):
-            system.connect(connect_timeout=5).close()
-            time.sleep(1)
-
-
-# Not strict, since the queries have to overlap.
+# Not strict, since it takes a machine whose cores are overloaded.
 @pytest.mark.xfail(strict=False, raises=AssertionError)
 def test_hundreds_of_large_plans_keep_to_the_memory():
     def windows(nth):
-        sums = (f"sum(k + {n}) OVER (PARTITION BY k % {nth + n + 2})" for n in range(30))
+        sums = (f"sum(k + {n}) OVER (PARTITION BY k % {nth + n + 2})" for n in range(60))
         return f"SELECT {', '.join(sums)} FROM t"
 
-    with flooded(["ann"] * 600, windows) as (_, process):
+    with flooded(["ann"] * 260, windows) as (_, process):
         status = (process / "status").read_text()
         most, shared = (int(re.search(rf"{it}:\s*(\d+)", status)[1]) for it in ("VmHWM", "RssFile"))
         assert (most - shared) >> 10 <= 512 * 5 // 4

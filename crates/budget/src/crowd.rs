@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use crate::allocator::charging;
-use crate::threads::coarse_time;
+use crate::clock::coarse_time;
 use crate::{Budget, Shared};
 
 /// Other statements are in one's way once they hold this fraction of the node between them.

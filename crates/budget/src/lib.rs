@@ -26,6 +26,7 @@
 
 mod allocator;
 pub mod blame;
+mod clock;
 mod crowd;
 mod memory;
 mod scope;
@@ -50,6 +51,7 @@ pub use memory::{
 };
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
 use thread_shares::ThreadShare;
+pub use thread_shares::{AskedThread, MAX_THREADS, Newcomer};
 
 /// A waiting budget of this size is compared with its share at this interval.
 const MIN_WATCHED_BYTES: usize = 4 << 20;
@@ -70,7 +72,7 @@ pub enum Stopped {
     #[error("stack depth limit exceeded")]
     TooDeep,
     /// It needs a thread of its own, and there is none to spare for its user.
-    #[error("too many of this user's statements are computing at once")]
+    #[error("too many statements are computing at once")]
     OutOfThreads,
     #[error(transparent)]
     OutOfMemory(#[from] OutOfMemory),

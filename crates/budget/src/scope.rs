@@ -9,10 +9,12 @@
 use std::cell::Cell;
 use std::ptr;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use crate::allocator::{Account, charging, take_growth};
+use crate::clock::coarse_time;
 use crate::memory::Reservation;
-use crate::threads::{Turn, coarse_time};
+use crate::threads::Turn;
 use crate::{Budget, Stopped, memory};
 
 /// A request for less than this is only a checkpoint, and is noticed once it has been allocated.
@@ -145,12 +147,11 @@ fn look(more_bytes: usize) -> Result<(), Stopped> {
         drop(scope.reservation.take());
         let now = coarse_time();
         if PASSED_AT.replace(0) != now {
-            let mut budgets = [scope.budget].into_iter().chain(scope.enclosing);
-            if let Some(reason) = budgets.find_map(|it| it.reason_to_stop(scope.turn.length(now))) {
+            if let Some(reason) = scope.reason_to_stop(scope.turn.length(now)) {
                 return Err(reason);
             }
             scope.budget.0.times.worked.store(now, Ordering::Relaxed);
-            scope.turn.make_way(now, scope.budget)?;
+            scope.turn.make_way(now, scope.budget, |length| scope.reason_to_stop(length))?;
         }
         let for_copies =
             scope.account.bytes().saturating_add(more_bytes).saturating_mul(scope.copies);
@@ -165,6 +166,11 @@ fn look(more_bytes: usize) -> Result<(), Stopped> {
 }
 
 impl Scope<'_> {
+    fn reason_to_stop(&self, unyielding: Duration) -> Option<Stopped> {
+        let mut budgets = [self.budget].into_iter().chain(self.enclosing);
+        budgets.find_map(|it| it.reason_to_stop(unyielding))
+    }
+
     fn bytes(&self) -> usize {
         self.account.bytes() + self.other_bytes
     }

@@ -1,25 +1,177 @@
-//! How many of a gateway's threads one user may keep.
+//! How many of a gateway's threads its statements may keep, for each user and in all.
 //!
-//! A runtime has 512 threads to give. If long work had them all, nothing could be planned, and the
-//! runtime would stand still once its workers were [detached](crate::threads).
+//! If long work had all of a runtime's threads, nothing could be planned, and the runtime would
+//! stand still once its workers were [detached](crate::threads). So the totals are bounded, by the
+//! gateway's memory, and the runtime [may start more](MAX_THREADS). Part of each total is kept for
+//! users who have few threads.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Budget;
+use crate::memory::limit_bytes;
+use crate::{Budget, heap_bytes};
 
-/// For work that starts on a thread of its own, and so can wait for one.
+/// One user's, for work that starts on a thread of its own, and so can wait for one.
 const MAX_ASKED_THREADS: usize = 100;
-/// For all long turns, of which one that has begun on a runtime's worker cannot wait.
-const MAX_THROTTLED_THREADS: usize = 384;
+/// One user's, for long turns that have begun on a runtime's worker, and so cannot wait.
+const MAX_LONG_TURNS: usize = 384;
+/// Nor may a user have more long turns than this many times those that are still free.
+const TIMES_FREE: usize = 8;
+const MAX_POOL_THREADS: usize = 512;
+const MAX_ALL_LONG_TURNS: usize = 2048;
+/// What a gateway's runtime must be able to start. The last are for its workers, logins and files.
+pub const MAX_THREADS: usize = 2 * MAX_POOL_THREADS + MAX_ALL_LONG_TURNS + 512;
+/// By now most work has ended.
+const NEWCOMER_FOR: Duration = Duration::from_millis(500);
+/// What the rest may still take. On a busy machine it may hardly have begun.
+const SLOW_WORK_BYTES: usize = 8 << 20;
 
 static SHARES: Mutex<BTreeMap<u64, Weak<ThreadShare>>> = Mutex::new(BTreeMap::new());
+/// Work that is no longer a [`Newcomer`] holds a clone.
+static SLOW_WORK: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+static TOTALS: LazyLock<Totals> =
+    LazyLock::new(|| Totals::for_memory(limit_bytes().unwrap_or(usize::MAX)));
+
+thread_local! {
+    static IS_ASKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For all users together.
+struct Totals {
+    /// Threads that any work may wait for.
+    common: Pool,
+    /// Further ones, of which each user may have one.
+    spare: Pool,
+    max_long_turns: usize,
+    long_turns: AtomicUsize,
+}
+
+struct Pool {
+    threads: Arc<Semaphore>,
+    /// For those of them whose need of memory is not yet known.
+    newcomers: Arc<Semaphore>,
+    /// How long a newcomer keeps others waiting while memory is short.
+    longest_wait: Duration,
+}
+
+impl Totals {
+    /// A computing thread's stack and pages take about 1 MiB, or up to 3 with the faster allocator
+    /// that gateways of 1 GiB or more have. A large plan takes several more.
+    fn for_memory(bytes: usize) -> Totals {
+        let mebibytes = bytes >> 20;
+        let long_turns =
+            if mebibytes < 1024 { (mebibytes / 4 * 3).min(384) } else { mebibytes / 3 };
+        let pool = |threads: usize, longest_wait| Pool {
+            longest_wait,
+            threads: Arc::new(Semaphore::new(threads.clamp(128, MAX_POOL_THREADS))),
+            newcomers: Arc::new(Semaphore::new((mebibytes / 64).clamp(4, MAX_POOL_THREADS))),
+        };
+        Totals {
+            common: pool(mebibytes / 8, Duration::MAX),
+            spare: pool(mebibytes / 4, 2 * NEWCOMER_FOR),
+            max_long_turns: long_turns.min(MAX_ALL_LONG_TURNS),
+            long_turns: AtomicUsize::new(0),
+        }
+    }
+}
+
+impl Pool {
+    async fn enter(&self, share: &Arc<Semaphore>) -> Option<(AskedThread, Newcomer)> {
+        let own = share.clone().acquire_owned().await.ok()?;
+        let thread = self.threads.clone().acquire_owned().await.ok()?;
+        let newcomer = self.newcomers.clone().acquire_owned().await.ok()?;
+        Some((AskedThread(Some([own, thread])), Newcomer(Some(newcomer), self.longest_wait)))
+    }
+}
 
 pub(crate) struct ThreadShare {
-    asked: Arc<Semaphore>,
-    pub throttled: Arc<Semaphore>,
+    common: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
+    long_turns: AtomicUsize,
+    /// Its threads of either kind that are being throttled.
+    pub throttled: AtomicUsize,
+}
+
+/// A thread's place in its user's share and in the total, if the work has a user.
+#[derive(Default)]
+pub struct AskedThread(#[expect(dead_code)] Option<[OwnedSemaphorePermit; 2]>);
+
+impl AskedThread {
+    /// Call this on the thread. However long `work` takes, it needs no other place.
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        struct Restore(bool);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                IS_ASKED.set(self.0);
+            }
+        }
+        let _restore = Restore(IS_ASKED.replace(true));
+        work()
+    }
+}
+
+/// A place among the few threads that may begin work at once. Work that began all together would
+/// run out of memory together, where it could have taken turns.
+#[derive(Default)]
+pub struct Newcomer(Option<OwnedSemaphorePermit>, Duration);
+
+impl Newcomer {
+    /// Awaits the thread's work. Slow work gives up the place while there is memory for more, so
+    /// that quick work need not wait for it to end.
+    pub async fn during<F: Future>(self, work: F) -> F::Output {
+        let (Newcomer(place, mut left), mut work) = (self, std::pin::pin!(work));
+        while place.is_some() && !left.is_zero() {
+            if let Ok(outcome) = tokio::time::timeout(NEWCOMER_FOR, &mut work).await {
+                return outcome;
+            }
+            left = left.saturating_sub(NEWCOMER_FOR);
+            let expected = heap_bytes() + Arc::strong_count(&SLOW_WORK) * SLOW_WORK_BYTES;
+            if limit_bytes().is_none_or(|limit| expected < limit / 3 * 2) {
+                break;
+            }
+        }
+        let _counted = SLOW_WORK.clone();
+        drop(place);
+        work.await
+    }
+}
+
+pub(crate) fn is_asked_thread() -> bool {
+    IS_ASKED.get()
+}
+
+/// A long turn's place in its user's share and in the total.
+pub(crate) struct LongTurn(Arc<ThreadShare>);
+
+/// Which limit has left a long turn without a place.
+pub(crate) enum Full {
+    Share,
+    Total,
+}
+
+impl ThreadShare {
+    pub fn begin_long_turn(self: &Arc<Self>) -> Result<LongTurn, Full> {
+        let own = self.long_turns.fetch_add(1, Relaxed);
+        let free = TOTALS.max_long_turns.saturating_sub(TOTALS.long_turns.fetch_add(1, Relaxed));
+        let turn = LongTurn(self.clone());
+        match own {
+            MAX_LONG_TURNS.. => Err(Full::Share),
+            _ if own >= TIMES_FREE * free => Err(Full::Total),
+            _ => Ok(turn),
+        }
+    }
+}
+
+impl Drop for LongTurn {
+    fn drop(&mut self) {
+        self.0.long_turns.fetch_sub(1, Relaxed);
+        TOTALS.long_turns.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Budget {
@@ -28,9 +180,9 @@ impl Budget {
     pub fn share_threads_of(&self, user: u64) {
         let mut shares = SHARES.lock().unwrap_or_else(PoisonError::into_inner);
         let share = shares.get(&user).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let [asked, throttled] =
-                [MAX_ASKED_THREADS, MAX_THROTTLED_THREADS].map(|it| Arc::new(Semaphore::new(it)));
-            let share = Arc::new(ThreadShare { asked, throttled });
+            let [common, spare] = [MAX_ASKED_THREADS - 1, 1].map(|it| Arc::new(Semaphore::new(it)));
+            let (long_turns, throttled) = Default::default();
+            let share = Arc::new(ThreadShare { common, spare, long_turns, throttled });
             shares.retain(|_, share| share.strong_count() > 0);
             shares.insert(user, Arc::downgrade(&share));
             share
@@ -40,7 +192,13 @@ impl Budget {
 
     /// Waits until the work's user may have another thread, which is counted while the result is
     /// kept.
-    pub async fn wait_for_thread(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.thread_share.get()?.asked.clone().acquire_owned().await.ok()
+    pub async fn wait_for_thread(&self) -> (AskedThread, Newcomer) {
+        let Some(share) = self.0.thread_share.get() else { return Default::default() };
+        let places = tokio::select! {
+            biased;
+            places = TOTALS.common.enter(&share.common) => places,
+            places = TOTALS.spare.enter(&share.spare) => places,
+        };
+        places.unwrap_or_default()
     }
 }

@@ -11,14 +11,15 @@
 //! long enough that all of them together keep to a share of the cores.
 
 use std::cell::{Cell, OnceCell};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::allocator::charging;
+use crate::clock::read_clock;
+use crate::thread_shares::{Full, LongTurn, ThreadShare, is_asked_thread};
 use crate::{Budget, Stopped};
 
 /// The processor time that a turn may take on a thread that also carries commits or short queries.
@@ -29,12 +30,22 @@ const MAX_BACKGROUND_TURN: Duration = Duration::from_millis(50);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// The processor time that a turn may take where it is, if its user may have no more threads.
 const MAX_CROWDED_TURN: Duration = Duration::from_millis(20);
+/// If it is the total that is used up, as it may be by many users' ordinary statements. Keeping the
+/// thread then makes the others wait, which is better than an error.
+const MAX_PATIENT_TURN: Duration = Duration::from_millis(100);
+/// Once a turn has outlasted that, hundreds more may follow. They get no such patience for a while.
+const IMPATIENCE_LASTS: Duration = Duration::from_secs(5);
+/// Pauses of [`MAX_PAUSE`] would let hundreds of threads take every core from the runtime. So a
+/// gateway's go on pausing if they would use more than this many times their share of the cores.
+const MAX_OVERUSE: f64 = 2.0;
 
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_HANDOVER_POLLS: usize = if cfg!(tokio_unstable) { 200 } else { 2 };
 
 static THROTTLED_CORES: OnceLock<f64> = OnceLock::new();
 static THROTTLED_THREADS: AtomicUsize = AtomicUsize::new(0);
+static THROTTLED_USERS: AtomicUsize = AtomicUsize::new(0);
+static IMPATIENT_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
@@ -59,10 +70,10 @@ pub(crate) struct Turn {
     first_tick: Cell<Option<u64>>,
     /// The thread's processor time at the turn's second tick, and at its latest.
     processor_times: Cell<Option<(Duration, Duration)>>,
-    is_throttled: Cell<bool>,
+    throttled: OnceCell<Throttled>,
     /// Its place in its user's share. A refusal, which is `None`, lasts for the whole turn, since
     /// some callers pass over an error and rely on the next checkpoint to repeat it.
-    thread: OnceCell<Option<OwnedSemaphorePermit>>,
+    thread: OnceCell<Option<LongTurn>>,
 }
 
 impl Turn {
@@ -70,7 +81,13 @@ impl Turn {
         Duration::from_nanos(now - self.first_tick.get().unwrap_or(now))
     }
 
-    pub fn make_way(&self, now: u64, budget: &Budget) -> Result<(), Stopped> {
+    /// A long pause asks `reason_to_stop`, and tells it the turn's length.
+    pub fn make_way(
+        &self,
+        now: u64,
+        budget: &Budget,
+        reason_to_stop: impl Fn(Duration) -> Option<Stopped>,
+    ) -> Result<(), Stopped> {
         let first_tick = self.first_tick.get().unwrap_or(now);
         self.first_tick.set(Some(first_tick));
         if now == first_tick {
@@ -85,10 +102,19 @@ impl Turn {
                 detach();
             }
         } else if used - first > MAX_FOREGROUND_TURN {
-            if self.may_keep_thread(budget) {
+            let Err(full) = self.keep_thread(budget) else {
                 detach();
-                self.throttle(used - previous);
-            } else if used - first > MAX_CROWDED_TURN {
+                return self.throttle(used - previous, budget, |paused| {
+                    reason_to_stop(self.length(now) + paused)
+                });
+            };
+            let is_patient =
+                matches!(full, Full::Total) && now >= IMPATIENT_UNTIL.load(Ordering::Relaxed);
+            if used - first > if is_patient { MAX_PATIENT_TURN } else { MAX_CROWDED_TURN } {
+                if is_patient {
+                    let until = now + IMPATIENCE_LASTS.as_nanos() as u64;
+                    IMPATIENT_UNTIL.store(until, Ordering::Relaxed);
+                }
                 self.thread.get_or_init(|| None);
                 return Err(Stopped::OutOfThreads);
             }
@@ -96,32 +122,69 @@ impl Turn {
         Ok(())
     }
 
-    fn may_keep_thread(&self, budget: &Budget) -> bool {
-        let Some(share) = budget.0.thread_share.get() else { return true };
-        if self.thread.get().is_none()
-            && let Ok(thread) = share.throttled.clone().try_acquire_owned()
-        {
-            self.thread.get_or_init(|| Some(thread));
+    fn keep_thread(&self, budget: &Budget) -> Result<(), Full> {
+        match (self.thread.get(), budget.0.thread_share.get()) {
+            (Some(None), _) => Err(Full::Share),
+            (None, Some(share)) if !is_asked_thread() => {
+                share.begin_long_turn().map(|turn| _ = self.thread.set(Some(turn)))
+            }
+            _ => Ok(()),
         }
-        self.thread.get().is_some_and(Option::is_some)
     }
 
-    fn throttle(&self, used: Duration) {
-        let Some(cores) = THROTTLED_CORES.get() else { return };
-        if !self.is_throttled.replace(true) {
-            THROTTLED_THREADS.fetch_add(1, Ordering::Relaxed);
+    fn throttle(
+        &self,
+        used: Duration,
+        budget: &Budget,
+        reason_to_stop: impl Fn(Duration) -> Option<Stopped>,
+    ) -> Result<(), Stopped> {
+        let Some(&cores) = THROTTLED_CORES.get() else { return Ok(()) };
+        let throttled = self.throttled.get_or_init(|| Throttled::new(budget));
+        let pause =
+            |threads: usize, cores: f64| used.mul_f64((threads as f64 / cores - 1.0).max(0.0));
+        let mut paused = pause(THROTTLED_THREADS.load(Ordering::Relaxed), cores).min(MAX_PAUSE);
+        std::thread::sleep(paused);
+        // If its successor was slow to start, this thread still has other tasks to carry.
+        if Handle::try_current().is_ok_and(|runtime| may_be_worker(&runtime)) {
+            return Ok(());
         }
-        let excess = THROTTLED_THREADS.load(Ordering::Relaxed) as f64 / cores - 1.0;
-        if excess > 0.0 {
-            std::thread::sleep(used.mul_f64(excess).min(MAX_PAUSE));
+        // Each user has an equal part of the cores here, so one with few threads hardly waits.
+        while let Some(share) = &throttled.0 {
+            let users = THROTTLED_USERS.load(Ordering::Relaxed).max(1);
+            let threads = share.throttled.load(Ordering::Relaxed) * users;
+            let more = pause(threads, cores * MAX_OVERUSE).saturating_sub(paused).min(MAX_PAUSE);
+            if more.is_zero() {
+                break;
+            }
+            if let Some(reason) = reason_to_stop(paused) {
+                return Err(reason);
+            }
+            std::thread::sleep(more);
+            paused += more;
         }
+        Ok(())
     }
 }
 
-impl Drop for Turn {
+/// Counts a thread among those that are throttled, and among its user's.
+struct Throttled(Option<Arc<ThreadShare>>);
+
+impl Throttled {
+    fn new(budget: &Budget) -> Throttled {
+        let share = budget.0.thread_share.get().cloned();
+        THROTTLED_THREADS.fetch_add(1, Ordering::Relaxed);
+        if share.as_ref().is_some_and(|it| it.throttled.fetch_add(1, Ordering::AcqRel) == 0) {
+            THROTTLED_USERS.fetch_add(1, Ordering::Relaxed);
+        }
+        Throttled(share)
+    }
+}
+
+impl Drop for Throttled {
     fn drop(&mut self) {
-        if self.is_throttled.get() {
-            THROTTLED_THREADS.fetch_sub(1, Ordering::Relaxed);
+        THROTTLED_THREADS.fetch_sub(1, Ordering::Relaxed);
+        if self.0.as_ref().is_some_and(|it| it.throttled.fetch_sub(1, Ordering::AcqRel) == 1) {
+            THROTTLED_USERS.fetch_sub(1, Ordering::Relaxed);
         }
     }
 }
@@ -153,20 +216,4 @@ fn may_be_worker(_: &Handle) -> bool {
 fn may_be_worker(runtime: &Handle) -> bool {
     let (metrics, me) = (runtime.metrics(), std::thread::current().id());
     (0..metrics.num_workers()).any(|worker| metrics.worker_thread_id(worker) == Some(me))
-}
-
-/// Nanoseconds, as of the kernel's last tick. Reading them takes no system call.
-#[inline]
-pub(crate) fn coarse_time() -> u64 {
-    read_clock(libc::CLOCK_MONOTONIC_COARSE)
-}
-
-#[inline]
-#[allow(unsafe_code)]
-fn read_clock(clock: libc::clockid_t) -> u64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the kernel writes only to `time`. Both clocks exist on every Linux that Rust
-    // supports.
-    unsafe { libc::clock_gettime(clock, &mut time) };
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }

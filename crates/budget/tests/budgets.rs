@@ -3,6 +3,7 @@
 use std::alloc::System;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, mpsc};
+use std::task::{Context, Poll, Waker};
 use std::thread;
 
 use understudy_budget::{
@@ -120,6 +121,25 @@ fn a_task_that_never_yields_gives_up_its_runtimes_only_thread() {
     has_started.recv().unwrap();
     runtime.spawn(async move { drop(stop) });
     runtime.block_on(endless).unwrap();
+}
+
+#[test]
+fn few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning() {
+    let _alone = alone();
+    let begin = |user| {
+        let budget = Budget::watched(|_| None);
+        budget.share_threads_of(user);
+        let waiting = std::pin::pin!(budget.wait_for_thread());
+        let Poll::Ready(places) = waiting.poll(&mut Context::from_waker(Waker::noop())) else {
+            return None;
+        };
+        Some((budget.clone(), places))
+    };
+    let mut begun = Vec::from_iter((0..100).map_while(|_| begin(1)));
+    assert_eq!(begun.len(), 5);
+    assert!(begin(2).is_some());
+    begun.swap_remove(0);
+    assert!(begin(1).is_some());
 }
 
 #[test]

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use understudy_budget::{Budget, StopOnDrop, with_room_for_copies};
+use tokio::sync::Semaphore;
+use understudy_budget::{AskedThread, Budget, Newcomer, StopOnDrop, with_room_for_copies};
 use understudy_council::Client;
 use understudy_dialect::{Result, SqlError};
 use understudy_files::Locations;
@@ -158,15 +158,15 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 
 async fn run_on_thread<T: Send + 'static>(
     stop: StopOnDrop,
-    thread: Option<OwnedSemaphorePermit>,
+    (thread, newcomer): (AskedThread, Newcomer),
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let budget = stop.budget();
     let outcome = tokio::task::spawn_blocking(move || {
-        let _thread = thread;
-        MAY_WAIT.sync_scope((), || budget.run(work))
+        thread.run(|| MAY_WAIT.sync_scope((), || budget.run(work)))
     });
-    outcome.await.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
+    let outcome = newcomer.during(outcome).await;
+    outcome.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
 }
 
 tokio::task_local! {

@@ -44,6 +44,7 @@ impl NodeRuntimes {
                 protocol = Builder::new_multi_thread();
                 protocol
                     .worker_threads((cores() / 2).clamp(2, 16))
+                    .max_blocking_threads(understudy_budget::MAX_THREADS)
                     .thread_stack_size(GATEWAY_STACK_BYTES);
             }
             NodeId::Council(_) if system.has_own_session(node) => {

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::Column;
+use understudy_budget::free_memory_bytes;
 
 pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(false));
 pub static GATHER_FRAME: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(true));
@@ -113,8 +114,10 @@ impl AggregateUDFImpl for Gather {
         &self,
         arguments: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
+        let element_bytes =
+            arguments.expr_fields[0].data_type().primitive_width().unwrap_or(VIEW_BYTES);
         let inner = self.inner.create_groups_accumulator(arguments)?;
-        Ok(Box::new(Groups { inner, groups: 0, bytes: 0 }))
+        Ok(Box::new(Groups { inner, groups: 0, bytes: 0, elements: 0, element_bytes }))
     }
 }
 
@@ -230,6 +233,13 @@ struct Groups {
     inner: Box<dyn GroupsAccumulator>,
     groups: usize,
     bytes: usize,
+    elements: usize,
+    element_bytes: usize,
+}
+
+fn elements_of(lists: &ArrayRef) -> usize {
+    let offsets = lists.as_list::<i32>().offsets();
+    (offsets[lists.len()] - offsets[0]) as usize
 }
 
 impl GroupsAccumulator for Groups {
@@ -241,16 +251,25 @@ impl GroupsAccumulator for Groups {
         count: usize,
     ) -> Result<()> {
         (self.groups, self.bytes) = (count, self.bytes + held_bytes(&values[0]));
+        self.elements += filter.map_or(groups.len(), BooleanArray::true_count);
         self.inner.update_batch(values, groups, filter, count)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         (self.groups, self.bytes) = (count, self.bytes + held_bytes(&states[0]));
+        self.elements += elements_of(&states[0]);
         self.inner.merge_batch(states, groups, count)
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        // DataFusion lists the place of every element, and then copies them all. That memory is
+        // soon freed, and a spill needs it too, so it is refused only if the node does not have it.
+        let needed = self.elements * (size_of::<(usize, usize)>() + self.element_bytes);
+        if needed > free_memory_bytes() {
+            crate::reserve(needed)?;
+        }
         let emitted = self.inner.evaluate(emit_to)?;
+        self.elements = self.elements.saturating_sub(elements_of(&emitted));
         self.groups = self.groups.saturating_sub(emitted.len());
         self.bytes =
             if self.groups == 0 { 0 } else { self.bytes.saturating_sub(held_bytes(&emitted)) };

@@ -112,10 +112,12 @@ impl Monitor {
         status.usage.get_or_init(ask_all).await
     }
 
-    /// Those of the gateways that answer.
+    /// Those of the gateways that answer. This one is waited for even if it is very busy, which is
+    /// when its sessions are most wanted.
     pub async fn reports(&self, viewer: &Actor) -> Vec<Report> {
         let ask = |&gateway| {
-            admin::ask(&self.host, gateway, Request::Report(viewer.clone()), ANSWER_LIMIT)
+            let limit = if gateway == self.host.node { Duration::MAX } else { ANSWER_LIMIT };
+            admin::ask(&self.host, gateway, Request::Report(viewer.clone()), limit)
         };
         let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
         replies

@@ -258,6 +258,20 @@ async fn an_export_keeps_to_the_memory_however_its_rows_grow() {
 }
 
 #[tokio::test]
+async fn a_huge_array_under_rollup_keeps_to_the_memory() {
+    let (system, client) = start().await;
+    let gather = |count| {
+        let source = format!("generate_series(1, {count}) a GROUP BY ROLLUP (a % 2)");
+        format!("SELECT cardinality(array_agg((a % 100)::int2)) FROM {source} ORDER BY 1")
+    };
+    assert_eq!(rows(&client, &gather(2_000_000)).await, ["1000000", "1000000", "2000000"]);
+    for sql in [5_000_000, 10_000_000].map(gather) {
+        assert_eq!(refusal(&client, &sql).await.0, "53200");
+        system.assert_within_memory(&sql);
+    }
+}
+
+#[tokio::test]
 async fn a_manifest_that_has_grown_huge_is_not_read_whole() {
     let (system, _client) = start().await;
     let saved = tempfile::TempDir::new().unwrap();

@@ -197,6 +197,43 @@ async fn hundreds_of_slow_statements_leave_the_gateway_to_another_user() {
     }
 }
 
+/// No user has more than a share of the threads, but together they want more than there are. The
+/// statements take hours between them, and share the cores, so none of them can end soon.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_slow_statements_of_many_users_leave_the_gateway_to_another() {
+    const USERS: usize = 8;
+    const SESSIONS: usize = 560;
+    allow_many_sockets();
+    let system = System::start(&["--workers=2", "--set=gateway_memory=256MiB"]);
+    let root = system.connect().await;
+    rows(&root, "CREATE TABLE kv (k int PRIMARY KEY, v text); INSERT INTO kv VALUES (1, 'a')")
+        .await;
+    for user in 0..USERS {
+        rows(&root, &format!("CREATE USER u{user}; GRANT SELECT ON kv TO u{user}")).await;
+    }
+    let mut clients = Vec::new();
+    for nth in 0..SESSIONS {
+        clients.push(connect(&url_for(&system, &format!("u{}", nth % USERS))).await);
+    }
+    let slow = "SELECT translate(repeat(v, 50000), repeat('é', 50000), '') FROM kv WHERE k = 1";
+    let mut running = tokio::task::JoinSet::new();
+    for client in clients {
+        running.spawn(async move { client.batch_execute(slow).await });
+    }
+    // The first to end is one for which no thread was left.
+    let refusal = running.join_next().await.unwrap().unwrap().unwrap_err();
+    assert_eq!(refusal.code().map(|code| code.code()), Some("53000"), "{refusal:?}");
+
+    let other = system.connect().await;
+    assert_eq!(rows(&other, "SELECT count(*) FROM kv WHERE v < 'b'").await, ["1"]);
+    let theirs = "FROM pg_stat_activity WHERE usename LIKE 'u_'";
+    let ended = rows(&other, &format!("SELECT pg_terminate_backend(pid) {theirs}")).await;
+    assert!(!ended.is_empty());
+    while let Some(outcome) = running.join_next().await {
+        outcome.unwrap().unwrap_err();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn joins_that_give_no_rows_stop() {
     let (system, _client, nodes) = start().await;
