@@ -135,6 +135,7 @@ issues](../../README.md#known-issues).
 | [CASE did not protect a subquery, or a function that reads a table](case-does-not-protect-a-subquery.md) |
 | [A `"char"` was cast to and from any type by way of its text](char-is-cast-as-a-string.md) |
 | [A `"char"` beyond ASCII sorted as a backslash](char-sorts-as-its-text.md) |
+| [A `char(n)` or a `varchar` did not become a `name` beside one](name-gives-way-to-char.md) |
 | [A condition on two sorted columns was believed sorted](condition-believed-sorted.md) |
 | [`dst`, two weekdays and huge averages differed from PostgreSQL](corners-of-dates-and-averages.md) |
 | [A correlated LIMIT took arbitrary elements of an array](correlated-limit-takes-any-element.md) |
@@ -330,6 +331,7 @@ issues](../../README.md#known-issues).
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [A key of `ROLLUP` that began with a parenthesis was refused](leading-parenthesis-is-misread.md) |
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
+| [Two things that are not supported were reported as mistakes](refusals-blame-the-statement.md) |
 | [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |
 | [Some of psql's listings failed where they should have been empty](psql-listings-fail.md) |
 | [A second `replace` said that the new machine had the old addresses](replace-blames-the-new-machine.md) |

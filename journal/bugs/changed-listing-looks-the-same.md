@@ -17,7 +17,8 @@ format, in which unequal rows have unequal bytes.
 **Failed attempts.** At first only sorts counted, which missed `unnest(array_agg(.. ORDER BY ..))`.
 Sorts and arrays then missed `SELECT to_regclass(name) IS NULL FROM (VALUES ('old'), ('new'))
 list (name)`, whose two answers change places when `old` is renamed to `new`. A series of 1,000
-rows or more was missed after that, since it is streamed and is no array.
+rows or more was missed after that, since it is streamed and is no array. A review of that
+change found nothing: it can only add conflicts, for listings that have such a series.
 
 **Test.** `an_answer_that_differs_only_in_its_order_or_its_nulls_has_changed`. Earlier tests changed
 which rows there were.

@@ -37,6 +37,9 @@ guess, and the owner of what was found must be a superuser or own one of the vie
 anybody's namesake can make such a view fail until it is replaced. The tests are in the same file
 and in `a_stranger_cannot_redirect_the_names_of_a_view_that_came_from_a_dump`.
 
+Those rules were then tried on a dump whose functions name tables and overloaded functions in two
+schemas, under several paths. Each view gave its own rows or the error, and never another's rows.
+
 **Still open.** A namesake in `public` that passes both tests is read, as it would be in PostgreSQL,
 although the original view read another. And a signature gives no constant, so a view that has both
 bare names in a function and a call such as `ntile(f())` is still left out.

@@ -13,6 +13,10 @@ written, and its calls were taken for those of built-in functions.
 **Fix.** While places are noted, a repeated expression is bound too, and that value is dropped. This
 also holds for the names of tables, which are edited when a view is shown after a rename.
 
+**What was tried against it.** Thirteen subqueries and calls were each repeated in nine kinds of
+view, which were read in another time zone, and again after renames and a new column. The rows were
+PostgreSQL's. A repeated call of a volatile function that reads a table can still get `42803`.
+
 **Test.** `tests/sql/repeats_in_views.slt`. Repeated subqueries had been tested only outside views.
 
 **Cost.** None when a view is read. A view that was made before the fix must be made again.

@@ -18,7 +18,9 @@ subquery keep its key was rejected, since PostgreSQL refuses that.
 
 **A flaw in the fix.** An added column's alias held its table's place in the text. So two copies of
 a subquery came to differ, and a view that groups by one got `42803` when it was restored. The place
-is now left out unless the query has `NATURAL`.
+is now left out unless the query has `NATURAL`. About 100 views that repeat a subquery were then
+made again from their texts, after renames and a new column. Only those that group by one and have
+`NATURAL` failed, which is still open.
 
 **Test.** `the_text_of_a_view_that_reads_history_or_groups_by_a_key_outlives_renames`, and
 `the_text_of_a_view_that_groups_by_a_key_and_has_a_star_outlives_a_new_column`.

@@ -55,6 +55,12 @@ fn is_cut_silently(sql_type: SqlType) -> bool {
     matches!(sql_type, SqlType::Name | SqlType::Letter)
 }
 
+/// PostgreSQL makes a `name` of a `char(n)` or a `varchar` implicitly, but not the reverse.
+fn gives_way_to_name(earlier: SqlType, later: SqlType) -> bool {
+    let types = earlier.element().zip(later.element()).unwrap_or((earlier, later));
+    matches!(types, (SqlType::Char(_) | SqlType::Varchar(_), SqlType::Name))
+}
+
 pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
     use SqlType::{Bool, Int4, Interval, Json, Jsonb, Oid, Time, Timestamp, TimestampTz, Unknown};
     let (from, to) = (from.unconstrained(), to.unconstrained());
@@ -376,6 +382,7 @@ impl Binder<'_> {
             known.try_fold(first.unconstrained(), |common, next| match next.unconstrained() {
                 // Any other text would be cut to one byte.
                 next if next.is_text() && common == SqlType::Letter => Ok(next),
+                next if gives_way_to_name(common, next) => Ok(next),
                 next if can_cast(next, common, Coercion::Implicit) => Ok(common),
                 next if can_cast(common, next, Coercion::Implicit) => Ok(next),
                 next => Err(SqlState::DATATYPE_MISMATCH

@@ -162,6 +162,18 @@ impl Binder<'_> {
         outer: &mut LogicalPlan,
         usage: Usage,
     ) -> Result<Freed> {
+        self.decorrelate_for(plan, outer, usage, JoinType::Left)
+    }
+
+    /// An inner join needs no [guarded keys](guard_keys), since its tests of the outer rows are
+    /// made beneath it. A key that also read their tables could keep it from being reordered.
+    fn decorrelate_for(
+        &mut self,
+        plan: LogicalPlan,
+        outer: &mut LogicalPlan,
+        usage: Usage,
+        join: JoinType,
+    ) -> Result<Freed> {
         let plan = self.with_lists_for_each_row(plan, outer.schema(), usage)?;
         let plan = self.decorrelate_shared(plan, outer)?;
         let plan = self.with_explicit_order(plan, outer.schema())?;
@@ -170,7 +182,9 @@ impl Binder<'_> {
         if row_tag.is_none()
             && let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())?
         {
-            guard_keys(&mut conditions, outer.schema())?;
+            if join != JoinType::Inner {
+                guard_keys(&mut conditions, outer.schema())?;
+            }
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
@@ -251,7 +265,8 @@ impl Binder<'_> {
         if let Some(grafted) = graft(&plan, &outer)? {
             return Ok(grafted);
         }
-        let (plan, conditions) = self.decorrelate(plan, &mut outer, Usage::Values)?;
+        let (plan, conditions) =
+            self.decorrelate_for(plan, &mut outer, Usage::Values, JoinType::Inner)?;
         nodes::join(outer, plan, JoinType::Inner, conditions)
     }
 
@@ -272,7 +287,8 @@ impl Binder<'_> {
             if !self.decorrelated.contains_key(id) {
                 let rows = self.decorrelate_shared(input.clone(), outer)?;
                 let (rows, order) = self.ordered(&rows)?;
-                let (rows, mut conditions) = self.decorrelate(rows, outer, Usage::Joined)?;
+                let (rows, mut conditions) =
+                    self.decorrelate_for(rows, outer, Usage::Joined, JoinType::Inner)?;
                 nodes::rewrite_each(&mut conditions, |condition| {
                     correlated(condition, outer.schema())
                 })?;

@@ -46,6 +46,10 @@ impl Call {
         self.arguments.get(index).map(|(_, value)| value.clone())
     }
 
+    pub fn has_null_argument(&self) -> bool {
+        self.arguments.iter().any(|(_, value)| value.is_null())
+    }
+
     /// A parameter by its name, which the function's own may qualify.
     pub fn named(&self, qualifier: Option<&str>, name: &str) -> Option<Typed> {
         let position = self.arguments.iter().position(|(known, _)| known == name)?;

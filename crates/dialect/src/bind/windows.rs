@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use super::casts::Coercion;
 use super::comparison::sort_key;
 use super::overloads::no_function;
+use super::sql_functions::Call;
 use super::volatility::{is_volatile, once_per_row};
 use super::{Binder, Typed, nodes};
 use crate::drawn_numbers::WINDOW;
@@ -294,10 +295,12 @@ impl Binder<'_> {
                 && scale(sql_type).is_some()
                 && scale(given.sql_type) > scale(sql_type);
             let value = self.cast(given, sql_type, Coercion::Assignment)?;
-            if value.is_null() {
+            // A function's body is checked with nulls in the place of its parameters.
+            let may_be_parameter = self.calls.last().is_some_and(Call::has_null_argument);
+            if value.is_null() && !may_be_parameter {
                 return Err(SqlState::NULL_VALUE_NOT_ALLOWED.error("frame offset must not be null"));
             }
-            let value = value.expr.as_literal().filter(|_| !is_rounded).cloned();
+            let value = value.expr.as_literal().filter(|it| !is_rounded && !it.is_null()).cloned();
             let mut value = value.ok_or_else(|| {
                 SqlError::unsupported("a frame offset that is not a constant of the key's type")
             })?;

@@ -537,7 +537,7 @@ impl Lowering<'_> {
             }
             _ => return Err(SqlError::unsupported("RETURNING all the columns of a joined table")),
         };
-        if ast::visit_relations(&expr, |_| ControlFlow::Break(())).is_break() {
+        if has_subquery(&expr) {
             return Err(SqlError::unsupported("a subquery here"));
         }
         whole_rows_in(&expr).iter().try_for_each(|table| self.check_row(table, list))?;
@@ -573,6 +573,18 @@ impl Lowering<'_> {
     fn is_target(&self, qualifier: &[String]) -> bool {
         self.table.answers_to(&self.change.alias, qualifier)
     }
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    struct Finder;
+    impl ast::Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+    ast::Visit::visit(expr, &mut Finder).is_break()
 }
 
 /// The qualifier of each `t.*` in an expression.
