@@ -45,18 +45,35 @@ so hundreds of them could take every core of a small machine.
   the memory would still be free should each such plan take 8 MiB more. Going by the free memory
   alone let plans pile up on a busy machine. Each user also has a claim to one thread of a second
   pool.
-- The pauses go on, a user at a time, until the threads use at most half of the cores.
-- A gateway waits for its own list of sessions. It used to give up when it was busy, so that
-  `pg_stat_activity` was empty, and nobody could be found to terminate.
+- The pauses go on, a user at a time, until the threads use at most half of the cores. They also go
+  on, for up to 16 times as long, while many throttled threads are awake.
+- A gateway lists its own sessions directly. It used to call itself, and give up when it was busy,
+  so that `pg_stat_activity` was empty, and nobody could be found to terminate.
 
 **Test.** `the_slow_statements_of_many_users_leave_the_gateway_to_another` and
-`few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning`. The peak of memory
-depends on timing, so it was measured by hand, on four cores. The 600 queries all succeeded within
-240 MiB. So did 1,500 statements of 40 ms from 50 users, within 913 MiB of 1 GiB.
+`few_plans_are_begun_at_once_and_one_user_cannot_keep_another_from_beginning`, and
+`a_gateway_lists_its_own_sessions_without_a_call`. The peak of memory depends on timing, so it was
+measured by hand, on four cores. The 600 queries all succeeded within 240 MiB. So did 1,500
+statements of 40 ms from 50 users, within 913 MiB of 1 GiB.
+
+**Review.** Floods of ordinary statements were compared with the old program on gateways of 64 MiB
+to 1 GiB, and slow ones were cancelled or cut off, beside logins and commits. No place was leaked,
+and nothing deadlocked. Three things in the first fix were mended:
+
+- The pauses went by processor time alone. With five systems on two cores, about 80 throttled
+  threads of each were waiting for a core, the runtime's two workers hardly ran, and the test had
+  not ended after 200 s. Counting the threads that are awake brought that to 20 to 45 s.
+- A gateway of 256 MiB had 192 long turns, and refused a third of 300 statements that the old
+  program had run well within its memory. It now has 256. With 384, a flood of slow plans that
+  followed one of slow statements took it to 350 MiB.
+- The gateway still called itself for its sessions, and listed none if the call failed.
 
 **Cost.** Slow statements beyond the total get `53000`, where they used to stop the gateway. One
-user may have 342 long turns on a gateway of 512 MiB and 304 on one of 1 GiB, where it was 384. On a
-gateway of 512 MiB, about 40 slow plans of one user keep that user's next waiting.
+user may have 228 long turns on a gateway of 256 MiB and 304 on one of 1 GiB, where it was 384. Of
+450 statements of 75 ms sent at once to the latter, a quarter are refused, where all succeeded at
+1.3 times its memory. Counting those awake made 300 such statements take about 42 s on two busy
+cores, and not 30. The old program took 20 to 29. On a gateway of 512 MiB, about 40 slow plans of
+one user keep that user's next waiting.
 
 **Limits.** Each refused statement first has its 20 ms. On four cores a burst of 900 kept other
 users waiting for up to 15 s. If 128 users or more each keep a plan going for minutes, and so fill

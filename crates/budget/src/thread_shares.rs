@@ -64,8 +64,7 @@ impl Totals {
     /// that gateways of 1 GiB or more have. A large plan takes several more.
     fn for_memory(bytes: usize) -> Totals {
         let mebibytes = bytes >> 20;
-        let long_turns =
-            if mebibytes < 1024 { (mebibytes / 4 * 3).min(384) } else { mebibytes / 3 };
+        let long_turns = if mebibytes < 1024 { mebibytes.min(512) } else { mebibytes / 3 };
         let pool = |threads: usize, longest_wait| Pool {
             longest_wait,
             threads: Arc::new(Semaphore::new(threads.clamp(128, MAX_POOL_THREADS))),

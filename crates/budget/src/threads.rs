@@ -38,12 +38,17 @@ const IMPATIENCE_LASTS: Duration = Duration::from_secs(5);
 /// Pauses of [`MAX_PAUSE`] would let hundreds of threads take every core from the runtime. So a
 /// gateway's go on pausing if they would use more than this many times their share of the cores.
 const MAX_OVERUSE: f64 = 2.0;
+/// On an overloaded machine the threads that have paused then wait for a core, and the runtime's
+/// workers would be a few among hundreds. So a pause also goes on while too many others are awake.
+/// Those may be waiting for this one, so it lasts at most this many times as long.
+const MAX_STRETCH: u32 = 16;
 
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_HANDOVER_POLLS: usize = if cfg!(tokio_unstable) { 200 } else { 2 };
 
 static THROTTLED_CORES: OnceLock<f64> = OnceLock::new();
 static THROTTLED_THREADS: AtomicUsize = AtomicUsize::new(0);
+static PAUSING_THREADS: AtomicUsize = AtomicUsize::new(0);
 static THROTTLED_USERS: AtomicUsize = AtomicUsize::new(0);
 static IMPATIENT_UNTIL: AtomicU64 = AtomicU64::new(0);
 
@@ -142,7 +147,8 @@ impl Turn {
         let throttled = self.throttled.get_or_init(|| Throttled::new(budget));
         let pause =
             |threads: usize, cores: f64| used.mul_f64((threads as f64 / cores - 1.0).max(0.0));
-        let mut paused = pause(THROTTLED_THREADS.load(Ordering::Relaxed), cores).min(MAX_PAUSE);
+        let usual = pause(THROTTLED_THREADS.load(Ordering::Relaxed), cores);
+        let (mut paused, _pausing) = (usual.min(MAX_PAUSE), Pausing::new());
         std::thread::sleep(paused);
         // If its successor was slow to start, this thread still has other tasks to carry.
         if Handle::try_current().is_ok_and(|runtime| may_be_worker(&runtime)) {
@@ -151,8 +157,14 @@ impl Turn {
         // Each user has an equal part of the cores here, so one with few threads hardly waits.
         while let Some(share) = &throttled.0 {
             let users = THROTTLED_USERS.load(Ordering::Relaxed).max(1);
-            let threads = share.throttled.load(Ordering::Relaxed) * users;
-            let more = pause(threads, cores * MAX_OVERUSE).saturating_sub(paused).min(MAX_PAUSE);
+            let own = share.throttled.load(Ordering::Relaxed);
+            let mut wanted = pause(own * users, cores * MAX_OVERUSE);
+            // Twice as many as are awake on average, and two more, is rare while there are cores.
+            let too_many = (2.0 * cores * MAX_OVERUSE) as usize + 2;
+            if own > too_many && Pausing::others_awake() >= too_many {
+                wanted = wanted.max((paused + usual).min(usual * MAX_STRETCH));
+            }
+            let more = wanted.saturating_sub(paused).min(MAX_PAUSE);
             if more.is_zero() {
                 break;
             }
@@ -163,6 +175,27 @@ impl Turn {
             paused += more;
         }
         Ok(())
+    }
+}
+
+/// Counts a throttled thread among those that are pausing.
+struct Pausing;
+
+impl Pausing {
+    fn new() -> Pausing {
+        PAUSING_THREADS.fetch_add(1, Ordering::Relaxed);
+        Pausing
+    }
+
+    fn others_awake() -> usize {
+        let pausing = PAUSING_THREADS.load(Ordering::Relaxed);
+        THROTTLED_THREADS.load(Ordering::Relaxed).saturating_sub(pausing)
+    }
+}
+
+impl Drop for Pausing {
+    fn drop(&mut self) {
+        PAUSING_THREADS.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -190,6 +190,7 @@ async fn start_gateway(
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };
+    monitor.database.get_or_init(|| database.clone());
     database.set_monitor(monitor);
     console.database.get_or_init(|| database.clone());
     tokio::spawn(understudy_gateway::serve(

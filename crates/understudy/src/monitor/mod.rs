@@ -7,7 +7,7 @@
 mod session_tables;
 mod worker_tables;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, join_all};
@@ -18,7 +18,7 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_placement::{Map, NodeId, SliceId, WorkerId};
-use understudy_sql::{Actor, PastStatement, Report, RoleId, Signal, Viewer, gateway_of};
+use understudy_sql::{Actor, Database, PastStatement, Report, RoleId, Signal, Viewer, gateway_of};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
@@ -30,6 +30,8 @@ use crate::usage::Usage;
 
 pub struct Monitor {
     pub system: System,
+    /// This gateway's, once it has started.
+    pub database: OnceLock<Database>,
     host: Host,
     gateways: Vec<NodeId>,
     poller: StatusPoller,
@@ -65,6 +67,7 @@ impl Monitor {
             gateways: nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect(),
             poller: StatusPoller::new(system, host.clone())?,
             system: system.clone(),
+            database: OnceLock::new(),
             host: host.clone(),
             last: Default::default(),
         }))
@@ -112,19 +115,20 @@ impl Monitor {
         status.usage.get_or_init(ask_all).await
     }
 
-    /// Those of the gateways that answer. This one is waited for even if it is very busy, which is
-    /// when its sessions are most wanted.
+    /// Those of the gateways that answer. This one's takes no call, which could fail when the
+    /// gateway is overloaded and its sessions are most wanted.
     pub async fn reports(&self, viewer: &Actor) -> Vec<Report> {
-        let ask = |&gateway| {
-            let limit = if gateway == self.host.node { Duration::MAX } else { ANSWER_LIMIT };
-            admin::ask(&self.host, gateway, Request::Report(viewer.clone()), limit)
+        let ask = |&gateway| async move {
+            if gateway == self.host.node {
+                return self.database.get().map(|database| database.report(viewer));
+            }
+            let request = Request::Report(viewer.clone());
+            match admin::ask(&self.host, gateway, request, ANSWER_LIMIT).await {
+                Some(Reply::Report(report)) => Some(*report),
+                _ => None,
+            }
         };
-        let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
-        replies
-            .filter_map(
-                |reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None },
-            )
-            .collect()
+        join_all(self.gateways.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// From the gateways that answer, the latest first. Each gives up to `most` of each class.

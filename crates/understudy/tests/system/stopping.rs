@@ -204,7 +204,9 @@ async fn the_slow_statements_of_many_users_leave_the_gateway_to_another() {
     const USERS: usize = 8;
     const SESSIONS: usize = 560;
     allow_many_sockets();
-    let system = System::start(&["--workers=2", "--set=gateway_memory=256MiB"]);
+    // A login waits while the refusals take their processor time, however slow the machine is.
+    let system =
+        System::start(&["--workers=2", "--set=gateway_memory=256MiB", "--set=login_timeout=3min"]);
     let root = system.connect().await;
     rows(&root, "CREATE TABLE kv (k int PRIMARY KEY, v text); INSERT INTO kv VALUES (1, 'a')")
         .await;
@@ -232,6 +234,21 @@ async fn the_slow_statements_of_many_users_leave_the_gateway_to_another() {
     while let Some(outcome) = running.join_next().await {
         outcome.unwrap().unwrap_err();
     }
+}
+
+/// A gateway that may open no file cannot call itself, any more than one that is too busy.
+#[tokio::test]
+async fn a_gateway_lists_its_own_sessions_without_a_call() {
+    let system = System::start(&["--workers=2"]);
+    let (client, _other) = (system.connect().await, system.connect().await);
+    // With its snapshot taken, the transaction needs no new connection to the council.
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY)").await;
+    rows(&client, "BEGIN READ ONLY; SELECT * FROM t").await;
+    let pid = system.node("gateway-0")["pid"].to_string();
+    succeed(Command::new("prlimit").args(["--nofile=3:", "--pid", &pid]));
+    let listed = rows(&client, "SELECT count(*) FROM pg_stat_activity").await;
+    succeed(Command::new("prlimit").args(["--nofile=1024:", "--pid", &pid]));
+    assert_eq!(listed, ["2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
