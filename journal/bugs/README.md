@@ -330,6 +330,7 @@ issues](../../README.md#known-issues).
 | [A write was refused while the copy that would give it a second disk was catching up](write-is-refused-during-a-catch-up.md) |
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |
 | [A key of `ROLLUP` that began with a parenthesis was refused](leading-parenthesis-is-misread.md) |
+| [A join was refused if two of its keys differed only in their casts](join-keys-differ-only-in-casts.md) |
 | [Extra parentheses, and columns named `interval`, were refused](ordinary-spellings-are-refused.md) |
 | [Two things that are not supported were reported as mistakes](refusals-blame-the-statement.md) |
 | [`ALTER FUNCTION` and `COMMENT ON FUNCTION` needed the parameters](function-needs-its-parameters.md) |

@@ -2,7 +2,8 @@
 
 **How it showed.** `SELECT count(*) FROM (SELECT sum(nextval('s')) FROM t) v` left the sequence
 where it was. PostgreSQL draws a number for each row. So it was with a window, a subquery in the
-select list, a branch of `UNION ALL`, a `WITH` query, and `EXISTS` of an aggregate.
+select list, a branch of `UNION ALL`, a `WITH` query, and `EXISTS` of an aggregate, with
+or without `GROUP BY`.
 
 **Cause.** The optimizer drops the columns that nobody reads. A derived table kept those whose calls
 were in its last projection, and the tests had no others. These are made by a step beneath it.

@@ -62,13 +62,30 @@ equality in the `ON` of a lateral join is outside the subquery, and does not nar
 Decorrelation cannot carry the outer rows through grouping sets. So a call beneath them gets `0A000`
 if it has effects, or if they have a grand total, which PostgreSQL never keeps.
 
+**The review** compared about 5,000 generated statements with PostgreSQL. They had such calls
+beneath joins, groupings, windows, limits and set operations, with nulls, repeated outer rows and
+keys of other types. Sampling, random assignment, `UPDATE`, `MERGE`, views and functions were tried
+by hand. No row was lost or doubled. Three things were mended:
+
+- A simple lateral subquery counted as run by itself if it had a correlated subquery of its own, so
+  it made every pair where PostgreSQL makes one hash join. With 5,000 and 20,000 rows that went from
+  under 0.1 s to over 4 s. A call is now made again only beneath a step that is run by itself.
+- Some statements now had [two keys of one name](join-keys-differ-only-in-casts.md).
+- A call in the condition of an inner or left join was made once.
+
+With an equality in its `ON`, a lateral subquery that sorts or has an `OFFSET` is slow in PostgreSQL
+too. But once the outer table is analyzed, PostgreSQL may keep a lateral subquery's rows for each
+distinct outer value, and then repeats its random choices. Here each row gets its own. For 5,000
+rows with five values, over a sample of 20,000, that takes over 4 s against 0.1 s.
+
 **Still open.** A call without effects is still made once for all outer rows in these places:
 
 - Over a table or a series, if an equality with the outer row cannot be copied beneath it. That is
   so if a limit, grouping sets or a security barrier lie between them, if it tests the call's own
   result or can fail, if it is in a further subquery, or if it is the comparison of `IN`. Making the
   call again would turn a hash join into a product, which is how the first attempt failed.
-- In the condition of a join.
+- In the condition of a right or full join, or of a join beneath another. Or of a left join whose
+  padded side has the equality.
 - In a union or a join within a subquery of `IN` or `SET (a, b) = (..)`, whose branches are shared
   one by one. This was tried. Two such subqueries of two branches got `0A000` for the size of their
   plan, and `CASE` no longer guarded them.

@@ -32,3 +32,14 @@ def test_a_subquery_of_in_tosses_its_coin_for_each_outer_row(rows):
         client.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) k, 1 g")
         tossed = f"SELECT side FROM (SELECT round(random()) {rows}) v (side) WHERE k > 0"
         assert lab.outcome(client, f"SELECT count(DISTINCT g IN ({tossed})) FROM t") == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("join", ["RIGHT JOIN", "FULL JOIN"])
+def test_the_condition_of_a_join_tosses_its_coins_for_each_outer_row(join):
+    with lab.System(workers=2) as system, system.connect() as client:
+        client.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) k")
+        pairs = f"t a {join} t b ON a.k = b.k AND random() < 0.5 + 0 * a.k * b.k"
+        unmatched = f"ARRAY(SELECT b.k FROM {pairs} WHERE a.k IS NULL AND t.k > 0 ORDER BY 1)"
+        query = f"SELECT count(DISTINCT {unmatched}) FROM t WHERE k <= 3"
+        assert lab.outcome(client, query) == [(3,)]

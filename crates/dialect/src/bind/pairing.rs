@@ -17,6 +17,7 @@ use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, JoinType, LogicalPl
 use super::decorrelate::is_correlated;
 use super::limits::is_sampling;
 use super::nodes;
+use super::volatile_lists::is_run_apart;
 use crate::Result;
 use crate::failing_tests::can_fail;
 use crate::functions::is_large;
@@ -44,16 +45,18 @@ pub struct Reading {
     /// The equalities with the outer row, over this node's columns. `None` if its rows are computed
     /// once.
     keys: Option<Vec<Expr>>,
+    /// Whether one of those nodes is [run apart](is_run_apart) from the outer query.
+    is_apart: bool,
 }
 
 impl Reading {
-    pub fn of(plan: &LogicalPlan, usage: Usage) -> Reading {
+    pub fn of(plan: &LogicalPlan, usage: Usage, is_apart: bool) -> Reading {
         let keys = matches!(usage, Usage::Values | Usage::Tested).then(Vec::new);
-        Reading { usage, columns: (0..plan.schema().fields().len()).collect(), keys }
+        Reading { usage, columns: (0..plan.schema().fields().len()).collect(), keys, is_apart }
     }
 
     pub fn keys(&self) -> Option<Vec<Expr>> {
-        self.keys.clone()
+        self.keys.clone().filter(|_| self.is_apart)
     }
 
     /// Whether a volatile call of `node` matters to its readers. PostgreSQL takes the same
@@ -101,7 +104,8 @@ impl Reading {
                 && key.column_refs().iter().all(|it| input.schema().has_column(it))
         };
         let keys = keys.filter(|keys| keys.iter().all(can_move) && passes(node, nth, keys, outer));
-        Ok(Reading { usage: self.usage, columns, keys })
+        let is_apart = self.is_apart || (is_run_apart(node) && is_correlated(node, outer));
+        Ok(Reading { usage: self.usage, columns, keys, is_apart })
     }
 }
 
@@ -132,7 +136,11 @@ fn passes(node: &LogicalPlan, nth: usize, keys: &[Expr], outer: &DFSchema) -> bo
         }
         LogicalPlan::Join(join) => {
             let (input, other) = (node.inputs()[nth], node.inputs()[1 - nth]);
-            let is_streamed = is_correlated(input, outer) || (nth == 0 && is_subquery(other));
+            // A call in its own condition is made again once a side refers to the outer rows.
+            let calls = matches!(join.join_type, JoinType::Inner | JoinType::Left)
+                && nodes::node_contains(node, is_volatile_call);
+            let is_streamed =
+                is_correlated(input, outer) || (nth == 0 && (calls || is_subquery(other)));
             let is_padded = match join.join_type {
                 JoinType::Inner => false,
                 JoinType::Right | JoinType::Full => true,

@@ -101,7 +101,7 @@ impl Binder<'_> {
             self.known(output.value.clone())?;
         }
         // PostgreSQL drops the select list, unless that has an aggregate.
-        if is_one_aggregated_row(&rows.plan) {
+        if is_one_aggregated_row(&rows.plan) || is_aggregated(&rows.plan) {
             rows.plan = with_steps_kept(rows.plan, rows.columns.iter().map(|it| &it.value.expr))?;
         }
         let answer = marker(EXISTS, self.remember(rows), lit(true));

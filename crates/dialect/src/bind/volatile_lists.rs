@@ -46,7 +46,8 @@ impl Binder<'_> {
         {
             return Ok(plan);
         }
-        self.with_calls_repeated(plan, outer, usage)
+        let reading = Reading::of(&plan, usage, false);
+        self.with_calls_repeated(plan, outer, &reading)
     }
 
     /// The same for a subquery that is about to be shared, which would hide its calls.
@@ -66,7 +67,8 @@ impl Binder<'_> {
             outer.merge(&DFSchema::new_with_metadata(fields, HashMap::new())?);
         }
         if !outer.fields().is_empty() {
-            plan = self.with_calls_repeated(plan, &outer, usage)?;
+            let reading = Reading::of(&plan, usage, true);
+            plan = self.with_calls_repeated(plan, &outer, &reading)?;
         }
         self.keep_shared_rows(&plan)?;
         Ok(plan)
@@ -92,12 +94,11 @@ impl Binder<'_> {
         &mut self,
         plan: LogicalPlan,
         outer: &DFSchema,
-        usage: Usage,
+        reading: &Reading,
     ) -> Result<LogicalPlan> {
         let test = always_true(outer_references(&plan)?);
-        let (reading, shared) = (Reading::of(&plan, usage), HashMap::new());
-        let mut pass = Pass { outer, test, shared };
-        let plan = self.with_calls_after(&mut pass, plan, &reading)?;
+        let mut pass = Pass { outer, test, shared: HashMap::new() };
+        let plan = self.with_calls_after(&mut pass, plan, reading)?;
         if pass.shared.is_empty() {
             return Ok(plan);
         }
@@ -184,7 +185,7 @@ impl Binder<'_> {
 
 /// Whether PostgreSQL runs a subquery with this correlated node by itself. It makes anything
 /// simpler part of the outer query, and may then read a list once.
-fn is_run_apart(node: &LogicalPlan) -> bool {
+pub fn is_run_apart(node: &LogicalPlan) -> bool {
     use LogicalPlan::{Filter, Join, Limit, Projection, Sort, Unnest, Window};
     let Projection(results) = node else { return !matches!(node, Filter(_) | Join(_)) };
     // A select list is computed above its own query's other steps.

@@ -20,6 +20,7 @@ use futures::TryStreamExt;
 use understudy_dialect::Materialization;
 
 use super::distribute::distribute_in_place;
+use super::join_keys::with_named_keys;
 use super::{Estimator, Executor, PlanContext, arrange};
 use crate::operators::{
     Barrier, Gather, LastRound, Location, Materialize, MaterializedScan, Operation, Partition, Plan,
@@ -83,6 +84,8 @@ impl Materializations {
     /// The plan that one thread would run, reading those that have been computed.
     pub async fn physical_plan(&self, plan: &LogicalPlan, state: &SessionState) -> Result<Plan> {
         let planner = Barrier::physical_planner();
+        let named = with_named_keys(plan)?;
+        let plan = named.as_ref().unwrap_or(plan);
         let recurs = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::RecursiveQuery(_)));
         if self.0.is_empty() && !plan.exists(recurs)? {
             return planner.create_physical_plan(plan, state).await;

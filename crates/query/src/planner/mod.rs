@@ -29,6 +29,7 @@ mod distributed_plans;
 mod early_aggregate;
 mod estimate;
 mod generic;
+mod join_keys;
 mod join_order;
 mod likely_distribution;
 mod lineage;
