@@ -55,6 +55,23 @@ members of the council, around commits. Each ended with the loss of every disk b
 600, 26 lost a commit before these two fixes. Of 4,400 with them, none lost one or left one listed,
 but one [kept half of one](salvage-keeps-half-a-commit.md). With that fixed too, 7,500 more passed.
 
+**A commit that was shown and then undone.** A commit was done on one slice, whose copy was away,
+and stayed listed for another. A salvage of that copy showed it, from the list. If the other slice
+was done before the copy had asked for the outcome, the council forgot it and the copy undid it. The
+last report named only the other slice's position, so the council saw no loss. It now names them
+all, and if it is refused every participant is told again. The test is
+`a_commit_that_a_salvaged_copy_has_shown_is_not_undone_later`. A gateway keeps one position for each
+slice that is done, for as long as such a commit waits.
+
+**A second review** showed that bug, and found no other in these transcripts:
+
+- 150 had three commits in doubt each, one from before the eviction. That one was kept, and the
+  others left the list.
+- 150 cut the power twice during salvages, and 150 salvaged both copies in turn, with the gateway
+  running, paused or restarted. None kept half of a commit, or changed its answer later.
+- 12 kept a worker down under load, through a dozen failures of gateways, members of the council or
+  other workers. One commit stayed listed in each, and every row could still be written.
+
 **Tests.** The transcripts in `evicted_copies.rs`, and on real processes
 `in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario
 `two-workers` of the check of the promises again excuses no commit from before the copy stopped.
@@ -75,6 +92,8 @@ statements. That made [another bug](salvage-keeps-half-a-commit.md) likelier, wh
 The test of a deposed primary that takes a forgotten commit for an abort had to change, since its
 commit was no longer forgotten. Its gateway now hears of the decision only after the eviction, and
 has the first of those two gaps planted in it. The worker's planted bug is caught as before.
+The second review found that test as strict as it was. Its steps and expected values are the same,
+the planted gap is the gateway's former code, and the worker's bug shows in all eight seeds.
 
 **Not done.** The council could keep these outcomes apart from the list, which would spare the
 reads. That changes its stored state, and a salvaged copy would have to log them before it served.

@@ -24,6 +24,8 @@ silent, so another had adopted and settled it. The council then drops a commit's
 keeps its outcome in case its own gateway wakes. The salvaged copy was not told to undo it, asked
 for the outcome as for any orphan, and committed the part that it had. The council now names all
 such commits too. The copy undoes those that it still has open, as it would had they been forgotten.
+Naming one that it has already committed changes nothing. Transcripts of [interrupted and repeated
+salvages](outcome-on-one-disk.md) found no further gap.
 
 **Tests.** `a_salvage_keeps_no_part_of_a_commit_that_its_copy_has_only_in_part`,
 `a_salvage_keeps_no_part_of_a_commit_that_was_settled_for_a_paused_gateway` and

@@ -10,7 +10,7 @@
 //!
 //! 1. A commit is sent to its slices under a map that is at least as new as its decision.
 //! 2. It is reported to the council as settled only after each of its slices has acknowledged it.
-//!    The report names the positions of those log entries, so that an old disk cannot bring the
+//!    The report names the positions of all those entries, so that an old disk cannot bring the
 //!    transaction back as open once the council has forgotten it.
 //! 3. A commit whose rows are on both copies of a slice is not reported until its outcome is too.
 //!    If one copy is evicted in between, the commit stays on the council's list until the slice has
@@ -29,7 +29,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::{Client, CouncilError, Positions, Settled};
 use understudy_host::{Bug, probe};
-use understudy_placement::{Epoch, GatewayId, Map, Outcome, SliceId, TransactionId};
+use understudy_placement::{Epoch, GatewayId, Map, Outcome, Position, SliceId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Phase;
@@ -63,6 +63,9 @@ pub struct SecondCopies {
     excused: BTreeMap<SliceId, Epoch>,
     /// Each participant that is left has logged it on one copy, and must still do so on two.
     are_awaited: bool,
+    /// Where it was logged by the participants that are done. A salvage can still give up such an
+    /// entry and go on showing the commit from the list, so the last report names them again.
+    logged: Vec<(SliceId, Position)>,
 }
 
 impl SecondCopies {
@@ -85,7 +88,7 @@ impl SecondCopies {
 
     fn excusing(map: &Map, slices: impl Iterator<Item = SliceId>) -> SecondCopies {
         let excused = slices.map(|slice| (slice, map.roles(slice).epoch)).collect();
-        SecondCopies { excused, are_awaited: false }
+        SecondCopies { excused, ..SecondCopies::default() }
     }
 
     /// An excuse lapses once the other copy has come back, as the standby or by taking over. Both
@@ -283,12 +286,12 @@ impl Coordinator {
             drop(report(batch.iter().map(|(it, _)| it.id).collect(), Positions::default()));
         }
 
-        let (mut failed, mut positions) = (BTreeSet::new(), Positions::default());
+        let (mut failed, mut logged) = (BTreeSet::new(), BTreeMap::new());
         let mut answers = self.router().ask_all(&requests);
         while let Some((slice, answer)) = answers.next().await {
             match answer {
                 Ok(_) if self.host().planted(Bug::SettleWithoutPositions) => {}
-                Ok(Answer::Durable(position)) => positions.note(slice, position),
+                Ok(Answer::Durable(position)) => _ = logged.insert(slice, position),
                 _ => _ = failed.insert(slice),
             }
         }
@@ -310,18 +313,27 @@ impl Coordinator {
             *outcome == Outcome::Aborted
                 || it.participants.iter().all(|slice| is_done(slice, &it.second_copies))
         };
-        let settled = batch.iter().filter(|it| is_settled(it)).map(|(it, _)| it.id).collect();
         if batch.is_empty() {
             return batch;
         }
+        let (mut settled, mut positions) = (Vec::new(), Positions::default());
+        logged.iter().for_each(|(&slice, &position)| positions.note(slice, position));
+        for (Completion { id, second_copies, .. }, _) in batch.iter().filter(|it| is_settled(it)) {
+            settled.push(*id);
+            second_copies.logged.iter().for_each(|&(slice, at)| positions.note(slice, at));
+        }
         if !report(settled, positions).await {
             probe!("transaction: a settlement is lost with a disk, and is made again");
-            batch.iter_mut().for_each(|(it, _)| it.second_copies.are_awaited = false);
+            for (Completion { participants, second_copies, .. }, _) in &mut batch {
+                participants.extend(second_copies.logged.drain(..).map(|(slice, _)| slice));
+                second_copies.are_awaited = false;
+            }
             return batch;
         }
         batch.retain(|it| !is_settled(it));
         for (Completion { participants, second_copies, .. }, _) in &mut batch {
-            participants.retain(|slice| !is_done(slice, second_copies));
+            let done = Vec::from_iter(participants.extract_if(.., |it| is_done(it, second_copies)));
+            second_copies.logged.extend(done.iter().filter_map(|it| Some((*it, *logged.get(it)?))));
             second_copies.are_awaited = participants.iter().all(|slice| !failed.contains(slice));
             if second_copies.are_awaited {
                 probe!("transaction: a commit stays listed for an evicted copy");

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
+use understudy_council::fuzzing::is_bare_proposal;
 use understudy_host::Bug;
 use understudy_host::simulated::DiskImage;
-use understudy_placement::{CouncilId, GatewayId, Slice, Timestamp, WorkerId};
+use understudy_placement::{CouncilId, GatewayId, NodeId, Slice, Timestamp, WorkerId};
 use understudy_transaction::{Operation, Transaction};
 
 use crate::operations::{deposit, operate};
@@ -28,18 +29,30 @@ async fn lose_the_others(system: &System, slice: Slice, evicted: WorkerId) {
 /// Destroys the survivor and its third worker, and salvages the evicted copy, which is running.
 /// Gives the balance of account 0, which must stay the same when the others return.
 async fn salvaged_balance(system: &System, slice: Slice, evicted: WorkerId) -> i64 {
+    let images = lose_survivor_and_third_worker(system, slice).await;
+    salvage(system, slice, evicted).await;
+    let balance = system.balances(&[0]).await[0];
+    bring_back(system, images).await;
+    assert_eq!(system.balances(&[0]).await, [balance]);
+    balance
+}
+
+type Images = [(WorkerId, DiskImage); 2];
+
+async fn lose_survivor_and_third_worker(system: &System, slice: Slice) -> Images {
     let map = system.gateway(1).council().refresh_map().await.unwrap();
     let (roles, world) = (map.roles(slice.id), &system.world);
-    let lost = [roles.acting.worker, roles.third_worker.unwrap().worker];
-    // Only this slice is to need a salvage, so the others' disks come back afterwards.
-    let images = lost.map(|worker| {
+    [roles.acting.worker, roles.third_worker.unwrap().worker].map(|worker| {
         world.kill(worker);
         let image = world.disk(worker).image();
         world.disk(worker).restore(DiskImage::default());
-        image
-    });
-    world.resume(evicted);
-    if !world.is_running(evicted) {
+        (worker, image)
+    })
+}
+
+async fn salvage(system: &System, slice: Slice, evicted: WorkerId) {
+    system.world.resume(evicted);
+    if !system.world.is_running(evicted) {
         system.start_worker(evicted).await;
     }
     sleep(Duration::from_secs(4)).await;
@@ -49,14 +62,15 @@ async fn salvaged_balance(system: &System, slice: Slice, evicted: WorkerId) -> i
         worker.salvage(offer.assessment).await.unwrap();
     });
     salvage.join().await;
-    let balance = system.balances(&[0]).await[0];
-    for (worker, image) in lost.into_iter().zip(images) {
-        world.disk(worker).restore(image);
+}
+
+/// Only one slice is to need a salvage, so the others' disks come back afterwards.
+async fn bring_back(system: &System, images: Images) {
+    for (worker, image) in images {
+        system.world.disk(worker).restore(image);
         system.start_worker(worker).await;
     }
     system.await_serving().await;
-    assert_eq!(system.balances(&[0]).await, [balance]);
-    balance
 }
 
 async fn listed(system: &System) -> usize {
@@ -279,6 +293,52 @@ fn a_salvage_keeps_no_part_of_a_commit_that_was_settled_for_a_paused_gateway() {
         sleep(Duration::from_secs(10)).await;
         assert_eq!(system.balances(&[0]).await, [105]);
     });
+}
+
+/// The commit stays listed only for another slice, which is back just after the salvage.
+#[test]
+fn a_commit_that_a_salvaged_copy_has_shown_is_not_undone_later() {
+    for is_adopted in [false, true] {
+        transcript(async |system| {
+            system.open(0..100).await;
+            sleep(Duration::from_secs(2)).await;
+            let (slice, world) = (system.slice_of(0), &system.world);
+            let is_apart = |it: Slice| it.fallback == slice.fallback && it.primary != slice.primary;
+            let other = (1..100).find(|&id| is_apart(system.slice_of(id))).unwrap();
+            let late = system.slice_of(other).primary;
+            let mut writer = system.begin(0).await;
+            assert_eq!(deposit(&mut writer, &[(0, 5), (other, 5)]).await, Some(2));
+            world.cut_power(slice.fallback);
+            sleep(Duration::from_secs(5)).await;
+            world.cut_power(late);
+            sleep(Duration::from_secs(5)).await;
+            writer.commit().await.unwrap();
+            if is_adopted {
+                world.kill(GatewayId(0));
+                system.start_gateway(0).await;
+            }
+            sleep(Duration::from_secs(20)).await;
+
+            let images = lose_survivor_and_third_worker(&system, slice).await;
+            world.filter_calls(|from, to, _, _| {
+                !matches!((from, to), (NodeId::Gateway(GatewayId(0)), NodeId::Worker(_)))
+            });
+            system.start_worker(late).await;
+            salvage(&system, slice, slice.fallback).await;
+            // The gateway now settles the commit before the copy has asked the council about it.
+            world.heal();
+            world.filter_calls(|from, to, _, request| {
+                !matches!((from, to), (NodeId::Worker(_), NodeId::Council(_)))
+                    || !is_bare_proposal(request)
+            });
+            assert_eq!(system.balances(&[0]).await, [105]);
+            sleep(Duration::from_secs(15)).await;
+            world.heal();
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(system.balances(&[0, other]).await, [105, 105]);
+            bring_back(&system, images).await;
+        });
+    }
 }
 
 /// A bulk statement has the positions of earlier writes recorded, which a salvage disregards.
