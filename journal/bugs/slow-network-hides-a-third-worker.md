@@ -25,5 +25,15 @@ would delay a refusal that is due.
 **Review.** In 400 random transcripts the possible third workers were filled, paused, killed and
 restarted while one copy was away. About a quarter had every message delayed, by up to 0.9 s. No
 write was lost or hung for good. On the slow networks, 41 had a write that waited from 40 s to 3
-minutes for its answer or its refusal. So did 40 without the fix, so that is not its cost. Why they
-wait so long has not been traced.
+minutes for its answer or its refusal. So did 40 without the fix, so that is not its cost.
+
+**Still open.** Those waits need no fault of a third worker. The delays and one dead worker are
+enough, because the council is slow to evict it. Writes took up to 6 s with delays of up to 0.3 s,
+up to 20 s with 0.5 s, and minutes with 0.7 s. With 0.9 s, 19 of 240 got `58000`, as a write does
+after two minutes, and 9 got `40003`. No wait outlasted the delays: each of 193 waiting writes was
+answered within 4 s of their end.
+
+The council's timeouts are shorter than such a round trip. It went through 22 to 32 terms in two
+minutes, and by the code a suspicion lapses unless it is repeated within 1.5 s. Longer timeouts were
+not tried, since they would slow every ordinary failover. The test, which is expected to fail, is
+`a_write_on_a_slow_network_succeeds_with_one_worker_down`.

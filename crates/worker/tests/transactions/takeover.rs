@@ -190,3 +190,20 @@ fn a_slow_network_is_not_taken_for_the_lack_of_a_third_worker() {
         system.world.set_latency_ms(0..=2);
     });
 }
+
+/// An open bug: see `journal/bugs/slow-network-hides-a-third-worker.md`.
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn a_write_on_a_slow_network_succeeds_with_one_worker_down() {
+    // Only some runs show it, so there are enough that this does not depend on one of them.
+    for longest_ms in 900..910 {
+        transcript(async |system| {
+            system.open(0..1).await;
+            system.world.set_latency_ms(0..=longest_ms);
+            system.world.kill(system.slice_of(0).fallback);
+            let outcome = system.spawn(0, |it| add_and_commit(it, vec![(0, 1)])).join().await;
+            assert!(!matches!(outcome, Err(TransactionError::Unavailable { .. })), "{outcome:?}");
+            system.world.set_latency_ms(0..=2);
+        });
+    }
+}
