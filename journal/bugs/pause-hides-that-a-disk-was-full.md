@@ -18,3 +18,7 @@ third workers.
 `e1bd2daf` the seed is the same run up to the refusal, and both writes commit.
 
 **Cost.** Such a write is sent again and again until the next heartbeat, for about half a second.
+
+**Second reader.** No way to hang a write was found, by reading only. The new retry needs a peer
+that answers that it has room, and that peer's next heartbeat ends it. A disk that still refuses
+writes is judged as before, and a recovered one counts as lately full for one more measurement.

@@ -22,3 +22,8 @@ after its last answer, as for any other copy. They used to be refused after 2 s.
 
 **Limit.** A gateway that gets nothing from a slice by any route for that long still refuses it. It
 cannot tell that from the loss of both copies.
+
+**Second reader.** The time counts from the slice's last answer, so it does not add to the wait for
+pings. With real processes and twelve clients, both workers of a slice were paused; one was killed
+and the other then paused; and the survivor was paused and resumed three times before it stayed
+paused. No request hung, and the slowest `58000` took 4.2 s.

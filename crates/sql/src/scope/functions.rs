@@ -39,10 +39,12 @@ impl Scope {
             ("current_database" | "current_catalog", []) => {
                 (text(Some(&self.identity.database)), SqlType::Name)
             }
-            ("current_schema", []) => (text(self.schemas_searched(false).next()), SqlType::Name),
+            ("current_schema", []) => {
+                (text(self.present_schemas(false).first().map(String::as_str)), SqlType::Name)
+            }
             ("current_schemas", [implicit]) => {
-                let schemas = self.schemas_searched(*implicit == ScalarValue::from(true));
-                let names: Vec<_> = schemas.map(|name| text(Some(name))).collect();
+                let schemas = self.present_schemas(*implicit == ScalarValue::from(true));
+                let names: Vec<_> = schemas.iter().map(|name| text(Some(name))).collect();
                 (
                     ScalarValue::List(ScalarValue::new_list_nullable(
                         &names,
@@ -54,6 +56,17 @@ impl Scope {
             ("pg_backend_pid", []) => (self.identity.process_id.into(), SqlType::Int4),
             _ => return Ok(None),
         }))
+    }
+
+    /// The schemas that the session searches now, even if the query is planned as of its `Bind`.
+    fn present_schemas(&self, implicit: bool) -> Vec<String> {
+        let catalog = self.notes.lock().present_catalog.clone();
+        let present = catalog.map(|catalog| {
+            let mut scope = Scope { catalog, ..self.fork() };
+            scope.environment.search_path = self.variables.search_path.clone();
+            scope
+        });
+        present.as_ref().unwrap_or(self).schemas_searched(implicit).map(str::to_owned).collect()
     }
 
     /// `current_setting` and `set_config`, whose arguments need not be constants.

@@ -181,6 +181,13 @@ async fn a_portal_with_an_effect_reads_as_of_its_bind_and_acts_at_its_execute() 
     let query = "SELECT nextval('s')::int, currval('s') FROM t WHERE k = 1";
     let change = "ALTER SEQUENCE s RESTART 100; DELETE FROM t";
     assert_eq!(bound_before(&mut client, query, change).await, "[100]");
+
+    // The tables are found by the old path, but a function that asks for the path gets the new.
+    let change = "CREATE SCHEMA new; SET search_path = new, other";
+    for path in ["current_schema() = 'new'", "current_schemas(false)::text = '{new,other}'"] {
+        let query = format!("SELECT v, currval('public.s') FROM t WHERE k = 2 AND {path}");
+        assert_eq!(bound_before(&mut client, &query, change).await, "[20]", "{query}");
+    }
 }
 
 #[tokio::test]
