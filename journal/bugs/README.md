@@ -326,6 +326,7 @@ issues](../../README.md#known-issues).
 | [A write that took a lock first got `58000`, and not `53100`](lock-does-not-ask-for-room.md) |
 | [A survivor that woke refused a write for disks that had room again](woken-survivor-believes-old-reports.md) |
 | [A write got `53100` after a pause, from a disk that had room again](pause-hides-that-a-disk-was-full.md) |
+| [A write got `XX001` while its damaged file was being repaired](slow-repair-fails-a-write.md) |
 | [A slice was taken for down while it served through a peer](serving-copy-is-taken-for-down.md) |
 | [A write was refused while the copy that would give it a second disk was catching up](write-is-refused-during-a-catch-up.md) |
 | [A primary key's other columns were refused under grouping sets, and `WITH TIES` after parentheses](dependent-columns-and-ties.md) |

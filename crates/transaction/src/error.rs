@@ -116,6 +116,8 @@ pub enum TransactionError {
         worker: WorkerId,
         /// What storage reported.
         reason: String,
+        /// The first attempt to repair it has not ended, so there is no reason yet to give up.
+        is_being_repaired: bool,
     },
     /// The call has had no effect beyond taking locks, so the statement may go on in bulk instead.
     #[error("{FetchTooLarge}")]

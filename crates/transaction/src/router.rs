@@ -31,7 +31,7 @@ use crate::{Result, TransactionError};
 /// After this much silence, a worker is also called through its peer.
 const SILENCE: Duration = Duration::from_millis(500);
 
-/// How long a damaged file is given to be repaired.
+/// How long a file may stay damaged once an attempt to repair it has ended.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// How long a write waits for a second disk while the evicted copy is down. A refusal is due within
@@ -80,6 +80,8 @@ impl Route {
 #[derive(Default)]
 struct RetryState {
     damage: Option<TransactionError>,
+    /// The first and the latest report of damage that a repair has not mended.
+    unrepaired: Option<(Instant, Instant)>,
     /// The latest answer, if it was that the slice has no second disk to write to.
     no_second_disk: Option<TransactionError>,
     was_refused: bool,
@@ -291,7 +293,12 @@ impl Router {
         retry_state: &mut RetryState,
     ) -> Option<Result<Answer>> {
         match result {
-            Some(Err(error @ TransactionError::Damaged { .. })) => retry_state.damage = Some(error),
+            Some(Err(error @ TransactionError::Damaged { is_being_repaired, .. })) => {
+                let now = Instant::now();
+                let first = retry_state.unrepaired.map_or(now, |(first, _)| first);
+                retry_state.unrepaired = (!is_being_repaired).then_some((first, now));
+                retry_state.damage = Some(error);
+            }
             Some(Err(error @ TransactionError::NoSecondDisk { .. })) => {
                 (retry_state.was_refused, retry_state.no_second_disk) = (true, Some(error));
                 self.refresh(slice);
@@ -319,7 +326,10 @@ impl Router {
         {
             return Some(self.unavailable(slice));
         }
-        if retry_state.damage.is_some() && waited >= REPAIR_TIMEOUT {
+        // Only a further report shows that the damage lasts. A slow attempt may be succeeding.
+        let lasts =
+            retry_state.unrepaired.is_some_and(|(first, last)| last - first >= REPAIR_TIMEOUT);
+        if lasts || retry_state.damage.is_some() && waited >= HUNG_AFTER {
             return retry_state.damage.clone();
         }
         let roles = map.roles(slice);

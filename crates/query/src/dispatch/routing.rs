@@ -15,7 +15,7 @@ use crate::failure::Failure;
 use crate::memory::MemoryMode;
 use crate::node::Node;
 
-/// How long a damaged file is given to be repaired.
+/// How long a file may stay damaged once an attempt to repair it has ended.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A slice whose copies have all been silent for this long is not tried until one of them answers.
@@ -47,6 +47,8 @@ pub(crate) struct RetryState {
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
+    /// When this run of failures first met damage that a repair has not mended.
+    unrepaired_since: Option<Instant>,
     losses: Losses,
     /// The numbers of all the statement's attempts, by which workers name the cause of a crash.
     attempts: Arc<Mutex<Vec<u64>>>,
@@ -170,15 +172,18 @@ impl RetryState {
         let began = match self.streak {
             Some((began, latest)) if now - latest < STREAK_GAP => began,
             _ => {
-                self.streaks += 1;
+                (self.streaks, self.unrepaired_since) = (self.streaks + 1, None);
                 now
             }
         };
         self.streak = Some((began, now));
-        let is_damage = matches!(failure, Failure::Refused(_, TransactionError::Damaged { .. }));
-        if now - began > if is_damage { REPAIR_TIMEOUT } else { HUNG_AFTER }
-            || self.streaks > MAX_STREAKS
-        {
+        let mut damage_lasts = false;
+        if let Failure::Refused(_, TransactionError::Damaged { is_being_repaired, .. }) = failure {
+            let since = self.unrepaired_since.unwrap_or(now);
+            self.unrepaired_since = (!is_being_repaired).then_some(since);
+            damage_lasts = !is_being_repaired && now - since > REPAIR_TIMEOUT;
+        }
+        if damage_lasts || now - began > HUNG_AFTER || self.streaks > MAX_STREAKS {
             return Err(Failure::Sql(failure.into()));
         }
         await_copies(node, slices, failed_worker, began).await?;

@@ -20,17 +20,17 @@ mod transaction_table;
 mod validation;
 mod writing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use understudy_council::Client;
 use understudy_fallback::Fallback;
-use understudy_host::{DOWN_AFTER, Host, Service, probe};
+use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, probe};
 use understudy_placement::{Epoch, GatewayId, Member, SliceId, TransactionId};
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
@@ -58,6 +58,8 @@ struct Shared {
     /// Held by the one range lock that has a large copy of others' keys.
     copying_keys: tokio::sync::Mutex<()>,
     background_jobs: Mutex<BTreeSet<BackgroundJob>>,
+    /// When the latest attempt to repair each file ended, whether or not it succeeded.
+    repairs_ended: Mutex<BTreeMap<String, Instant>>,
 }
 
 /// How much of a worker's disk and memory transactions may take.
@@ -104,6 +106,7 @@ impl Participant {
             large_writes: LargeWrites::default(),
             copying_keys: Default::default(),
             background_jobs: Mutex::default(),
+            repairs_ended: Mutex::default(),
         }));
         for service in [Service::Transaction, Service::Lookup, Service::Bulk] {
             let serving = participant.clone();
@@ -153,11 +156,12 @@ impl Participant {
                 TransactionError::DiskFull(worker)
             }
             StorageError::Damaged { ref path, .. } => {
-                self.repair(slice, path.clone());
-                TransactionError::Damaged { worker, reason: error.to_string() }
+                let is_being_repaired = self.repair(slice, path.clone());
+                TransactionError::Damaged { worker, reason: error.to_string(), is_being_repaired }
             }
             StorageError::Unwritable { .. } | StorageError::Undecodable(_) => {
-                TransactionError::Damaged { worker, reason: error.to_string() }
+                let reason = error.to_string();
+                TransactionError::Damaged { worker, reason, is_being_repaired: false }
             }
             StorageError::FetchTooLarge(error) => error.into(),
             other => TransactionError::Misuse(other.to_string()),
@@ -181,15 +185,23 @@ impl Participant {
         &self.0.router
     }
 
-    fn repair(&self, slice: SliceId, path: String) {
-        let Some(copy) = self.0.fallback.copy(slice).cloned() else { return };
+    /// Returns false if a repair of the file has lately ended, and so may not have helped.
+    fn repair(&self, slice: SliceId, path: String) -> bool {
+        let Some(copy) = self.0.fallback.copy(slice).cloned() else { return false };
         probe!("transaction: a damaged file is met");
-        self.spawn_unless_running(BackgroundJob::Repair(path.clone()), |_| async move {
+        let is_first = {
+            let mut ended = self.0.repairs_ended.lock();
+            ended.retain(|_, at| at.elapsed() < HUNG_AFTER);
+            !ended.contains_key(&path)
+        };
+        self.spawn_unless_running(BackgroundJob::Repair(path.clone()), |participant| async move {
             match understudy_fallback::repair(&copy, &path).await {
                 Ok(()) => tracing::warn!(path, "replaced a damaged file by the other copy's"),
                 Err(error) => tracing::warn!(path, %error, "cannot yet replace a damaged file"),
             }
+            participant.0.repairs_ended.lock().insert(path, Instant::now());
         });
+        is_first
     }
 
     /// Starts a job in the background, unless the same job is running already.

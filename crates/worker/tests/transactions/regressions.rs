@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use understudy_host::simulated::Firewall;
+use understudy_host::simulated::{Firewall, Scheduling};
 use understudy_host::{DOWN_AFTER, MachineId};
 use understudy_placement::{CouncilId, GatewayId, Roles, WorkerId};
 use understudy_transaction::{CatalogEntry, Transaction};
@@ -150,6 +150,55 @@ fn a_comparison_reports_damage_that_no_query_has_met_and_repairs_it() {
         }
         // That the next comparison agrees is checked after every transcript.
         assert!(reported > 0);
+    });
+}
+
+/// Damages the primary's files of the slice that holds account 0, and gives their paths. Each piece
+/// of work that the primary gives to another thread then takes `compute_ms`.
+async fn damage_the_files_of_account_0(system: &System, compute_ms: u64) -> Vec<String> {
+    system.open(0..600).await;
+    sleep(Duration::from_secs(30)).await;
+    let slice = system.slice_of(0);
+    // A restart also empties the cache.
+    system
+        .world
+        .set_scheduling(Scheduling { late_percent: 0, compute_ms: compute_ms..=compute_ms });
+    system.start_worker(slice.primary).await;
+    sleep(Duration::from_secs(120)).await;
+    system.await_serving().await;
+    let (disk, folder) = (system.world.disk(slice.primary), format!("{}/", slice.id));
+    let mut segments = disk.image().0;
+    segments.retain(|path, _| path.starts_with(&folder) && path.ends_with(".parquet"));
+    for (path, bytes) in &segments {
+        (0..bytes.len()).for_each(|offset| disk.flip_bit(path, offset));
+    }
+    segments.into_keys().collect()
+}
+
+/// A large file or a busy machine can make a repair take any time. Here it waits for a thread.
+#[test]
+fn a_write_waits_for_a_slow_repair_of_the_file_that_it_needs() {
+    transcript(async |system| {
+        damage_the_files_of_account_0(&system, 10_000).await;
+        let started = Instant::now();
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
+        assert!(started.elapsed() >= Duration::from_secs(10), "the repair was not slow");
+        assert_eq!(system.balances(&[0]).await, [101]);
+        system.world.set_scheduling(Scheduling::default());
+        system.start_worker(system.slice_of(0).primary).await;
+    });
+}
+
+#[test]
+fn a_write_is_soon_refused_if_the_file_that_it_needs_cannot_be_repaired() {
+    transcript(async |system| {
+        let paths = damage_the_files_of_account_0(&system, 1).await;
+        let other = system.world.disk(system.slice_of(0).fallback);
+        paths.iter().for_each(|path| other.refuse_to_open(path, true));
+        let write = add_and_commit(system.begin(0).await, vec![(0, 1)]);
+        assert_eq!(sqlstate(timeout(Duration::from_secs(10), write).await.unwrap()), "XX001");
+        paths.iter().for_each(|path| other.refuse_to_open(path, false));
+        add_and_commit(system.begin(0).await, vec![(0, 1)]).await.unwrap();
     });
 }
 
