@@ -72,6 +72,12 @@ slice that is done, for as long as such a commit waits.
 - 12 kept a worker down under load, through a dozen failures of gateways, members of the council or
   other workers. One commit stayed listed in each, and every row could still be written.
 
+**A third review** tried the report that names all positions, on a commit that was done on one slice
+and waited for another. 200 transcripts salvaged the first slice, with paused or restarted gateways
+and cuts of power. 150 gave it an old disk and up to twelve restarts of workers. None left the
+commit listed or changed an answer. A salvage gave it up only where it could be settled beforehand,
+which is right, since it was made after that copy had stopped.
+
 **Tests.** The transcripts in `evicted_copies.rs`, and on real processes
 `in_a_system_of_two_a_salvage_keeps_a_commit_from_just_before_its_copy_stopped`. The scenario
 `two-workers` of the check of the promises again excuses no commit from before the copy stopped.

@@ -23,3 +23,16 @@ test that showed the bug is unchanged.
 **Cost.** The error between nodes has one more field. A refusal comes later by as long as the first
 attempt takes, up to two minutes. A file that is damaged again within two minutes of a repair still
 gets only the 6 or 8 s.
+
+**Review.** 320 transcripts made reads, scans, and writes of one row or of 600. The other copy was
+dead, paused, stalled, cut off or damaged too, or every segment on every worker was damaged. None
+hung or answered wrongly, and most refusals took 8 to 9.5 s. Queries, bulk writers and backups were
+only read. Bulk writers wait as other writes do. A backup tries each copy in turn, and still gives
+up after 10 s.
+
+**What remains.** The first two have tests in `regressions.rs` that are expected to fail.
+
+- If the other copy has just stalled while its heartbeats go on, the first attempt lasts 4 s, and
+  the refusal takes 12.5 s. That is a cost of this fix. A pause during a slow repair gave 11.3 s.
+- A slow attempt that follows a failed one is not waited for, so the write gets a needless `XX001`.
+- Each damaged file that a request newly meets begins the 6 or 8 s again, for up to two minutes.

@@ -68,6 +68,11 @@ and nothing deadlocked. Three things in the first fix were mended:
   followed one of slow statements took it to 350 MiB.
 - The gateway still called itself for its sessions, and listed none if the call failed.
 
+The test of many users has `login_timeout=3min`. A further review, by reading, found it as strict
+about the freeze. A frozen gateway goes on only when a slow statement has succeeded, and the test
+fails if any does, or if the first to end does not get `53000`. It does now let a login take over
+15 s, so it says nothing of how soon another user is served.
+
 **Cost.** Slow statements beyond the total get `53000`, where they used to stop the gateway. One
 user may have 228 long turns on a gateway of 256 MiB and 304 on one of 1 GiB, where it was 384. Of
 450 statements of 75 ms sent at once to the latter, a quarter are refused, where all succeeded at

@@ -202,6 +202,36 @@ fn a_write_is_soon_refused_if_the_file_that_it_needs_cannot_be_repaired() {
     });
 }
 
+/// An open bug: the wait for a repair begins only when the first attempt has given up.
+#[test]
+#[should_panic(expected = "the refusal is late")]
+fn a_write_is_soon_refused_if_its_file_is_damaged_and_the_other_copy_has_just_stalled() {
+    transcript(async |system| {
+        damage_the_files_of_account_0(&system, 1).await;
+        system.world.hold(system.slice_of(0).fallback);
+        let write = add_and_commit(system.begin(0).await, vec![(0, 1)]);
+        let outcome = timeout(Duration::from_secs(10), write).await.expect("the refusal is late");
+        assert_eq!(sqlstate(outcome), "XX001");
+    });
+}
+
+/// An open bug: only the first attempt at a repair is waited for.
+#[test]
+#[should_panic(expected = "the write does not wait")]
+fn a_write_waits_for_a_slow_repair_that_follows_a_failed_one() {
+    transcript(async |system| {
+        let paths = damage_the_files_of_account_0(&system, 10_000).await;
+        let other = system.world.disk(system.slice_of(0).fallback);
+        paths.iter().for_each(|path| other.refuse_to_open(path, true));
+        let write = system.spawn(0, |transaction| add_and_commit(transaction, vec![(0, 1)]));
+        sleep(Duration::from_secs(1)).await;
+        paths.iter().for_each(|path| other.refuse_to_open(path, false));
+        write.join().await.expect("the write does not wait");
+        system.world.set_scheduling(Scheduling::default());
+        system.start_worker(system.slice_of(0).primary).await;
+    });
+}
+
 #[test]
 fn damage_that_nobody_looks_for_is_repaired_in_the_background() {
     let options = Options { scrub_rest: Some(Duration::from_secs(40)), ..Options::default() };
