@@ -30,8 +30,6 @@ batch with such a value is computed again row by row. The cases are in `lateral_
 answered on its own side before the join, when it is not known which rows will have a match. Nor is
 a subquery guarded if it shares rows that refer to the outer query, as a volatile one of `IN` does,
 or one that calls a volatile SQL function. The other copies of those rows must stay the same.
-And a subquery's own test of the outer row does not protect an equality beside it, as in `t.n > 0
-AND u.n = 1 / t.n`. That becomes the key of a join, and is computed for every outer row.
 
 **A flaw in the fix.** Equal calls in a query that groups kept only the guard that they had in
 common, so two sums over `CASE`s with different conditions got `22012`. A row now reaches the one

@@ -14,7 +14,6 @@ import lab
         " LEFT JOIN generate_series(1, q) ON true WHERE t.n > 0",
         "SELECT count(CASE WHEN n > 0"
         " THEN n IN (SELECT 1 / t.n FROM t u WHERE u.n = t.n AND random() < 2) END) FROM t",
-        "SELECT count((SELECT u.n FROM t u WHERE t.n > 0 AND u.n = 1 / t.n)) FROM t",
     ],
 )
 def test_a_condition_protects_a_subquery(query):
