@@ -22,6 +22,7 @@ scenarios](#the-later-scenarios) judge six more promises.
 | `a55b2c3` | 7523 | 468,692 | none |
 | `e1bd2da`, debug | 3319 | 335,931 | P50 and P51, in 1 scenario of 29 |
 | `e1bd2da` | 3319 | 377,761 | P50 and P51, in 1 scenario of 29 |
+| `8c7e36f` | 6661 | 400,461 | none |
 
 ## `d585369`
 
@@ -229,11 +230,39 @@ The records point to a lack of processor time. Writes took up to 0.9 s before an
 release run the ten killed workers' ends were logged over 1.9 s, and the slow writes of the power
 cut came as the machine's ten nodes started again, when the council also elected a new leader. To
 test that, `wide` was run once more on eight cores, which were still 94% busy. It kept every
-promise. That supports the explanation, but does not replace a run on an idle machine, and none was
-made.
+promise. That supports the explanation, but does not replace a run on an idle machine. None was
+made of this commit, but [one was of `8c7e36f`](#8c7e36f), where `wide` kept both promises.
 
 In the other 28 scenarios of the release run, the longest small write took 0.8 s for killed workers,
 2.8 s for a partial partition, and 5.4 s for a machine that loses packets and then dies.
+
+## `8c7e36f`
+
+All 52 promises were kept in all 29 scenarios. Of the transactions, 360,864 committed and 691 were
+left in doubt. The machine was reserved for the check, but had been busy until just before. The load
+average was 31 at the start and 38 at the end, when that of the last five minutes, with the check's
+own share, was 87. These were the longest small writes:
+
+| fault | seconds | promised |
+| --- | --- | --- |
+| twelve partial partitions | 1.3 to 2.2 | 3 |
+| a machine whose calls to others are dropped | 2.7 | 3 |
+| workers, council members and a gateway paused together | 1.8 and 2.0 | 3 |
+| four stalled disks | 2.2 to 2.6 | 3 |
+| a machine that loses packets and then dies | 2.1 to 2.7 | 10 |
+| killed workers, outside `wide` | up to 0.4 | 1 |
+| `wide`: ten killed workers | 0.5, and a read 0.6 | 1 |
+| `wide`: ten paused workers | 2.4 | 3 |
+| `wide`: a power cut of one machine | 1.9 | 3 |
+| `wide`: a machine that is cut off | 2.9 | 3 |
+
+So `wide` kept P50 and P51, which it broke on a busy machine at `e1bd2da`. That fits a lack of
+processor time, but the commit and the seed differ too, so it is no proof. The cut-off machine came
+within about 0.1 s of the limit, which leaves little room for other load.
+
+Small writes waited longer where both copies were out of reach: 7.0 s in `pairs`, when a worker
+returned alone on an old disk, 4.5 s in `survivor`, and 3.3 s in `two-down`. The check sets no limit
+of 3 s for those. The later scenarios were not part of this run.
 
 ## The later scenarios
 
