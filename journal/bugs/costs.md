@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Each bug's page says what its fix costs in availability, formats and limits. This page has the speed
-of all of them together. It was measured three times. Each time `e762e96` and a later commit ran
+of all of them together. It was measured four times. Each time `e762e96` and a later commit ran
 alternately, three times each, on a 32-core machine that ran nothing else. No answer was wrong, no
 request failed, and no slice failed over. Nothing was measured with a worker down.
 
@@ -12,11 +12,33 @@ understudy bench night --profile box --seed 51 --batch commit --duration 3s --wa
 understudy bench tpch --scale-factor 5 --runs 3
 ```
 
+## At `8c7e36f`
+
+The host was short of cores, most of all during the first run of each commit. In the three runs the
+machine's cores waited 59, 28 and 10 s in all for the host's under `e762e96`, and 61, 16 and 32 s
+under `8c7e36f`.
+
+| each of the three runs | `e762e96` | `8c7e36f` |
+| --- | --- | --- |
+| dashboard, p50 in ms | 6.0, 4.1, 3.8 | 6.1, 5.5, 5.8 |
+| dashboard, p99 in ms | 32, 20, 14 | 97, 75, 71 |
+| basket, p99 in ms | 368, 37, 33 | 328, 186, 208 |
+| basket, worst in ms | 611, 83, 112 | 721, 821, 431 |
+| upload, p99 in ms | 91, 47, 43 | 114, 112, 78 |
+| report, p99 in ms | 1,200, 607, 480 | 325, 254, 258 |
+| ad hoc query, worst of 49, in ms | 5,760, 2,940, 2,230 | 1,170, 1,050, 783 |
+| changes a second | 49,796, 49,752, 49,738 | 49,809, 49,952, 49,875 |
+| nightly batch, millions of rows a second | 17.4, 17.7, 21.6 | 19.6, 19.9, 19.9 |
+| TPC-H, geometric mean in ms | 63.1, 61.6, 59.8 | 66.9, 65.0, 65.8 |
+
+By the medians, the dashboards' p99 is 3.7 times what it was, the baskets' 5.7 times and the
+uploads' 2.4 times. For baskets and uploads the ranges overlap, but only through the first run of
+`e762e96`. TPC-H is about 7% slower, and its ranges do not overlap. The reports' p99 and the worst
+ad hoc query are under half of what they were. The batch differs by less than the runs do.
+
 ## At `8fa27d1`
 
-The few fixes after this commit are to volatile calls in subqueries, to `check`, and to a slice that
-has no third worker. These workloads use none of those. The host was short of cores during the first
-run of `e762e96`.
+The host was short of cores during the first run of `e762e96`.
 
 | each of the three runs | `e762e96` | `8fa27d1` |
 | --- | --- | --- |
