@@ -144,7 +144,7 @@ These four entries were written after the fact.
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
 | [Is the protocol right?](model.md) | Exhaustive models of commit with failover, and of isolation | Removing any one of 28 rules breaks a promise | Yes; the wider bounds predate takeovers |
-| [Does the code keep the promises?](simulator.md) | Deterministic simulation, with one checker that replays every commit | 21 bugs found at first, and more with each mechanism; 6 of the last 103,800 seeds failed, with no wrong answer | Yes |
+| [Does the code keep the promises?](simulator.md) | Deterministic simulation, with one checker that replays every commit | 21 bugs found at first, and more with each mechanism; 10 of the last 175,560 seeds failed, with no wrong answer | Yes |
 | [Can the fault tests fail?](weak-fault-tests.md) | Excuses are tied to what was really out, and each narrow race has a scenario with a planted bug | 22 weak tests were reviewed; the stricter ones found one bug | Yes; the page says what is still weak |
 | [Does it keep them on real machines?](fault-tests.md) | Independent audits of what clients saw under faults | No loss or wrong answer in 3.0, 2.8 and 3.8 million transactions; cases written by hand found two | Yes; each audit covers only the commit that it names |
 | [Does the new commit path keep them?](audit-of-the-new-commit-path.md) | An independent audit on ten machines, with 21 lossy ones that then died | No loss or wrong answer in 1.1 million transactions; a full disk ends all history, and one seed in 103,000 failed | Only for the commits that it names |

@@ -198,10 +198,12 @@ The seeds of each kind are consecutive. All of these failures have been fixed.
 
 ## The last sweep
 
-It ran 103,800 new seeds of every kind, for 960 simulated hours. None gave a wrong answer or lost a
-commit. The protocols were still being mended, so **only the last row ran on the final code**. The
-row before it differs by two small fixes: `check` tries a failed call again, and a survivor looks
-again for a third worker. The lost commits that were fixed meanwhile came from reading.
+It ran 175,560 new seeds of every kind, for 1,610 simulated hours. None gave a wrong answer or lost
+a commit. The protocols were still being mended, so **only the last row, of 32,000 seeds, ran on the
+final code**. The row before it differs by three small fixes: a commit's last report names all its
+positions, a write waits for a slow repair, and a bound query keeps its view. The lost commits that
+were fixed meanwhile came from reading and from random transcripts of salvage, which these seeds
+never run.
 
 | code | from, in each range | ordinary | lossy | wrong eviction | small budget | damage | weak third copy | failed |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -209,6 +211,10 @@ again for a third worker. The lost commits that were fixed meanwhile came from r
 | `85ab0cb0` | 10 and 11 million | 15,120 | 1,560 | 1,560 | 1,560 | 1,440 | 1,440 | 0 |
 | `8fa27d18` | 12, 13 and 14 million | 31,320 | 3,240 | 3,240 | 3,240 | 3,240 | 3,240 | 3 |
 | `a55b2c3f` | 15 and 16 million | 6,480 | 480 | 480 | 480 | 480 | 480 | 0 |
+| `e1bd2daf` | 17 million | 7,000 | 600 | 600 | 600 | 600 | 600 | 2 |
+| `85e9ff56` | 18 million | 5,600 | 480 | 480 | 480 | 480 | 480 | 1 |
+| `9a0a9501` | 19 million | 15,400 | 1,200 | 1,320 | 1,320 | 1,320 | 1,200 | 0 |
+| `8c7e36f5` | 20 million | 22,400 | 1,920 | 1,920 | 1,920 | 1,920 | 1,920 | 1 |
 
 | seed | what happened | fixed |
 | --- | --- | --- |
@@ -220,8 +226,8 @@ again for a third worker. The lost commits that were fixed meanwhile came from r
 | 12010475 | a file arrived damaged, although no damage had been injected | yes |
 | 17001023 | [`53100` after a pause, from a disk with room](bugs/pause-hides-that-a-disk-was-full.md) | yes |
 | 10017000191 | [`58000` for a slice that served through a peer](bugs/serving-copy-is-taken-for-down.md) | yes |
-
-The last two came from a later sweep, of `e1bd2daf`.
+| 18003693 | as 17001023, whose fix makes it pass | yes |
+| 20013243 | [`40001` where `72000` was due](bugs/given-up-snapshot-looks-like-a-conflict.md) | no |
 
 Seed 12010475 was a false alarm. A primary offers a new file to its standby while it is still
 syncing it. Here a power cut at 13.026 s tore `slice-15/5-1-000022.parquet`, and the primary
