@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it, and what the
 fix cost. All were fixed after `e762e96`. [What the fixes cost together](costs.md) was measured.
 Bugs that are still open, and what is left of those that are only partly fixed, are under [known
-issues](../../README.md#known-issues).
+issues](../../docs/known-issues.md).
 
 ## Lost data
 
