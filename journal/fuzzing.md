@@ -21,7 +21,7 @@ are invented.
 
 | by | finding | fix |
 | --- | --- | --- |
-| nested statements | 22 levels of `CAST(`, `ARRAY[` or `((SELECT` around a mistake hung a whole gateway: the parser backtracks 2ⁿ times | [a limit on its effort](../crates/dialect/src/parse/effort.rs) |
+| nested statements | 22 levels of `CAST(`, `ARRAY[` or `((SELECT` around a mistake hung a whole gateway: the parser backtracks 2ⁿ times | [a limit on its effort](../crates/parser/src/effort.rs) |
 | messages, log, journal | a map's claimed length sized an allocation, of up to exabytes | such maps are read as lists |
 | log, journal | a saved row of the wrong width or type panicked | rows are checked as they are read |
 | segment | a position in the key index overflowed | it wraps, as it did in a release build |

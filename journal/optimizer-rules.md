@@ -4,7 +4,7 @@
 premises are false for some plan of ours. So each logical rule of DataFusion 55.3 was read, and
 queries were written against its premises.
 
-**The decision.** Only the rules that `RULES` names in `crates/dialect/src/optimizer.rs` run, so a
+**The decision.** Only the rules that `RULES` names in `crates/rewrite/src/optimizer.rs` run, so a
 new release adds none unread. Nine are off. They serve subqueries, which the binder never leaves in
 a plan, fields of structs, computed grouping keys, or options that are off. No physical rule of
 DataFusion runs, and what its operators infer about order is [not

@@ -23,7 +23,7 @@ The tests missed them because their patterns were all unambiguous, and their tex
 3. **Our own parser and rules, over the automata of `regex-automata`.** Taken. An ordinary search
    finds where the match starts. A lazy DFA then reports every end, and the groups are found by
    scanning each part forwards and the rest backwards.
-   [`regexp/mod.rs`](../crates/dialect/src/regexp/mod.rs) has the steps.
+   [`regexp/mod.rs`](../crates/values/src/regexp/mod.rs) has the steps.
 
 We expected to need a second, quick path for unambiguous patterns, and left it out: the one path
 costs up to a fifth more than before. The URL's host cost 670 until the scan stopped paying for its

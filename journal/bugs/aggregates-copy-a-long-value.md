@@ -39,7 +39,7 @@ Grouping by arrays of a megabyte, sorting by them, or counting distinct ones too
 times their size while it is being made, and a whole batch was encoded in one step. `||` of arrays
 made a list of 16 bytes for each element of its batch.
 
-Our own code now [encodes](../../crates/dialect/src/functions/row_format.rs) a few megabytes at a
+Our own code now [encodes](../../crates/functions/src/row_format.rs) a few megabytes at a
 time, and asks for them first. A grouping by arrays has its keys measured in the same way, and its
 batches sized by bytes. `||` copies ranges. The test is
 `large_arrays_are_compared_a_few_at_a_time`.

@@ -7,7 +7,7 @@
 then copies the elements, all between two checkpoints. For narrow elements that is several times
 what it has counted. The tests had gathered only wide ones.
 
-**Fix.** [Our wrapper](../../crates/dialect/src/functions/gathering.rs) counts the elements, and
+**Fix.** [Our wrapper](../../crates/functions/src/gathering.rs) counts the elements, and
 refuses that step if the node has not that much free. The same queries now stay under 240 MiB.
 
 **Test.** `a_huge_array_under_rollup_keeps_to_the_memory`.

@@ -8,7 +8,7 @@ meet in the same way.
 only lists that were written side by side, but folding, factoring and the pushing of filters bring
 others together.
 
-**Fix.** The guard is now around the simplifier, in `crates/dialect/src/lists.rs`. For each call,
+**Fix.** The guard is now around the simplifier, in `crates/rewrite/src/lists.rs`. For each call,
 lists are put under aliases, which it does not look through. So is a column that is mentioned often
 enough for two lists to be made of its equalities.
 

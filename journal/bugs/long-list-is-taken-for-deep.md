@@ -9,7 +9,7 @@ since forms that repeat an operand can double the tree at each level.
 **Fix.** The constants of `IN` lists are counted apart from other nodes, so several lists can be in
 one condition. More than 200,000 constants, or 1,000 for another operator than equality, become one
 sorted array, which is searched by halves for each row
-([`long_lists.rs`](../../crates/dialect/src/bind/long_lists.rs)). Each item is still converted as a
+([`long_lists.rs`](../../crates/binder/src/bind/long_lists.rs)). Each item is still converted as a
 single comparison would convert it, so the length of a list does not change its meaning.
 
 **Test.** `a_value_is_compared_with_a_quarter_of_a_million_constants`, and `tests/sql/in_lists.slt`.

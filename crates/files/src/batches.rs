@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
-use understudy_dialect::{Result, held_bytes, reserve};
+use understudy_values::{Result, held_bytes, reserve};
 
 const MAX_PART_BYTES: usize = 8 << 20;
 /// A writer gathers a row's values, and then encodes them.

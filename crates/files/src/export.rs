@@ -8,8 +8,8 @@ use flate2::write::GzEncoder;
 use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, TimeZone};
 use understudy_host::Host;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, TimeZone};
 
 use crate::columnar::ParquetWriter;
 use crate::progress::{Counts, MeterId, Reporter};

@@ -7,7 +7,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 const S3_SCHEME: &str = "s3://";
 /// Linux opens no longer path, and a store's keys are shorter still.

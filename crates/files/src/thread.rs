@@ -1,8 +1,8 @@
 //! Threads for work on files.
 
 use understudy_budget::Budget;
-use understudy_dialect::{Result, SqlError};
 use understudy_host::real::Priority;
+use understudy_values::{Result, SqlError};
 
 /// As much as a query's thread has, since a load evaluates a table's defaults and checks.
 const STACK_BYTES: usize = 16 << 20;

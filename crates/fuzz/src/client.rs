@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use bytes::BytesMut;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::frontend as say;
-use understudy_dialect::{ColumnDecoder, ColumnEncoder, Context, Format, SqlType};
+use understudy_values::{ColumnDecoder, ColumnEncoder, Context, Format, SqlType};
 
 use crate::rig::RIG;
 

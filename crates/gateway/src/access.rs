@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use tokio_rustls::rustls::ServerConfig;
-use understudy_dialect::SqlError;
 use understudy_sql::{ADMINISTRATOR, Account, Actor, Database};
+use understudy_values::SqlError;
 
 use crate::Gateway;
 use crate::scram::{self, Verifier};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
-use understudy_dialect::SqlError;
+use understudy_values::SqlError;
 
 /// The most that is logged of a statement, or of an error's message.
 const MAX_TEXT_BYTES: usize = 256;

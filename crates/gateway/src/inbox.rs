@@ -6,8 +6,8 @@ use std::os::fd::RawFd;
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{DecodeContext, PgWireFrontendMessage as Message, ProtocolVersion};
 use tokio::io::{AsyncReadExt, ReadHalf};
-use understudy_dialect::{SqlError, SqlState, reserve};
 use understudy_sql::HANG_UP_GRACE;
+use understudy_values::{SqlError, SqlState, reserve};
 
 use crate::{Interruption, Result, Socket};
 

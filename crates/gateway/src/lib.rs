@@ -21,9 +21,9 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use understudy_dialect::{SqlError, SqlState};
 use understudy_host::real::LogRation;
 use understudy_sql::Database;
+use understudy_values::{SqlError, SqlState};
 
 pub use access::Access;
 pub use failures::errors_by_class;

@@ -8,7 +8,7 @@ use bytes::{BufMut, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
 use tokio::io::{AsyncWriteExt, WriteHalf};
-use understudy_dialect::{ColumnEncoder, SqlError};
+use understudy_values::{ColumnEncoder, SqlError};
 
 use crate::{Result, Socket};
 

@@ -11,8 +11,8 @@ use pgwire::messages::startup::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
-use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{Account, CancelKey, Login, Session};
+use understudy_values::{SqlError, SqlState};
 
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;

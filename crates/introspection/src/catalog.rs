@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use understudy_dialect::Relation;
+use understudy_binder::Relation;
 
 use crate::contents::{Contents, Oid};
 use crate::inventory::{Inventory, TableName};

@@ -4,7 +4,7 @@
 //! can therefore serve every SQL type.
 
 use arrow::array::ArrayRef;
-use understudy_dialect::{ColumnDecoder, Context, Format, Result, SqlType};
+use understudy_values::{ColumnDecoder, Context, Format, Result, SqlType};
 
 /// A Rust value that can be the value of a column or the result of a function.
 pub trait Cell {
@@ -55,7 +55,7 @@ pub(crate) fn array(
     let mut decoder = ColumnDecoder::new(sql_type, Format::Text, Context::default());
     for text in texts {
         // A cell may be long, or slow to compute.
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         decoder.push(text?.as_deref().map(str::as_bytes))?;
     }
     Ok(decoder.finish())

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use understudy_dialect::{Returns, SqlType};
+use understudy_binder::Returns;
+use understudy_values::SqlType;
 
 use crate::Deferred;
 

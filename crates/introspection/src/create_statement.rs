@@ -1,7 +1,7 @@
 //! `SHOW CREATE`: the statements that would make a table or a view again, without its rows, its
 //! comments or its privileges.
 
-use understudy_dialect::{SqlType, quote_identifier};
+use understudy_values::{SqlType, quote_identifier};
 
 use crate::functions::constraint_text;
 use crate::inventory::Class;

@@ -11,8 +11,9 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
     Volatility,
 };
-use understudy_dialect::{ForeignFunction, Result, SqlType};
+use understudy_binder::ForeignFunction;
 use understudy_rows::{Value, value_at};
+use understudy_values::{Result, SqlType};
 
 use crate::{Cell, Oid, cell};
 

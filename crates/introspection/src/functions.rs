@@ -7,12 +7,12 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility;
-use understudy_dialect::SqlType::{
+use understudy_binder::ForeignFunction;
+use understudy_parser::parse_name;
+use understudy_values::SqlType::{
     self, Bool, Int4, Int8, Name, RegClass, RegNamespace, RegProc, RegRole, RegType, Text,
 };
-use understudy_dialect::{
-    ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier,
-};
+use understudy_values::{Result, SqlError, SqlState, quote_identifier};
 
 use crate::inventory::Class;
 use crate::privileges::default_acl;
@@ -393,8 +393,8 @@ pub(crate) fn constraint_text(
 
 /// Otherwise a check would gain a pair of parentheses with each dump and restore.
 fn is_enclosed(condition: &str) -> bool {
-    let parsed = understudy_dialect::parse_expression(condition);
-    matches!(parsed, Ok(understudy_dialect::ast::Expr::Nested(_)))
+    let parsed = understudy_parser::parse_expression(condition);
+    matches!(parsed, Ok(understudy_parser::ast::Expr::Nested(_)))
 }
 
 fn serial_sequence(inventory: &Inventory, names: &Arguments) -> Result<Option<String>> {

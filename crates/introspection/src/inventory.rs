@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
-use understudy_dialect::{RelationColumn, SqlType, quote_identifier};
+use understudy_binder::RelationColumn;
+use understudy_values::{SqlType, quote_identifier};
 
 use crate::{
     Access, Column, Contents, Function, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema,

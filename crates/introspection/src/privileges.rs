@@ -4,7 +4,7 @@
 //! must hold at least one. In each method, `first` is the position of the object among the
 //! arguments.
 
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use crate::tables::DATABASE;
 use crate::{Arguments, Cell, Inventory, Oid, SYSTEM_SCHEMAS};

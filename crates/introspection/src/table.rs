@@ -2,7 +2,7 @@
 //! reads the column's value from a row.
 //!
 //! ```
-//! # use understudy_dialect::SqlType::{Int4, Text};
+//! # use understudy_values::SqlType::{Int4, Text};
 //! # use understudy_introspection::Table;
 //! let table = Table::awaited("understudy.workers", |_| async { Ok(vec![("worker-0", 0)]) })
 //!     .column("name", Text, |worker| worker.0)
@@ -25,7 +25,8 @@ use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use understudy_dialect::{self as dialect, RelationColumn, Result, SqlType};
+use understudy_binder::{self as binder, RelationColumn};
+use understudy_values::{Result, SqlType};
 
 use crate::{Cell, Inventory, cell};
 
@@ -161,9 +162,9 @@ impl Source {
         [self.table.columns(), &[oid]].concat()
     }
 
-    pub fn into_relation(self) -> dialect::Relation {
+    pub fn into_relation(self) -> binder::Relation {
         let columns = self.columns();
-        dialect::Relation::Table {
+        binder::Relation::Table {
             source: provider_as_source(Arc::new(self)),
             columns,
             primary_key: Vec::new(),

@@ -11,7 +11,7 @@ use datafusion::common::Result;
 use datafusion::common::scalar::copy_array_data;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
-use understudy_dialect::{checkpoint, held_bytes, reserve};
+use understudy_values::{checkpoint, held_bytes, reserve};
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 

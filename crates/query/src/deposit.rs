@@ -17,7 +17,7 @@ use datafusion::execution::SpillFile;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use understudy_dialect::held_bytes;
+use understudy_values::held_bytes;
 
 use crate::batches::{Batches, compact};
 use crate::transport::encode_batches;

@@ -5,9 +5,9 @@ use std::io;
 
 use datafusion::common::DataFusionError;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{SqlError, SqlState};
 use understudy_placement::{NodeId, WorkerId};
 use understudy_transaction::TransactionError;
+use understudy_values::{SqlError, SqlState};
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub(crate) enum Failure {

@@ -18,8 +18,8 @@ use datafusion::execution::memory_pool::{
 };
 use parking_lot::Mutex;
 use understudy_budget::{Budget, Crowd};
-use understudy_dialect::{SqlError, SqlState, blame, checkpoint, reserve};
 use understudy_placement::NodeId;
+use understudy_values::{SqlError, SqlState, blame, checkpoint, reserve};
 
 use crate::UserId;
 

@@ -226,7 +226,7 @@ impl Node {
             let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime);
             let mut builder = builder.with_default_features();
             builder.scalar_functions().get_or_insert_default().extend(crate::row_functions::all());
-            let state = understudy_dialect::install(builder)
+            let state = understudy_rewrite::install(builder)
                 .with_physical_optimizer_rules(self.physical_rules.clone())
                 .build();
             let functions = state.task_ctx();

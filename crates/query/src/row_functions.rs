@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
-use understudy_dialect::{SqlError, SqlState};
+use understudy_values::{SqlError, SqlState};
 
 static ROW_ID: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(RowId(Signature::nullary(Volatility::Volatile)).into()));

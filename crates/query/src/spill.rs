@@ -23,9 +23,9 @@ use datafusion::common::Result;
 use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use understudy_dialect::{SqlError, SqlState, checkpoint};
 use understudy_host::Host;
 use understudy_placement::NodeId;
+use understudy_values::{SqlError, SqlState, checkpoint};
 
 use crate::UserId;
 use crate::failure::Failure;

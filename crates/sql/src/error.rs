@@ -1,6 +1,7 @@
 //! Errors that more than one kind of statement reports.
 
-use understudy_dialect::{SqlError, SqlState};
+use understudy_values::{SqlError, SqlState};
+
 use understudy_transaction::{CouncilError, TransactionError};
 
 pub const UPSERT: &str = "ON CONFLICT DO UPDATE";

@@ -8,8 +8,10 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
-use understudy_dialect::{Result, SqlError, SqlState, ast, spelled_alike};
+use understudy_binder::spelled_alike;
+use understudy_parser::ast;
 use understudy_rows::{ColumnId, Value};
+use understudy_values::{Result, SqlError, SqlState};
 
 use crate::catalog::{IndexKey, Table};
 use crate::syntax::build;

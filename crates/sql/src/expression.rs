@@ -14,11 +14,12 @@ use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::PhysicalExpr;
-use understudy_dialect::{
-    Binder, Context, RelationColumn, Result, ResultColumn, RowTable, SqlError, SqlType, Typed,
-    assign_value, ast, checkpoint, held_bytes, reserve,
-};
+use understudy_binder::{Binder, RelationColumn, RowTable, Typed, assign_value};
+use understudy_parser::ast;
 use understudy_rows::{ColumnType, Row, Value, array_of, value_at};
+use understudy_values::{
+    Context, Result, ResultColumn, SqlError, SqlType, checkpoint, held_bytes, reserve,
+};
 
 use crate::catalog::stored_value;
 use crate::scope::Scope;
@@ -173,7 +174,7 @@ impl CompiledExpression {
             _ => Ok(Transformed::no(expr)),
         })?;
         let schema = Arc::new(Schema::new(fields));
-        let rewritten = understudy_dialect::with_lazy_logic(rewritten.data)?;
+        let rewritten = understudy_rewrite::with_lazy_logic(rewritten.data)?;
         let expression =
             state.create_physical_expr(rewritten.data, &DFSchema::try_from(schema.clone())?)?;
         Ok(Computed { expression, operands, schema, is_volatile })

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use understudy_budget::Stopped;
-use understudy_dialect::{Result, SqlError};
+use understudy_values::{Result, SqlError};
 
 /// A client may send its last statement and close without waiting, so a short one is allowed to
 /// finish.

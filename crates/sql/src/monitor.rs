@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::Result;
 use understudy_introspection::SystemTable;
 use understudy_rows::TableId;
 use understudy_transaction::Catalog;
+use understudy_values::Result;
 
 use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Body};

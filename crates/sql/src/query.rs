@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use understudy_dialect::Result;
 use understudy_rows::{Filter, TableShape};
+use understudy_values::Result;
 
 /// An optimized plan, and the rows that its result depends on.
 #[derive(Clone, Debug)]
@@ -23,6 +23,6 @@ impl Query {
 
 /// Optimizes a bound plan, and refuses one that would not keep an order that it relies on.
 pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let plan = understudy_dialect::optimize(state, plan)?;
-    understudy_dialect::check_orderings(&plan).map(|()| plan)
+    let plan = understudy_rewrite::optimize(state, plan)?;
+    understudy_rewrite::check_orderings(&plan).map(|()| plan)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType};
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use crate::interrupt::Interrupt;
 

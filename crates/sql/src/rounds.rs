@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_budget::blame::UNNUMBERED;
 use understudy_council::Client;
-use understudy_dialect::{SqlError, SqlState};
 use understudy_host::{Host, Losses, TAKEOVER_TIMEOUT};
 use understudy_placement::WorkerId;
 use understudy_query::Setbacks;
+use understudy_values::{SqlError, SqlState};
 
 /// How many tasks a worker is given at once, so that one reads while another waits for its rows to
 /// be stored.

@@ -22,9 +22,9 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::OwnedMutexGuard;
 use understudy_council::Author;
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::codec;
 use understudy_transaction::{Audience, CatalogEntry, CatalogVersion, Coordinator, Transaction};
+use understudy_values::{Result, SqlError, SqlState};
 
 use crate::catalog::{self, Oid, Relation, SequenceDefinition};
 use crate::error::failed;

@@ -10,12 +10,12 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use understudy_budget::{AskedThread, Budget, Newcomer, StopOnDrop, with_room_for_copies};
 use understudy_council::Client;
-use understudy_dialect::{Result, SqlError};
 use understudy_files::Locations;
 use understudy_files::progress::Meters;
 use understudy_host::Host;
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
+use understudy_values::{Result, SqlError};
 
 use crate::monitor::LiveSystem;
 use crate::sequences::Counters;

@@ -2,9 +2,9 @@
 
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use understudy_dialect::{
-    Binder, Result, ResultColumn, SqlError, SqlState, SqlType, ast, identifier,
-};
+use understudy_binder::Binder;
+use understudy_parser::ast;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType, identifier};
 
 use crate::catalog::{Index, Table};
 use crate::syntax::{Arm, Assignment, Conflict, ConflictTarget, Generated, IndexKind, build};

@@ -10,8 +10,10 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use understudy_dialect::{RelationColumn, Result, SqlType, ast};
+use understudy_binder::RelationColumn;
+use understudy_parser::ast;
 use understudy_rows::{ColumnId, Row, Value, array_of};
+use understudy_values::{Result, SqlType};
 
 use crate::catalog::Table;
 use crate::scope::Scope;

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use understudy_dialect::{PostgresSetting, Result, SqlError, SqlState, TimeZone, quote_identifier};
+use understudy_values::{PostgresSetting, Result, SqlError, SqlState, TimeZone, quote_identifier};
 
 pub const SERVER_VERSION: &str = "15.0";
 

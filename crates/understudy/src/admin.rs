@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::SqlError;
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_placement::{NodeId, SliceId, WorkerId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
+use understudy_values::SqlError;
 use understudy_worker::{SalvageOffer, Worker};
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};

@@ -207,7 +207,7 @@ fn location(text: &str) -> std::result::Result<Location, String> {
 
 /// A schema and a name, written as in SQL.
 fn table_name(text: &str) -> std::result::Result<(String, String), String> {
-    match &understudy_dialect::parse_name(text).map_err(|error| error.message)?[..] {
+    match &understudy_parser::parse_name(text).map_err(|error| error.message)?[..] {
         [name] => Ok(("public".to_owned(), name.clone())),
         [schema, name] => Ok((schema.clone(), name.clone())),
         _ => Err("a table's name has one part or two".to_owned()),

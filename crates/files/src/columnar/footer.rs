@@ -8,7 +8,7 @@ use base64::prelude::BASE64_STANDARD;
 use flatbuffers::VerifierOptions;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
-use understudy_dialect::{Result, reserve};
+use understudy_values::{Result, reserve};
 
 use super::thrift::Shape::{self, Binary, Bool, Byte, Int, List, Long, Struct, Union};
 use super::thrift::{Input, Value};

@@ -12,7 +12,7 @@ use bytes::Buf;
 use parquet::basic::Encoding;
 use parquet::column::page::Page;
 use understudy_budget::free_memory_bytes;
-use understudy_dialect::{Result, SqlState, checkpoint, reserve};
+use understudy_values::{Result, SqlState, checkpoint, reserve};
 
 use super::thrift::Input;
 use crate::Source;
@@ -218,7 +218,7 @@ mod tests {
     use parquet::arrow::ArrowWriter;
     use parquet::basic::{Compression, ZstdLevel};
     use parquet::file::properties::WriterProperties;
-    use understudy_dialect::SqlError;
+    use understudy_values::SqlError;
 
     use crate::Location;
     use crate::columnar::ParquetReader;

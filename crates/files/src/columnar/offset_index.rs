@@ -5,7 +5,7 @@
 //! which would allocate whatever a forged one claims.
 
 use parquet::file::metadata::RowGroupMetaData;
-use understudy_dialect::Result;
+use understudy_values::Result;
 
 use super::thrift::Shape::{self, List, Long, Struct};
 use super::thrift::{Input, Value};

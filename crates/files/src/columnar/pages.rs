@@ -18,7 +18,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMeta
 use parquet::file::reader::{ChunkReader, Length, SerializedPageReader};
 use parquet::schema::types::ColumnDescriptor;
 use understudy_budget::{Budget, Charge};
-use understudy_dialect::{Result, checkpoint, reserve};
+use understudy_values::{Result, checkpoint, reserve};
 
 use super::long_pages::{Body, LongDictionary, MAX_WHOLE_BYTES, SplitPage, require_room};
 use super::thrift::Input;

@@ -19,7 +19,7 @@ use parquet::basic::Type;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::schema::types::ColumnDescriptor;
-use understudy_dialect::{Result, SqlError, SqlState, checkpoint, reserve};
+use understudy_values::{Result, SqlError, SqlState, checkpoint, reserve};
 
 use super::annotations::{Annotation, has_arrow_schema, with_intervals_as_bytes};
 use super::footer::read_footer;

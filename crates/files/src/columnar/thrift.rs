@@ -5,7 +5,7 @@
 //! library could read them in another way. So the fields that are needed are read here, and the
 //! library is given a new encoding of those alone.
 
-use understudy_dialect::{Result, SqlError, checkpoint};
+use understudy_values::{Result, SqlError, checkpoint};
 
 use crate::text::malformed;
 

@@ -13,8 +13,9 @@ use arrow::datatypes::{
     DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
 };
 use arrow::error::ArrowError;
-use understudy_dialect::{
-    ColumnDecoder, Context, Format, Result, SqlError, SqlState, SqlType, admit_column, pack_column,
+use understudy_functions::pack_column;
+use understudy_values::{
+    ColumnDecoder, Context, Format, Result, SqlError, SqlState, SqlType, admit_column,
 };
 
 use super::annotations::Annotation;

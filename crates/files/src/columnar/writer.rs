@@ -12,7 +12,7 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use understudy_budget::{free_memory_bytes, heap_bytes, uncounted};
-use understudy_dialect::{
+use understudy_values::{
     ColumnEncoder, Format, Result, ResultColumn, SqlError, SqlType, TimeZone, checkpoint,
 };
 

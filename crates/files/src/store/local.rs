@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use understudy_dialect::{Result, SqlError, SqlState, checkpoint};
+use understudy_values::{Result, SqlError, SqlState, checkpoint};
 
 use super::{Readers, StoredFile, Wanted, not_found};
 use crate::Location;

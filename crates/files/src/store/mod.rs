@@ -12,7 +12,7 @@ use std::io::{self, Write};
 
 use glob::Pattern;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use local::At;
 pub use parts::Parts;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
 
 use super::StoredFile;
 use crate::Location;

@@ -17,8 +17,8 @@ use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, P
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Runtime;
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::real::Priority;
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::{StoredFile, Wanted, not_found};
 use crate::Location;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
-use understudy_dialect::{Result, SqlError, SqlState, reserve};
+use understudy_values::{Result, SqlError, SqlState, reserve};
 
 use super::StoredFile;
 use super::local::{self, At};

@@ -2,7 +2,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use tempfile::TempDir;
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
 
 use super::Readers;
 use crate::{Location, Locations};

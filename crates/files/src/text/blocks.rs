@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use memchr::{memchr_iter, memchr2_iter, memrchr_iter};
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::{CopyFormat, CopyOptions};
 use super::{SIGNATURE, malformed};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::{BufMut, Bytes, BytesMut};
-use understudy_dialect::{ColumnEncoder, Format, Result, ResultColumn, TimeZone, reserve};
+use understudy_values::{ColumnEncoder, Format, Result, ResultColumn, TimeZone, reserve};
 
 use super::{CopyFormat, CopyOptions, ESCAPES, SIGNATURE, named_by};
 

@@ -1,7 +1,7 @@
 //! Reading the rows of one block, field by field. A field that needs no unescaping is never copied.
 
 use bytes::Buf;
-use understudy_dialect::Result;
+use understudy_values::Result;
 
 use super::malformed;
 use super::{CopyFormat, CopyOptions};
@@ -190,6 +190,6 @@ fn number(text: &[u8], radix: u32, most_digits: usize, prefix: usize) -> (u8, us
     (value as u8, length)
 }
 
-fn truncated() -> understudy_dialect::SqlError {
+fn truncated() -> understudy_values::SqlError {
     malformed("unexpected end of COPY data")
 }

@@ -9,7 +9,7 @@ mod fields;
 mod reader;
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Format, Result, SqlError, SqlState};
+use understudy_values::{Format, Result, SqlError, SqlState};
 
 pub use blocks::BlockSplitter;
 pub use encoder::Encoder;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use flate2::bufread::MultiGzDecoder;
 use memchr::memchr_iter;
-use understudy_dialect::{Result, reserve};
+use understudy_values::{Result, reserve};
 
 use super::{BlockSplitter, CopyFormat, CopyOptions};
 use crate::Source;

@@ -9,8 +9,8 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
-use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
 use understudy_sql::{BindPoint, Parsed, Prepared, Response, SavepointNumber, TransactionStatus};
+use understudy_values::{Format, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::Connection;
 use super::results::{Unsent, row_description};
@@ -107,8 +107,8 @@ impl Connection<'_> {
             .zip(types)
             .zip(formats(&bind.parameter_format_codes, supplied)?))
         .map(|((bytes, &sql_type), format)| {
-            understudy_dialect::reserve(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()))?;
-            understudy_dialect::decode(bytes.as_deref(), sql_type, format, context)
+            understudy_values::reserve(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()))?;
+            understudy_values::decode(bytes.as_deref(), sql_type, format, context)
         })
         .collect::<std::result::Result<_, _>>()?;
         let formats = match statement.columns() {

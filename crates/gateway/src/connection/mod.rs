@@ -14,8 +14,8 @@ use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus as WireStatus};
 use pgwire::messages::startup::ParameterStatus;
 use tokio::time::timeout;
-use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{MessageTurn, Parsed, Session, TransactionStatus};
+use understudy_values::{SqlError, SqlState};
 
 use self::extended::Portal;
 use crate::failures::{self, Excerpt};

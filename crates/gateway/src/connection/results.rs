@@ -7,8 +7,8 @@ use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
-use understudy_dialect::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
 use understudy_sql::{CopyOut, Response, Rows};
+use understudy_values::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
 
 use super::{Connection, Expecting};
 use crate::Result;

@@ -3,7 +3,8 @@
 
 use std::collections::VecDeque;
 
-use understudy_dialect::Format;
+use understudy_values::Format;
+
 use understudy_sql::Response;
 
 use super::results::row_description;

@@ -1,7 +1,7 @@
 //! The catalogs of things that Understudy does not have, or that no user can define here. Clients
 //! ask what there is to show or to dump, and the true answer is no rows.
 
-use understudy_dialect::SqlType;
+use understudy_values::SqlType;
 
 use super::Tables;
 use crate::Table;

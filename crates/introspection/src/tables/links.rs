@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Int2, Int2Vector, Int4, Int8, Letter, Name, Oid, Text};
+use understudy_values::SqlType::{Bool, Int2, Int2Vector, Int4, Int8, Letter, Name, Oid, Text};
 
 use super::{TableConstraint, Tables};
 use crate::inventory::Class;

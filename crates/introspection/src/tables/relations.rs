@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Float4, Int2, Int4, Letter, Name, Oid, Text};
+use understudy_values::SqlType::{Bool, Float4, Int2, Int4, Letter, Name, Oid, Text};
 
 use super::server::{EXTENSION, INDEX_METHOD, TABLE_METHOD};
 use super::types::{alignment, collation, storage};

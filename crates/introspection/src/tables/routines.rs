@@ -5,10 +5,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use understudy_dialect::SqlType::{
+use understudy_binder::Returns;
+use understudy_values::SqlType::{
     self, Bool, Float4, Int2, Letter, Name, Oid, OidVector, RegProc, Text,
 };
-use understudy_dialect::{Returns, quote_identifier};
+use understudy_values::quote_identifier;
 
 use super::Tables;
 use crate::inventory::CATALOG_SCHEMA;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Int4, Letter, Name, Oid, RegProc, Text, TimestampTz};
+use understudy_values::SqlType::{Bool, Int4, Letter, Name, Oid, RegProc, Text, TimestampTz};
 
 use super::Tables;
 use crate::{Access, Role, SystemTable, Table};
@@ -149,7 +149,7 @@ fn settings() -> Arc<dyn SystemTable> {
 }
 
 pub fn keywords() -> Arc<dyn SystemTable> {
-    Table::new("pg_get_keywords", |_| understudy_dialect::reserved_words().collect())
+    Table::new("pg_get_keywords", |_| understudy_parser::reserved_words().collect())
         .column("word", Text, |word| *word)
         .fixed("catcode", Letter, "R")
         .fixed("catdesc", Text, "reserved")

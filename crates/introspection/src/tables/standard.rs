@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{self, Int4, Name, Text};
+use understudy_values::SqlType::{self, Int4, Name, Text};
 
 use super::types::catalog_name;
 use super::{Attribute, TableConstraint, Tables};

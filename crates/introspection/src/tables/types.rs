@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{self, Bool, Int2, Int4, Letter, Name, Oid, RegProc, Text};
+use understudy_values::SqlType::{self, Bool, Int2, Int4, Letter, Name, Oid, RegProc, Text};
 
 use super::Tables;
 use super::routines::conversion;

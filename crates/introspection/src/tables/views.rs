@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Int8, Name, Oid, Text, TimestampTz};
+use understudy_values::SqlType::{Bool, Int8, Name, Oid, Text, TimestampTz};
 
 use super::Tables;
 use crate::inventory::Class;

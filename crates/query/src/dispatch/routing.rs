@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use understudy_dialect::SqlState;
 use understudy_host::{HUNG_AFTER, Losses};
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
+use understudy_values::SqlState;
 
 use crate::failure::Failure;
 use crate::memory::MemoryMode;

@@ -145,7 +145,7 @@ impl Work for Job {
             }
         };
         // Each worker's message is a copy of the plan.
-        understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
+        understudy_values::reserve(2 * plan.len()).map_err(Failure::Sql)?;
         let node = &caller.node;
         let batches = loop {
             match caller.open(worker, &run).await {

@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use understudy_dialect::{SqlError, SqlState};
+use understudy_values::{SqlError, SqlState};
 
 use super::Usage;
 use super::fair_queue::{Claim, FairQueue, Permit};

@@ -29,7 +29,7 @@ use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use tokio::sync::Notify;
 use understudy_budget::Budget;
-use understudy_dialect::for_each_encoded_row;
+use understudy_functions::for_each_encoded_row;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Attempt, Gateway};

@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use understudy_budget::{Budget, StopOnDrop};
 use understudy_council::Client;
-use understudy_dialect::SqlError;
 use understudy_host::{Host, Service};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
+use understudy_values::SqlError;
 
 use super::large_messages::{LargeMessages, MessageTurn};
 use super::stages::SpoolingRuns;

@@ -28,7 +28,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::TryStreamExt;
-use understudy_dialect::{LIKE_FUNCTIONS, PARAMETER};
+use understudy_functions::{LIKE_FUNCTIONS, PARAMETER};
 use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -12,9 +12,9 @@ use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use futures::future::join_all;
 use tokio::time::Instant;
-use understudy_dialect::SqlState;
 use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
+use understudy_values::SqlState;
 
 use super::attempt::Running;
 use super::delivery::{Delivery, Progress};

@@ -12,10 +12,10 @@ use datafusion::arrow::compute::{concat_batches, filter_record_batch};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
-use understudy_dialect::{SqlState, held_bytes};
 use understudy_host::codec;
 use understudy_rows::{Filter, TableId};
 use understudy_storage::passing;
+use understudy_values::{SqlState, held_bytes};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::pushback::{is_light, suits_gateway};

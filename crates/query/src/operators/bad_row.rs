@@ -10,7 +10,7 @@ use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::physical_plan::projection::ProjectionExec;
-use understudy_dialect::SqlError;
+use understudy_values::SqlError;
 
 use super::{Expression, Plan};
 use crate::row_functions::required_argument;

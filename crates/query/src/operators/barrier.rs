@@ -1,4 +1,4 @@
-//! A [security barrier](understudy_dialect::Barrier) in a physical plan.
+//! A [security barrier](understudy_rewrite::Barrier) in a physical plan.
 //!
 //! It keeps a view's joins apart from its reader's, which would otherwise be reordered together, so
 //! that the reader's join condition could meet rows that the view's joins drop. Runtime filters may
@@ -45,11 +45,11 @@ impl ExtensionPlanner for Barrier {
         _: &dyn Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Plan>> {
-        if let Some(shared) = node.as_any().downcast_ref::<understudy_dialect::Shared>() {
+        if let Some(shared) = node.as_any().downcast_ref::<understudy_rewrite::Shared>() {
             let once = super::recursion::OncePerRound::new(shared.id);
             return Ok(Some(once.plan(inputs[0].schema(), inputs.to_vec())));
         }
-        let is_barrier = node.as_any().is::<understudy_dialect::Barrier>();
+        let is_barrier = node.as_any().is::<understudy_rewrite::Barrier>();
         Ok(is_barrier.then(|| Barrier.plan(inputs[0].schema(), inputs.to_vec())))
     }
 }

@@ -25,7 +25,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
-use understudy_dialect::{checkpoint, held_bytes};
+use understudy_values::{checkpoint, held_bytes};
 
 use super::kept_values::limit_kept_values;
 use super::loop_join::only_in_memory;

@@ -107,7 +107,7 @@ impl Codec {
     }
 
     pub fn read(&self, encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
-        understudy_dialect::reserve(DECODED_GROWTH * encoded.len())?;
+        understudy_values::reserve(DECODED_GROWTH * encoded.len())?;
         physical_plan_from_bytes_with_proto_converter(encoded, functions, self, &Nester::default())
     }
 
@@ -117,7 +117,7 @@ impl Codec {
     }
 
     pub fn read_stage(encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
-        understudy_dialect::reserve(DECODED_GROWTH * encoded.len())?;
+        understudy_values::reserve(DECODED_GROWTH * encoded.len())?;
         let (codec, nester) = (for_stages(), Nester::default());
         physical_plan_from_bytes_with_proto_converter(encoded, functions, &codec, &nester)
     }

@@ -34,7 +34,7 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::StreamExt;
-use understudy_dialect::checkpoint;
+use understudy_values::checkpoint;
 
 use super::{Expression, Operation, Plan, with_like_inputs};
 use crate::batches::Batches;

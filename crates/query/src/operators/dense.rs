@@ -24,7 +24,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use understudy_dialect::SqlState;
+use understudy_values::SqlState;
 
 use super::overflow::with_checked_totals;
 use super::{Expression, Given, Operation, Plan, with_like_inputs};

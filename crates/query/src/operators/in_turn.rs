@@ -16,7 +16,7 @@ use datafusion::physical_plan::memory::LazyMemoryExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, stream};
-use understudy_dialect::PLACE_IN_LIST;
+use understudy_rewrite::PLACE_IN_LIST;
 
 use super::concat::draws_numbers;
 use super::{Concat, MaterializedScan, Operation, Plan, Scan, nodes_of, relabel};

@@ -23,7 +23,8 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
-use understudy_dialect::{checkpoint, encoding_bytes, held_bytes, reserve};
+use understudy_functions::encoding_bytes;
+use understudy_values::{checkpoint, held_bytes, reserve};
 
 use super::repetition::widest_value;
 use super::{Expression, Operation, Plan};

@@ -15,7 +15,7 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use futures::StreamExt;
-use understudy_dialect::held_bytes;
+use understudy_values::held_bytes;
 
 use super::{Operation, Plan, with_like_inputs};
 use crate::batches::{Batches, compact};

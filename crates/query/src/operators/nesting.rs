@@ -39,7 +39,7 @@ impl Nester {
     /// Also says whether the result is to be nested.
     #[recursive::recursive]
     fn deeper<T>(&self, convert: impl FnOnce() -> Result<T>) -> Result<(T, bool)> {
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         let depth = self.depth.get() + 1;
         if depth > MAX_LEVELS {
             return not_impl_err!("a plan of more than {MAX_LEVELS} levels");

@@ -13,7 +13,7 @@ use datafusion::functions_aggregate::sum::Sum;
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
-use understudy_dialect::{CHECKED_COUNT, CHECKED_SUM, fold};
+use understudy_functions::{CHECKED_COUNT, CHECKED_SUM, fold};
 
 use super::Plan;
 

@@ -175,7 +175,7 @@ impl fmt::Display for LastRound {
     }
 }
 
-/// A [shared](understudy_dialect::Shared) subplan that reads the last round. Whichever of its
+/// A [shared](understudy_rewrite::Shared) subplan that reads the last round. Whichever of its
 /// copies runs first in a round computes the rows for them all.
 #[derive(Debug)]
 pub(super) struct OncePerRound {

@@ -19,7 +19,7 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::unnest::UnnestExec;
 use futures::{StreamExt, TryStreamExt, stream};
-use understudy_dialect::{held_bytes, reserve};
+use understudy_values::{held_bytes, reserve};
 
 use super::{Expression, Operation, Plan};
 use crate::batches::{Batches, MAX_EXPANDED_BYTES};

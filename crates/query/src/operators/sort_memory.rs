@@ -21,7 +21,7 @@ use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_budget::Budget;
-use understudy_dialect::held_bytes;
+use understudy_values::held_bytes;
 
 use super::kept_values::{array_keys, limit_kept_values};
 use super::{Given, Operation, Plan, with_like_inputs};

@@ -23,7 +23,7 @@ use datafusion::physical_expr::window::{
 };
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use understudy_dialect::checkpoint;
+use understudy_values::checkpoint;
 
 use super::{Expression, Plan};
 

@@ -154,7 +154,7 @@ impl Held {
         let bytes = 2 * batch
             .columns()
             .iter()
-            .map(|column| understudy_dialect::held_bytes(column))
+            .map(|column| understudy_values::held_bytes(column))
             .sum::<usize>();
         self.reservation.try_grow(bytes)?;
         self.batches.push_back((batch.num_rows(), bytes));
@@ -163,7 +163,7 @@ impl Held {
             arguments.collect::<Result<Vec<_>>>()?.iter().flatten().map(widest_value).sum();
         self.widest_answer = self.widest_answer.max(widest);
         let unanswered = self.batches.iter().map(|(rows, _)| rows).sum::<usize>() - self.answered;
-        understudy_dialect::reserve((self.widest_answer + self.answer_bytes) * unanswered)?;
+        understudy_values::reserve((self.widest_answer + self.answer_bytes) * unanswered)?;
         Ok(batch)
     }
 

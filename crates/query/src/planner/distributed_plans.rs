@@ -6,7 +6,7 @@
 //!
 //! - What makes a plan *right*: which columns of each scan are fixed to one value, which of those
 //!   values are equal, and whether the scan visits no slice, one, some or all. The values of the
-//!   [fixed parameters](understudy_dialect::fixed_parameters) are in the key as they are.
+//!   [fixed parameters](understudy_rewrite::fixed_parameters) are in the key as they are.
 //! - What makes it *good*: the order of magnitude of each table and of the rows that each scan is
 //!   expected to give. So a year's range gets another plan than a day's, and so does a table that
 //!   has grown.

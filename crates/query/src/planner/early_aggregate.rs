@@ -16,7 +16,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
-use understudy_dialect::OrderStatistic;
+use understudy_functions::OrderStatistic;
 
 use super::estimate::Estimator;
 use super::lineage::{column_of, columns_in, origin, substitute};

@@ -18,7 +18,7 @@ use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
 use parking_lot::Mutex;
-use understudy_dialect::LIKE_FUNCTIONS;
+use understudy_functions::LIKE_FUNCTIONS;
 use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};

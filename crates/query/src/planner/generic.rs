@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
-use understudy_dialect::{
+use understudy_rewrite::{
     Materialization, Parameters, fixed_parameters, has_parameter, is_repeatable, plan_with_values,
     with_values,
 };

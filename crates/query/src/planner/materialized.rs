@@ -17,7 +17,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableType};
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_planner::PhysicalPlanner;
 use futures::TryStreamExt;
-use understudy_dialect::Materialization;
+use understudy_rewrite::Materialization;
 
 use super::distribute::distribute_in_place;
 use super::join_keys::with_named_keys;

@@ -14,7 +14,7 @@ use datafusion::physical_expr::expressions::{InListExpr, Literal, lit};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use datafusion::physical_plan::projection::ProjectionExec;
-use understudy_dialect::PARAMETER;
+use understudy_functions::PARAMETER;
 
 use crate::operators::{Expression, Plan};
 

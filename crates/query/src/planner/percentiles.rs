@@ -20,7 +20,7 @@ use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::udaf::AggregateFunctionExpr;
-use understudy_dialect::OrderStatistic;
+use understudy_functions::OrderStatistic;
 
 use super::estimate::Estimator;
 use super::lineage::{column_of, is_deterministic, is_repeatable};

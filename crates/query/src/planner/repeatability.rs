@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
-use understudy_dialect::{is_repeatable, is_repeatable_expression};
+use understudy_rewrite::{is_repeatable, is_repeatable_expression};
 
 use super::with_materializations;
 use crate::operators::Sink;

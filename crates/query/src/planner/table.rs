@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType,
 };
 use datafusion::physical_plan::ExecutionPlan;
-use understudy_dialect::with_any_values;
+use understudy_rewrite::with_any_values;
 use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
 use super::conditions::{Translation, filter_of, translate};

@@ -24,16 +24,17 @@ use std::thread::JoinHandle;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use understudy_binder::{Binder, Catalog, Relation, RelationColumn};
 use understudy_council::{Client, Config};
-use understudy_dialect::{
-    Binder, Catalog, Relation, RelationColumn, SqlError, SqlType, optimize, parse_query,
-};
 use understudy_host::{Host, real};
+use understudy_parser::parse_query;
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
+use understudy_rewrite::optimize;
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
 use understudy_transaction::{
     BulkAction, BulkWriter, CatalogEntry, Coordinator, ReadView, Transaction,
 };
+use understudy_values::{SqlError, SqlType};
 use understudy_worker::Worker;
 
 pub struct System {
@@ -226,7 +227,7 @@ impl System {
         rules.retain(|rule| rule.name() != "OptimizeAggregateOrder");
         let plain = plain.with_physical_optimizer_rules(rules);
         let reference = SessionContext::new_with_state(
-            understudy_dialect::install(plain.with_default_features()).build(),
+            understudy_rewrite::install(plain.with_default_features()).build(),
         );
         let (stored, in_memory, shapes) = Default::default();
         System {

@@ -11,9 +11,9 @@ use datafusion::common::Result;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
 use understudy_budget::Budget;
-use understudy_dialect::held_bytes;
 use understudy_placement::WorkerId;
 use understudy_rows::split_batch;
+use understudy_values::held_bytes;
 
 use super::{Count, FragmentId, Page, RowCounts};
 use crate::batches::{Batches, compact, in_safe_batches};

@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
-use understudy_dialect::SqlState;
 use understudy_host::{DISK_STALL, Host, Service};
 use understudy_placement::{NodeId, WorkerId};
+use understudy_values::SqlState;
 
 use super::{Answer, Reply, Request};
 use crate::failure::Failure;

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use understudy_dialect::held_bytes;
 use understudy_host::codec;
 use understudy_placement::{Epoch, SliceId};
 use understudy_storage::{Allowance, Few, TableView};
+use understudy_values::held_bytes;
 use understudy_worker::Worker;
 
 use crate::dispatch::{Caller, RetryState, Scatter};

@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::Result;
+use understudy_values::Result;
+
 use understudy_transaction::{Catalog, LockPolicy};
 
 use super::rights::Object;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use understudy_council::Client;
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
 
 use super::denied;
 use super::rights::Object;

@@ -19,9 +19,9 @@ mod roles;
 mod settings;
 mod shown;
 
-use understudy_dialect::{SqlError, SqlState};
 use understudy_host::codec;
 use understudy_transaction::{CatalogEntry, Transaction};
+use understudy_values::{SqlError, SqlState};
 
 pub use locks::lock_policy;
 pub use login::Account;

@@ -1,8 +1,8 @@
 //! Who owns an object, and what others have been granted on it.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::Result;
 use understudy_transaction::Transaction;
+use understudy_values::Result;
 
 use super::put;
 use super::roles::RoleId;

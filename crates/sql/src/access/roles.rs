@@ -1,8 +1,8 @@
 //! Who there is, and whose privileges each may use.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlState};
 use understudy_transaction::Catalog;
+use understudy_values::{Result, SqlState};
 
 use super::rights::Rights;
 use crate::catalog::{Entries, Oid, decode};

@@ -4,8 +4,8 @@
 //! them invalidates no plan and fails no running transaction.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::Result;
 use understudy_transaction::Transaction;
+use understudy_values::Result;
 
 use super::put;
 use super::roles::RoleId;

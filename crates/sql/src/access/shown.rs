@@ -1,8 +1,8 @@
 //! Roles and rights as `pg_catalog` shows them. The transaction is not taken to rely on them.
 
-use understudy_dialect::Result;
 use understudy_introspection::{self as shown, Access, acl_item};
 use understudy_transaction::Catalog;
+use understudy_values::Result;
 
 use super::rights::{Object, Rights};
 use super::roles::{Actor, Role, RoleId, all_roles};

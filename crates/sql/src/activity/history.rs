@@ -14,9 +14,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_budget::uncounted;
-use understudy_dialect::SqlState;
 use understudy_placement::NodeId;
 use understudy_query::Usage;
+use understudy_values::SqlState;
 
 use crate::access::{Actor, RoleId};
 use crate::scope::Identity;

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use understudy_budget::uncounted;
-use understudy_dialect::SqlState;
 use understudy_files::progress::Meter;
 use understudy_query::{BoundPlan, Queueing, Usage};
+use understudy_values::SqlState;
 
 pub use history::PastStatement;
 pub use registry::{CancelKey, SessionRegistry};

@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::Activity;
 use super::history::History;

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::Result;
 use understudy_files::progress::Counts;
 use understudy_placement::{GatewayId, NodeId};
 use understudy_transaction::OpenTransaction;
+use understudy_values::Result;
 
 use super::registry::SessionRegistry;
 use super::waits::LatencyHistograms;

@@ -11,8 +11,10 @@ use datafusion::logical_expr::{
     Expr, ExprFuncBuilder, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Operator, WindowFrame,
     WindowFrameBound, WindowFrameUnits, binary_expr, cast, ident, lit, when,
 };
-use understudy_dialect::{BoundQuery, KEPT_ORDER, Result, SqlError, Typed, sort_key};
+use understudy_binder::{BoundQuery, Typed, sort_key};
 use understudy_query::{new_row_id, require};
+use understudy_rewrite::KEPT_ORDER;
+use understudy_values::{Result, SqlError};
 
 use super::layout::{columns_of, project};
 use super::returning::by_position;

@@ -13,10 +13,11 @@ use datafusion::logical_expr::expr::{Case, WindowFunction};
 use datafusion::logical_expr::{
     Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, ident, lit, when,
 };
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlType, packed, unpacked};
+use understudy_functions::{packed, unpacked};
 use understudy_query::{Output, new_row_id, require};
 use understudy_rows::ColumnId;
 use understudy_transaction::BulkAction;
+use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
 use super::conflicts::{Conflicts, key_of, numbered};
 use super::returning::{Returning, by_position};
@@ -463,7 +464,7 @@ pub fn checked(
 /// Rounds the times in a row of the table to the precision of their columns.
 fn round(table: &Table, row: &mut [Expr]) {
     for (own, column) in table.definition.columns.iter().zip(row) {
-        *column = own.precision.into_iter().fold(column.clone(), understudy_dialect::rounded);
+        *column = own.precision.into_iter().fold(column.clone(), understudy_functions::rounded);
     }
 }
 

@@ -10,11 +10,10 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
-use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
-use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, RowTable, SqlError, SqlType, has_written_order,
-    identifier, is_list, name_parts, without_table,
-};
+use understudy_binder::{RelationColumn, RowTable, has_written_order, is_list, without_table};
+use understudy_parser::ast::{self, BinaryOperator, Expr, SelectItem};
+use understudy_parser::name_parts;
+use understudy_values::{Result, ResultColumn, SqlError, SqlType, identifier};
 
 use super::conflicts::{Conflicts, KeyColumn, numbered, with_firsts_marked};
 use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
@@ -309,7 +308,7 @@ fn proposed_rows(
         return whole_rows(compiler, table, row, &RowPattern { given, ..pattern });
     }
     // The optimizer would merge the two projections, and so make the calls in the table's order.
-    whole_rows(compiler, table, understudy_dialect::with_effects_kept(planned.plan)?, &pattern)
+    whole_rows(compiler, table, understudy_binder::with_effects_kept(planned.plan)?, &pattern)
 }
 
 struct Lowering<'c> {
@@ -449,7 +448,7 @@ impl Lowering<'_> {
             (applies, build::number(number))
         };
         // Each of the arms' values asks for it again.
-        Some(understudy_dialect::computed_once(build::case(
+        Some(understudy_binder::computed_once(build::case(
             self.arms.iter().enumerate().map(branch),
         )))
     }
@@ -471,7 +470,7 @@ impl Lowering<'_> {
             sets_once(table, arm, &self.arbiters).then(|| build::hidden_column(EXCLUDED, IS_FIRST));
         let mut select = |(position, value): (usize, Expr)| {
             // Each value gets a copy of all the arms' conditions.
-            understudy_dialect::checkpoint()?;
+            understudy_values::checkpoint()?;
             // A literal or parameter must stay bare to take the column's type. Even a column can
             // fail to convert, but an upsert's proposed row has been converted already.
             let is_proposed = !arm.matched && matches!(self.change.action, Action::Insert { .. });
@@ -525,7 +524,7 @@ impl Lowering<'_> {
         let (mut expr, alias) = match item.clone() {
             item if !has_others => return Ok(item),
             SelectItem::UnnamedExpr(expr) => {
-                (expr.clone(), build::ident(&understudy_dialect::column_name(&expr)))
+                (expr.clone(), build::ident(&understudy_binder::column_name(&expr)))
             }
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias),
             SelectItem::QualifiedWildcard(

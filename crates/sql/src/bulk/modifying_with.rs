@@ -6,10 +6,10 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, LogicalTableSource};
-use understudy_dialect::{
-    BoundQuery, RelationColumn, Result, ResultColumn, SqlError, unfinished_at_reads,
-};
+use understudy_binder::{BoundQuery, RelationColumn};
+use understudy_rewrite::unfinished_at_reads;
 use understudy_rows::TableId;
+use understudy_values::{Result, ResultColumn, SqlError};
 
 use super::layout::{RepeatedKey, name_at};
 use crate::catalog::Table;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use understudy_dialect::ast::SelectItem;
-use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, is_repeatable_expression, numbers_to_carry, packed,
-};
+use understudy_binder::RelationColumn;
+use understudy_functions::packed;
+use understudy_parser::ast::SelectItem;
+use understudy_rewrite::{is_repeatable_expression, numbers_to_carry};
+use understudy_values::{Result, ResultColumn};
 
 use super::layout::{column_at, columns_of, project};
 use crate::expression::{Compiler, Tables, locate};

@@ -8,8 +8,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
     Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, ident, lit, try_cast,
 };
-use understudy_dialect::Result;
 use understudy_transaction::BulkAction;
+use understudy_values::Result;
 
 use super::layout::{Lowered, column_at, project};
 use super::returning::Returning;

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::Result;
 use understudy_host::codec;
 use understudy_transaction::{CatalogEntry, Transaction};
+use understudy_values::Result;
 
 use super::{Binding, Entries, Oid, uses_prefix};
 

@@ -2,8 +2,9 @@
 //! sequences.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{SqlText, SqlType};
+use understudy_parser::SqlText;
 use understudy_rows::ColumnId;
+use understudy_values::SqlType;
 
 use super::objects::Oid;
 use crate::syntax::{IndexKind, ReferentialAction};

@@ -1,7 +1,8 @@
 //! The relations that stored SQL names by their oids, as in `nextval('16384'::regclass)`.
 
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
-use understudy_dialect::{Result, SqlText};
+use understudy_parser::SqlText;
+use understudy_values::Result;
 
 use super::Oid;
 

@@ -37,10 +37,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use understudy_council::CatalogView;
-use understudy_dialect::{Result, SqlError, parse_name, quote_identifier};
 use understudy_host::codec;
+use understudy_parser::parse_name;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
+use understudy_values::{Result, SqlError, quote_identifier};
 
 pub use function_reads::FunctionReads;
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};

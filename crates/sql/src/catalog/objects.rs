@@ -9,11 +9,9 @@ use std::ops::ControlFlow;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Deserializer, Serialize};
-use understudy_dialect::{
-    self as dialect, Result, SqlError, SqlState, SqlText, SqlType, ast, identifier,
-    quote_identifier,
-};
+use understudy_parser::{SqlText, ast};
 use understudy_rows::{ColumnId, Spread, TableId, Value};
+use understudy_values::{Result, SqlError, SqlState, SqlType, identifier, quote_identifier};
 
 use super::TEMPORARY_PREFIX;
 use super::links::{ForeignKey, Index, IndexKey, SequenceDefinition};
@@ -146,7 +144,7 @@ impl Binding {
         !self.written.is_empty() && self.written.iter().all(|part| !part.is_empty())
     }
 
-    /// See [`dialect::Catalog::dropped_columns`].
+    /// See [`understudy_binder::Catalog::dropped_columns`].
     pub fn dropped_columns(&self, relation: &Relation) -> Vec<(usize, String)> {
         let present = HashSet::from_iter(relation.column_names().into_iter().map(|(id, _)| id));
         let visible = self.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
@@ -154,7 +152,7 @@ impl Binding {
         dropped.map(|(place, (_, name))| (place, name.clone())).collect()
     }
 
-    /// See [`dialect::Catalog::new_column_names`].
+    /// See [`understudy_binder::Catalog::new_column_names`].
     pub fn new_column_names(&self, relation: &Relation) -> Vec<(usize, String)> {
         let known = HashSet::from_iter(&self.columns);
         let present = relation.column_names().into_iter().enumerate();
@@ -341,5 +339,5 @@ pub fn rename_columns<'n>(
 
 fn is_reserved(word: &ast::Ident) -> bool {
     word.quote_style.is_none()
-        && dialect::reserved_words().any(|it| word.value.eq_ignore_ascii_case(it))
+        && understudy_parser::reserved_words().any(|it| word.value.eq_ignore_ascii_case(it))
 }

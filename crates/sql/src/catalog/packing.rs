@@ -6,8 +6,9 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use understudy_dialect::{Result, round_microseconds, unpacked};
+use understudy_functions::unpacked;
 use understudy_rows::{Value, value_at};
+use understudy_values::{Result, round_microseconds};
 
 use super::table::Table;
 
@@ -27,13 +28,13 @@ impl Table {
     }
 
     pub fn pack(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
-        self.convert(rows, understudy_dialect::packed)
+        self.convert(rows, understudy_functions::packed)
     }
 
     fn convert(
         &self,
         rows: LogicalPlan,
-        convert: fn(Expr, understudy_dialect::SqlType) -> Expr,
+        convert: fn(Expr, understudy_values::SqlType) -> Expr,
     ) -> Result<LogicalPlan> {
         if !self.has_arrays() {
             return Ok(rows);

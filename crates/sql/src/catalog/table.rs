@@ -5,13 +5,12 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::TableSource;
-use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, RowTable, SqlError, SqlState, SqlText, TimeZone, ast,
-    display_value, with_built_ins_qualified,
-};
+use understudy_binder::{RelationColumn, RowTable, with_built_ins_qualified};
+use understudy_parser::{SqlText, ast};
 use understudy_query::StoredTable;
 use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, TimeZone, display_value};
 
 use super::links::{Index, IndexKey};
 use super::objects::{Body, Check, ColumnDefinition, Oid, Relation, TableDefinition};

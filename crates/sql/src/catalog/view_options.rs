@@ -1,9 +1,9 @@
 //! The options of a view, which have a catalog entry of their own.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{self as dialect, Result};
 use understudy_host::codec;
 use understudy_transaction::{CatalogEntry, Transaction};
+use understudy_values::Result;
 
 use super::Entries;
 use super::objects::Oid;
@@ -45,7 +45,7 @@ impl ViewOptions {
                 "security_barrier" => self.security_barrier = *value,
                 "security_invoker" => self.security_invoker = *value,
                 _ => {
-                    return Err(dialect::SqlError::invalid_parameter(format!(
+                    return Err(understudy_values::SqlError::invalid_parameter(format!(
                         "unrecognized parameter \"{name}\""
                     )));
                 }

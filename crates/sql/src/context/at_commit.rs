@@ -1,6 +1,7 @@
 //! What a transaction's statements leave to be done when it commits.
 
-use understudy_dialect::SqlType;
+use understudy_values::SqlType;
+
 use understudy_rows::{ColumnId, TableId, Value};
 
 use crate::catalog::{ForeignKey, Oid, Table};

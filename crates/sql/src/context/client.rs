@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
-use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState};
 use understudy_transaction::LockPolicy;
+use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState};
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
@@ -93,7 +93,7 @@ impl ClientState {
 
     pub fn report_truncation(&mut self, long_names: &[String]) {
         for name in long_names {
-            let short = understudy_dialect::clip_name(name, understudy_dialect::MAX_NAME_BYTES);
+            let short = understudy_values::clip_name(name, understudy_values::MAX_NAME_BYTES);
             let message = format!("identifier \"{name}\" will be truncated to \"{short}\"");
             self.add_notice("NOTICE", &["warning", "error"], SqlState::new("42622").error(message));
         }

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use understudy_budget::{Budget, Charge, KeptBytes, Stopped};
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
 
 use crate::activity::Activity;
 

@@ -10,10 +10,10 @@ mod memory;
 
 use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
-use understudy_dialect::{Context, Result, SqlState};
 use understudy_query::{BoundPlan, Engine, Reuse, Tuning, UserId};
 use understudy_rows::Filter;
 use understudy_transaction::{BulkGrant, LockMode, ReadView, Transaction};
+use understudy_values::{Context, Result, SqlState};
 
 pub use at_commit::{Bound, Bounds, ForeignKeyCheck};
 pub use client::ClientState;

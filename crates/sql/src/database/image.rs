@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use understudy_dialect::{RelationColumn, Result, SqlState};
+use understudy_binder::RelationColumn;
 use understudy_host::codec;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
+use understudy_values::{Result, SqlState};
 
 use super::Database;
 use crate::catalog::{self, Body, Oid, RESTORED, TEMPORARY_PREFIX, Table};

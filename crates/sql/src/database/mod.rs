@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use understudy_council::Client;
-use understudy_dialect::{Result, SqlState};
 use understudy_host::Host;
 use understudy_placement::{Incarnation, NodeId};
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
+use understudy_values::{Result, SqlState};
 
 pub use image::{Image, NamedTable, Tables};
 pub use one_table::TableChoice;

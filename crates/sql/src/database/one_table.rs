@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState, SqlText};
+use understudy_parser::SqlText;
 use understudy_transaction::{Catalog, CatalogEntry};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::{Database, Image, NamedTable, Tables};
 use crate::catalog::{self, Body, Entries, Oid, Relation, Subject, oid_literals};

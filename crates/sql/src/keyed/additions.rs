@@ -8,10 +8,11 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::ast::{BinaryOperator, Expr};
-use understudy_dialect::{Result, SqlType, assign_value};
+use understudy_binder::assign_value;
+use understudy_parser::ast::{BinaryOperator, Expr};
 use understudy_rows::{Row, Value};
 use understudy_transaction::{AddedColumn, Applied, Operations, ReadBack, Transaction};
+use understudy_values::{Result, SqlType};
 
 use crate::catalog::Table;
 use crate::error::failed;

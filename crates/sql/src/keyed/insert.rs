@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_dialect::{Context, Result, RowTable, SqlState};
+use understudy_binder::RowTable;
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, TableShape, Value, value_at};
 use understudy_transaction::{Operation, Operations, Transaction};
+use understudy_values::{Context, Result, SqlState};
 
 use super::KeyedResult;
 use super::additions::Additions;

@@ -11,12 +11,11 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_dialect::ast::{self, BinaryOperator, Expr};
-use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, RowTable, SqlType, assign_value, reserve,
-};
+use understudy_binder::{RelationColumn, RowTable, assign_value};
+use understudy_parser::ast::{self, BinaryOperator, Expr};
 use understudy_rows::{Condition, FetchedBytes, Filter, Key, Row, Test, Value};
 use understudy_transaction::{LockMode, Transaction};
+use understudy_values::{Result, ResultColumn, SqlType, reserve};
 
 use super::source::{Source, elements};
 use crate::catalog::Table;

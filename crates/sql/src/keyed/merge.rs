@@ -5,9 +5,9 @@
 //! an insert under another key than the one that was looked for.
 
 use foldhash::HashSet;
-use understudy_dialect::Result;
 use understudy_rows::{Row, Value};
 use understudy_transaction::Transaction;
+use understudy_values::Result;
 
 use super::KeyedResult;
 use super::lookup::{Lookup, Wanted};

@@ -31,10 +31,10 @@ mod update;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use understudy_dialect::Result;
 use understudy_query::{Explanation, Step};
 use understudy_rows::{Key, Row};
 use understudy_transaction::Transaction;
+use understudy_values::Result;
 
 pub use insert::Insert;
 use projection::Projection;

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use understudy_dialect::ast::{Expr, SelectItem, SelectItemQualifiedWildcardKind};
-use understudy_dialect::{
-    Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts,
-};
+use understudy_binder::column_name;
+use understudy_parser::ast::{Expr, SelectItem, SelectItemQualifiedWildcardKind};
+use understudy_parser::name_parts;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, identifier};
 
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, Tables};
 use crate::syntax::build;
@@ -60,7 +60,7 @@ pub fn named_items(items: &[SelectItem], tables: &Tables) -> Result<Vec<(String,
 }
 
 fn expand(wildcard: &SelectItem, tables: &Tables) -> Result<Vec<(String, Expr)>> {
-    understudy_dialect::checkpoint()?;
+    understudy_values::checkpoint()?;
     let qualifier = match wildcard {
         SelectItem::Wildcard(options) if options.to_string().is_empty() => Vec::new(),
         SelectItem::QualifiedWildcard(

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
-use understudy_dialect::{Result, SqlError, pack_column};
+use understudy_functions::pack_column;
 use understudy_rows::{Row, value_at};
+use understudy_values::{Result, SqlError};
 
 use crate::catalog::Table;
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};

@@ -2,9 +2,10 @@
 
 use std::cmp::Ordering;
 
-use understudy_dialect::{Result, ast};
+use understudy_parser::ast;
 use understudy_rows::{Row, Value};
 use understudy_transaction::{LockMode, Transaction};
+use understudy_values::Result;
 
 use super::KeyedResult;
 use super::lookup::{Access, Lookup};

@@ -3,7 +3,9 @@
 //! Drivers send a batch in this way so that one prepared statement serves for any number of rows,
 //! as in `SELECT * FROM unnest($1::int[], $2::text[])`, or so that `RETURNING` keeps their order.
 
-use understudy_dialect::{Result, ast};
+use understudy_parser::ast;
+use understudy_values::Result;
+
 use understudy_rows::Row;
 
 use super::MAX_LOADED_ROWS;

@@ -7,7 +7,9 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{Context, Result, SqlType, assign_value, checkpoint};
+use understudy_binder::assign_value;
+use understudy_values::{Context, Result, SqlType, checkpoint};
+
 use understudy_rows::{Row, Value};
 
 use crate::catalog::Table;

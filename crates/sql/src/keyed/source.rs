@@ -2,8 +2,10 @@
 //! `unnest($1, $2) AS v (a, b)`.
 
 use arrow::array::{Array, AsArray};
-use understudy_dialect::{RelationColumn, Result, RowTable, SqlType, ast, identifier};
+use understudy_binder::{RelationColumn, RowTable};
+use understudy_parser::ast;
 use understudy_rows::{Row, Value};
+use understudy_values::{Result, SqlType, identifier};
 
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, values_of};
 use crate::syntax::build;

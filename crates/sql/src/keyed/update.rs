@@ -5,9 +5,10 @@
 //! shows nothing of its rows, first tries to send the amounts instead.
 
 use foldhash::HashSet;
-use understudy_dialect::{Result, looks_immutable};
+use understudy_binder::looks_immutable;
 use understudy_rows::{Key, Row, TableShape};
 use understudy_transaction::{LockMode, Operation, Operations, Transaction};
+use understudy_values::Result;
 
 use super::additions::Additions;
 use super::lookup::{Access, Lookup, Wanted};

@@ -19,7 +19,7 @@ use datafusion::common::ScalarValue;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use understudy_budget::{measured, uncounted};
-use understudy_dialect::{Result, SqlType};
+use understudy_values::{Result, SqlType};
 
 use super::Plan;
 use crate::scope::Environment;

@@ -19,11 +19,10 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use understudy_budget::{measured, with_room_for_copies};
-use understudy_dialect::{
-    Materialization, Parameters, Result, ResultColumn, SqlError, SqlState, SqlType,
-};
 use understudy_query::GenericPlan;
+use understudy_rewrite::{Materialization, Parameters};
 use understudy_transaction::LockMode;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 pub use cache::{PlanCache, PlanKey};
 
@@ -175,7 +174,7 @@ impl Plan {
     /// holds for as long as the catalog entries that were read on the way do.
     pub fn or_rejection(scope: &Scope, planned: Result<Plan>) -> Result<Plan> {
         // These errors say nothing about the shape.
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         match planned {
             Ok(plan) if !plan.dependencies.is_single_use && plan.pause.is_zero() => Ok(plan),
             Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
@@ -202,7 +201,7 @@ impl Plan {
         path: ExecutionPath,
     ) -> Result<Plan> {
         // Constant folding ignores errors, so it may have ignored a cancellation or a timeout.
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         compiler.scope.services.plans_made().fetch_add(1, Ordering::Relaxed);
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
         dependencies.is_single_use |= compiler.binder.is_momentary();
@@ -257,7 +256,7 @@ pub fn lock_of(command: &Command) -> Option<LockMode> {
 fn optimizer_for(scope: &Scope) -> Cow<'_, SessionState> {
     let state = scope.services.engine().state();
     match scope.environment.forbids_optional_rules {
-        true => Cow::Owned(understudy_dialect::without_optional_rules(state)),
+        true => Cow::Owned(understudy_rewrite::without_optional_rules(state)),
         false => Cow::Borrowed(state),
     }
 }

@@ -7,7 +7,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
-use understudy_dialect::{Result, SqlText, ast, identifier, is_built_in};
+use understudy_binder::is_built_in;
+use understudy_parser::{SqlText, ast};
+use understudy_values::{Result, identifier};
 
 use super::Scope;
 use super::sql_functions::called_name;

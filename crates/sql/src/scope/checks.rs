@@ -2,7 +2,7 @@
 //! it.
 
 use foldhash::HashSet;
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
 use crate::access::{Actor, Object, Role, RoleId, denied};
@@ -105,7 +105,7 @@ impl Scope {
     pub fn may_read_history(&self, actor: &Actor, relation: &Relation) -> Result<()> {
         let (mut unvisited, mut seen) = (Vec::from_iter(read_by(relation)), HashSet::default());
         while let Some(oid) = unvisited.pop() {
-            understudy_dialect::checkpoint()?;
+            understudy_values::checkpoint()?;
             if !seen.insert(oid) {
                 continue;
             }
@@ -147,7 +147,7 @@ impl Scope {
         };
         visit(actor, relation, &mut unvisited)?;
         while let Some((owner, oid)) = unvisited.pop() {
-            understudy_dialect::checkpoint()?;
+            understudy_values::checkpoint()?;
             self.find_oid(oid)?.map_or(Ok(()), |under| visit(&owner, &under, &mut unvisited))?;
         }
         Ok(())

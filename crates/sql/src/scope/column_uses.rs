@@ -12,10 +12,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Fields, Schema};
 use datafusion::logical_expr::LogicalTableSource;
-use understudy_dialect::{
-    self as dialect, Binder, RelationColumn, Result, SqlState, SqlType, checkpoint,
-};
+use understudy_binder::{self as binder, Binder, RelationColumn};
 use understudy_rows::ColumnId;
+use understudy_values::{Result, SqlState, SqlType, checkpoint};
 
 use super::{Purpose, Scope};
 use crate::catalog::{self, Body, Oid, Relation, Table, ViewDefinition, as_known};
@@ -84,7 +83,7 @@ fn field_name(relation: Oid, column: ColumnId) -> String {
 pub(super) fn outline(
     relation: Relation,
     known: &[(ColumnId, String)],
-) -> Result<dialect::Relation> {
+) -> Result<binder::Relation> {
     let oid = relation.oid;
     let ids = Vec::from_iter(relation.column_names().into_iter().map(|(id, _)| id));
     let (columns, primary_key) = if let Body::View(view) = relation.body {
@@ -103,7 +102,7 @@ pub(super) fn outline(
         Field::new(field_name(oid, id), column.sql_type.arrow(), true)
     };
     let schema = Schema::new(columns.iter().zip(&ids).map(field).collect::<Fields>());
-    Ok(dialect::Relation::Table {
+    Ok(binder::Relation::Table {
         source: Arc::new(LogicalTableSource::new(Arc::new(schema))),
         columns: as_known(columns, ids.into_iter(), known),
         primary_key,

@@ -7,12 +7,11 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::Volatility::{Stable, Volatile};
-use understudy_dialect::{
-    self as dialect, ForeignFunction, Format, RelationColumn, Result, SqlError, SqlState, SqlType,
-};
+use understudy_binder::{self as binder, ForeignFunction, RelationColumn};
 use understudy_introspection::function;
 use understudy_placement::{Hashing, Slice};
 use understudy_rows::Value;
+use understudy_values::{Format, Result, SqlError, SqlState, SqlType};
 
 use super::Scope;
 use crate::catalog::{Table, stored_value};
@@ -97,7 +96,7 @@ impl Scope {
 
     /// `understudy.locate(table, values of its distribution columns..)`: the two workers that hold
     /// such rows.
-    pub(super) fn locate(&self, arguments: &[(ScalarValue, SqlType)]) -> Result<dialect::Relation> {
+    pub(super) fn locate(&self, arguments: &[(ScalarValue, SqlType)]) -> Result<binder::Relation> {
         let (table, values) = arguments.split_first().ok_or_else(|| {
             SqlState::UNDEFINED_FUNCTION
                 .error("understudy.locate needs a table's name and its distribution values")
@@ -121,7 +120,7 @@ impl Scope {
             hidden: false,
             precision: None,
         };
-        Ok(dialect::Relation::Table {
+        Ok(binder::Relation::Table {
             source: provider_as_source(Arc::new(MemTable::try_new(
                 batch.schema(),
                 vec![vec![batch]],
@@ -132,7 +131,7 @@ impl Scope {
     }
 
     fn slice_of(&self, table: &str, values: &[(ScalarValue, SqlType)]) -> Result<Slice> {
-        let table = Table::new(self.require(&dialect::parse_name(table)?)?)?;
+        let table = Table::new(self.require(&understudy_parser::parse_name(table)?)?)?;
         let columns: Vec<_> =
             table.shape.distribution.iter().map(|&position| &table.columns[position]).collect();
         if columns.iter().any(|column| column.hidden) {
@@ -150,7 +149,7 @@ impl Scope {
             |(column, (value, from)): (&&RelationColumn, &(ScalarValue, SqlType))| match value
                 .try_as_str()
             {
-                Some(text) => dialect::decode_value(
+                Some(text) => understudy_values::decode_value(
                     text.map(str::as_bytes),
                     column.sql_type,
                     Format::Text,
@@ -159,12 +158,9 @@ impl Scope {
                 None if from.element().is_some() => {
                     Err(SqlError::unsupported("an array in understudy.locate"))
                 }
-                None => dialect::assign_value(
-                    stored_value(value)?,
-                    *from,
-                    column.sql_type,
-                    self.context,
-                ),
+                None => {
+                    binder::assign_value(stored_value(value)?, *from, column.sql_type, self.context)
+                }
             };
         let values: Vec<Value> = columns.iter().zip(values).map(stored).collect::<Result<_>>()?;
         let layout = self.services.council().map().layout.clone();

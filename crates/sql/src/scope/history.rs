@@ -15,13 +15,12 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
+use understudy_binder::{self as binder, RelationColumn, explicit_cast};
 use understudy_council::{CouncilError, Unreadable};
-use understudy_dialect::{
-    self as dialect, RelationColumn, Result, SqlError, SqlState, SqlType, display_value,
-    explicit_cast, rounded, unknown_value, unpacked,
-};
+use understudy_functions::{rounded, unknown_value, unpacked};
 use understudy_placement::Timestamp;
 use understudy_rows::{Value, array_of};
+use understudy_values::{Result, SqlError, SqlState, SqlType, display_value};
 
 use super::{Purpose, Scope};
 use crate::catalog::{self, AddedWith, ColumnDefinition, Relation, Table};
@@ -55,7 +54,7 @@ impl PastTimes {
 }
 
 impl Scope {
-    /// See [`history_clock_offset`](dialect::Catalog::history_clock_offset).
+    /// See [`history_clock_offset`](binder::Catalog::history_clock_offset).
     pub(super) fn council_clock_offset(&self) -> Result<i64> {
         let PastTimes { began: (time, instant), clock_offset, .. } = *self.moments.as_of.lock();
         if clock_offset.is_some() || self.notes.lock().purpose != Purpose::Running {
@@ -119,7 +118,7 @@ impl Scope {
         table: &Table,
         columns: Vec<RelationColumn>,
         timestamp: Timestamp,
-    ) -> Result<dialect::Relation> {
+    ) -> Result<binder::Relation> {
         if table.is_temporary {
             return Err(SqlError::unsupported("AS OF for a temporary table"));
         }
@@ -144,7 +143,7 @@ impl Scope {
         let mut primary_key = table.row_id().map_or(table.shape.key.clone(), |_| Vec::new());
         let Some(entry) = entry.filter(|entry| entry.table != Some(table.shape.id)) else {
             let source = table.as_of(timestamp).source();
-            return Ok(dialect::Relation::Table { source, columns, primary_key });
+            return Ok(binder::Relation::Table { source, columns, primary_key });
         };
         let former = Table::new(catalog::decode::<Relation>(&entry.value)?)?.as_of(timestamp);
         // DataFusion takes two scans of one name for the same rows.
@@ -182,7 +181,7 @@ impl Scope {
         }
         let plan = LogicalPlanBuilder::new(rows).project(values)?.build()?;
         let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
-        Ok(dialect::Relation::Table { source, columns, primary_key })
+        Ok(binder::Relation::Table { source, columns, primary_key })
     }
 
     /// What a column was added with, as a value of today's type, if that can be had.

@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlError, SqlText, ast};
+use understudy_binder::{self as binder, ForeignFunction};
 use understudy_introspection::{
     self as shown, Contents, Deferred, Rule, SYSTEM_SCHEMAS, SystemCatalog,
 };
+use understudy_parser::{SqlText, ast};
 use understudy_rows::ColumnId;
+use understudy_values::{Result, SqlError};
 
 use super::Scope;
 use crate::catalog::{
@@ -48,7 +50,7 @@ const NOT_LISTINGS: [&str; 19] = [
 
 impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
-    pub(super) fn system_table(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+    pub(super) fn system_table(&self, name: &[String]) -> Result<Option<binder::Relation>> {
         match (self.system_schema_of(name)?, name.last()) {
             (Some(schema), Some(name)) => {
                 // These show the state of the nodes at this moment, and not a snapshot. Only one

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::Volatility::Volatile;
-use understudy_dialect::{ForeignFunction, SqlType};
+use understudy_binder::ForeignFunction;
 use understudy_introspection::{SystemTable, function};
+use understudy_values::SqlType;
 
 use super::Scope;
 use crate::monitor::{Signal, Viewer};

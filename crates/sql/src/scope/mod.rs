@@ -29,13 +29,12 @@ use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use understudy_dialect::{
-    self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
-};
+use understudy_binder::{self as binder, RelationColumn};
 use understudy_introspection::SystemCatalog;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Catalog, Transaction};
+use understudy_values::{Context, Result, SqlError, SqlState, SqlType, TimeZone};
 
 pub use checks::OWN_NAMES;
 pub use history::PastTimes;
@@ -356,7 +355,7 @@ impl Scope {
     }
 
     pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         self.entry(catalog::name_key(schema, name))
             .map_or(Ok(None), |oid| self.find_oid(decode(&oid)?))
     }
@@ -385,7 +384,7 @@ impl Scope {
 
     pub fn require(&self, name: &[String]) -> Result<Relation> {
         let missing =
-            || SqlError::no_relation(name, &dialect::Catalog::relations_beside(self, name));
+            || SqlError::no_relation(name, &binder::Catalog::relations_beside(self, name));
         self.find(name)?.ok_or_else(missing)
     }
 
@@ -550,7 +549,7 @@ impl Scope {
         name: &[String],
         owners: &[RoleId],
         as_of: Option<Timestamp>,
-    ) -> Result<Option<dialect::Relation>> {
+    ) -> Result<Option<binder::Relation>> {
         let Some(relation) = self.find(name)? else { return Ok(None) };
         self.read_as(&relation, name, &relation.column_names(), owners, as_of).map(Some)
     }
@@ -563,7 +562,7 @@ impl Scope {
         known: &[(ColumnId, String)],
         owners: &[RoleId],
         as_of: Option<Timestamp>,
-    ) -> Result<dialect::Relation> {
+    ) -> Result<binder::Relation> {
         let described = self.describe(relation.clone(), known, owners, as_of)?;
         if self.is_outlining() {
             return Ok(described);
@@ -592,12 +591,12 @@ fn others_temporary() -> SqlError {
 }
 
 /// A relation whose rows a plan computes.
-pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> dialect::Relation {
+pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> binder::Relation {
     let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
-    dialect::Relation::Table { source, columns, primary_key: Vec::new() }
+    binder::Relation::Table { source, columns, primary_key: Vec::new() }
 }
 
-impl dialect::Catalog for Scope {
+impl binder::Catalog for Scope {
     fn relations_beside(&self, name: &[String]) -> Vec<String> {
         let schemas = match self.split(name) {
             Ok((Some(schema), _)) => vec![schema],
@@ -606,7 +605,7 @@ impl dialect::Catalog for Scope {
         schemas.into_iter().flat_map(|schema| catalog::names_in(&self.catalog, schema)).collect()
     }
 
-    fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+    fn relation(&self, name: &[String]) -> Result<Option<binder::Relation>> {
         if let [schema, name] = name
             && schema.is_empty()
         {
@@ -630,7 +629,7 @@ impl dialect::Catalog for Scope {
         function: u64,
         name: &[String],
         time: Option<&Expr>,
-    ) -> Result<Option<dialect::KnownRelation>> {
+    ) -> Result<Option<binder::KnownRelation>> {
         self.read_for_function(Oid(function), name, time, &[], None)
     }
 
@@ -655,7 +654,7 @@ impl dialect::Catalog for Scope {
         self.council_clock_offset()
     }
 
-    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
+    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         match self.system_table(name)? {
             Some(_) => Err(SqlError::unsupported("AS OF for a system table")),
             None => self.relation_to_read(name, &[], Some(self.timestamp_at(time)?)),
@@ -666,7 +665,7 @@ impl dialect::Catalog for Scope {
         &self,
         name: &[String],
         arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<dialect::Relation>> {
+    ) -> Result<Option<binder::Relation>> {
         match name.join(".").as_str() {
             "understudy.locate" => self.locate(arguments).map(Some),
             "pg_show_all_settings" | "pg_catalog.pg_show_all_settings" if arguments.is_empty() => {
@@ -694,16 +693,16 @@ impl dialect::Catalog for Scope {
         &self,
         name: &[String],
         arguments: usize,
-        rival: dialect::BuiltInRival,
-    ) -> Result<Vec<dialect::SqlFunction<'_>>> {
+        rival: binder::BuiltInRival,
+    ) -> Result<Vec<binder::SqlFunction<'_>>> {
         self.find_functions(name, arguments, rival)
     }
 
-    fn use_function(&self, name: &[String], function: &dialect::SqlFunction) -> Result<()> {
+    fn use_function(&self, name: &[String], function: &binder::SqlFunction) -> Result<()> {
         self.bind_call(name, function)
     }
 
-    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {
         let found = (self.sequence_function(name, arguments)?)
             .map_or_else(|| self.catalog_function(name, arguments), |found| Ok(Some(found)))?;
         if found.iter().any(|it| it.body.signature().volatility == Volatility::Volatile) {

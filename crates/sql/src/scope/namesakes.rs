@@ -6,7 +6,9 @@
 
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
-use understudy_dialect::{Result, SqlText, TableMention, checkpoint};
+use understudy_binder::TableMention;
+use understudy_parser::SqlText;
+use understudy_values::{Result, checkpoint};
 
 use super::{Purpose, Scope};
 use crate::catalog::{Binding, ViewDefinition, is_word};

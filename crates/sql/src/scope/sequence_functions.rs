@@ -6,9 +6,11 @@ use std::sync::Arc;
 use datafusion::logical_expr::Volatility::Volatile;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use understudy_dialect::SqlType::{Bool, Int8, Text};
-use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name};
+use understudy_binder::ForeignFunction;
 use understudy_introspection::{Table, function};
+use understudy_parser::parse_name;
+use understudy_values::SqlType::{Bool, Int8, Text};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::Scope;
 use crate::catalog::{Oid, Relation, relation_key};
@@ -139,7 +141,7 @@ impl Scope {
     pub(super) fn sequence_as_table(
         &self,
         relation: &Relation,
-    ) -> Result<understudy_dialect::Relation> {
+    ) -> Result<understudy_binder::Relation> {
         let definition = relation.sequence().expect("the caller found a sequence").clone();
         let sequence =
             Arc::new(Sequence { oid: relation.oid, name: relation.name.clone(), definition });

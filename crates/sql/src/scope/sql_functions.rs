@@ -8,11 +8,10 @@
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use foldhash::HashSet;
-use understudy_dialect::{
-    self as dialect, BuiltInRival, KnownRelation, Result, Returns, SqlError, SqlFunction, SqlState,
-    SqlText, SqlType,
-};
+use understudy_binder::{self as binder, BuiltInRival, KnownRelation, Returns, SqlFunction};
+use understudy_parser::SqlText;
 use understudy_placement::Timestamp;
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::{Needed, Scope};
 use crate::access::{Actor, Object, RoleId};
@@ -380,7 +379,7 @@ impl BodyScope<'_> {
         Ok(functions)
     }
 
-    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<dialect::Relation>> {
+    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<binder::Relation>> {
         let system_table = |name: &[String]| match (self.scope.system_table(name)?, as_of) {
             (Some(_), Some(_)) => Err(SqlError::unsupported("AS OF for a system table")),
             (found, _) => Ok(found),
@@ -406,8 +405,8 @@ impl BodyScope<'_> {
     }
 }
 
-impl dialect::Catalog for BodyScope<'_> {
-    fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+impl binder::Catalog for BodyScope<'_> {
+    fn relation(&self, name: &[String]) -> Result<Option<binder::Relation>> {
         self.read(name, self.as_of)
     }
 
@@ -429,7 +428,7 @@ impl dialect::Catalog for BodyScope<'_> {
         self.scope.council_clock_offset()
     }
 
-    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
+    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         self.read(name, Some(self.scope.timestamp_at(time)?))
     }
 
@@ -437,7 +436,7 @@ impl dialect::Catalog for BodyScope<'_> {
         &self,
         name: &[String],
         arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<dialect::Relation>> {
+    ) -> Result<Option<binder::Relation>> {
         self.scope.table_function(name, arguments)
     }
 
@@ -469,7 +468,7 @@ impl dialect::Catalog for BodyScope<'_> {
         self.scope.bind_call(&[function.schema.clone(), function.name.clone()], function)
     }
 
-    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {
         self.scope.function(name, arguments)
     }
 }

@@ -15,9 +15,9 @@
 //! defines the same object again.
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use understudy_dialect::{
-    self as dialect, Binder, ColumnEncoder, Format, Result, SessionLiteral, SqlText, SqlType,
-};
+use understudy_binder::{Binder, SessionLiteral};
+use understudy_parser::SqlText;
+use understudy_values::{ColumnEncoder, Format, Result, SqlType};
 
 use super::Scope;
 use crate::catalog::{self, Oid, Relation, decode, is_regclass_cast, is_word, oid_literals};
@@ -71,7 +71,7 @@ impl Scope {
         SessionLiteral { text, sql_type, .. }: &SessionLiteral,
     ) -> Result<Option<String>> {
         if *sql_type == SqlType::RegClass {
-            let name = dialect::parse_name(text)?;
+            let name = understudy_parser::parse_name(text)?;
             return Ok(match text.parse::<u64>() {
                 Ok(oid) => Some(oid.to_string()),
                 Err(_) if self.system_schema_of(&name)?.is_some() => None,
@@ -82,7 +82,12 @@ impl Scope {
                 },
             });
         }
-        let value = dialect::decode(Some(text.as_bytes()), *sql_type, Format::Text, self.context)?;
+        let value = understudy_values::decode(
+            Some(text.as_bytes()),
+            *sql_type,
+            Format::Text,
+            self.context,
+        )?;
         let mut spelling = bytes::BytesMut::new();
         ColumnEncoder::new(&value.to_array()?, *sql_type, Format::Text, self.context.time_zone)?
             .write(0, &mut spelling);

@@ -11,10 +11,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
-use understudy_dialect::{
-    FORMER_COLUMNS, Result, SqlText, ast, identifier, is_table_with_clauses, name_parts,
-};
+use understudy_binder::FORMER_COLUMNS;
+use understudy_parser::{SqlText, ast, is_table_with_clauses, name_parts};
 use understudy_rows::ColumnId;
+use understudy_values::{Result, identifier};
 
 use super::Scope;
 use super::namesakes::Aliases;

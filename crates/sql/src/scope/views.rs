@@ -10,11 +10,11 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use foldhash::HashSet;
-use understudy_dialect::{
-    self as dialect, Barrier, Binder, RelationColumn, Result, SqlState, SqlType,
-};
+use understudy_binder::{self as binder, Binder, RelationColumn};
 use understudy_placement::Timestamp;
+use understudy_rewrite::Barrier;
 use understudy_rows::ColumnId;
+use understudy_values::{Result, SqlState, SqlType};
 
 use super::column_uses::outline;
 use super::sql_functions::{BodyScope, called_name};
@@ -34,7 +34,7 @@ impl Scope {
         known: &[(ColumnId, String)],
         owners: &[RoleId],
         as_of: Option<Timestamp>,
-    ) -> Result<dialect::Relation> {
+    ) -> Result<binder::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
             Body::View(_) | Body::Table(_) if self.is_outlining() => outline(relation, known),
@@ -85,7 +85,7 @@ impl Scope {
                 if let Some(timestamp) = as_of {
                     return self.table_as_of(&table, columns, timestamp);
                 }
-                Ok(dialect::Relation::Table { source: table.source(), columns, primary_key })
+                Ok(binder::Relation::Table { source: table.source(), columns, primary_key })
             }
         }
     }
@@ -190,11 +190,11 @@ struct ViewScope<'s> {
 }
 
 impl ViewScope<'_> {
-    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<dialect::Relation>> {
+    fn read(&self, name: &[String], as_of: Option<Timestamp>) -> Result<Option<binder::Relation>> {
         let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
             return match (self.scope.system_table(name)?, as_of) {
                 (Some(_), Some(_)) => {
-                    Err(dialect::SqlError::unsupported("AS OF for a system table"))
+                    Err(understudy_values::SqlError::unsupported("AS OF for a system table"))
                 }
                 (found, _) => Ok(found),
             };
@@ -206,8 +206,8 @@ impl ViewScope<'_> {
     }
 }
 
-impl dialect::Catalog for ViewScope<'_> {
-    fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+impl binder::Catalog for ViewScope<'_> {
+    fn relation(&self, name: &[String]) -> Result<Option<binder::Relation>> {
         self.read(name, self.as_of)
     }
 
@@ -241,7 +241,7 @@ impl dialect::Catalog for ViewScope<'_> {
         self.scope.council_clock_offset()
     }
 
-    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<dialect::Relation>> {
+    fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
         let found = self.read(name, Some(self.scope.timestamp_at(time)?))?;
         let binding = self.bindings.iter().find(|binding| binding.written == name);
         if let Some(binding) = binding.filter(|_| !self.scope.is_outlining()) {
@@ -257,7 +257,7 @@ impl dialect::Catalog for ViewScope<'_> {
         &self,
         name: &[String],
         arguments: &[(ScalarValue, SqlType)],
-    ) -> Result<Option<dialect::Relation>> {
+    ) -> Result<Option<binder::Relation>> {
         self.scope.table_function(name, arguments)
     }
 
@@ -273,12 +273,12 @@ impl dialect::Catalog for ViewScope<'_> {
         &self,
         name: &[String],
         arguments: usize,
-        _: dialect::BuiltInRival,
-    ) -> Result<Vec<dialect::SqlFunction<'_>>> {
+        _: binder::BuiltInRival,
+    ) -> Result<Vec<binder::SqlFunction<'_>>> {
         self.bodies.bound_functions(name, arguments)
     }
 
-    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {
         self.scope.function(name, arguments)
     }
 }

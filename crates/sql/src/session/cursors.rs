@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use futures::StreamExt;
 use tokio::sync::Mutex;
 use understudy_budget::Charge;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState};
 use understudy_query::{KeptOnDisk, Spool, UserId};
+use understudy_values::{Result, ResultColumn, SqlError, SqlState};
 
 use super::Session;
 use crate::results::{Batches, Rows, Tag};

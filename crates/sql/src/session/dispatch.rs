@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use futures::FutureExt;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
+use understudy_parser::ast;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use super::{Prepared, Session};
 use crate::activity::TransactionStatus;

@@ -23,9 +23,9 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use foldhash::HashMap;
 use understudy_budget::{Budget, Charge};
-use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
 use understudy_query::{MessageTurn, UserId};
 use understudy_transaction::MAX_RESTARTS;
+use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
 
 pub use transactions::SavepointNumber;
 use transactions::SessionTransaction;

@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::TryFutureExt;
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{ReadPoint, Savepoint, Transaction};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::Session;
 use super::cursors::Cursor;

@@ -1,6 +1,6 @@
 //! The work that statements left for the end of their transaction.
 
-use understudy_dialect::Result;
+use understudy_values::Result;
 
 use super::ddl::drop_relations;
 use super::integrity::check_foreign_key;

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{Result, SqlError, SqlState, SqlType};
 use understudy_transaction::ReadPoint;
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::execute::run_plan;
 use super::response::Response;

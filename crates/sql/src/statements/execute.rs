@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use futures::future::select;
-use understudy_dialect::Result;
 use understudy_query::BoundPlan;
 use understudy_transaction::LockMode;
+use understudy_values::Result;
 
 use super::bulk::run_modifying_with;
 use super::integrity::{

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
 use understudy_query::{BoundPlan, Explanation, Step, milliseconds};
+use understudy_values::{Result, ResultColumn, SqlError, SqlType};
 
 use super::execute::execute;
 use super::planning::bind_values;

@@ -14,9 +14,8 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{
-    Binder, BuiltInRival, Catalog, NoTables, Relation, Result, SqlError, SqlFunction, SqlType,
-};
+use understudy_binder::{Binder, BuiltInRival, Catalog, NoTables, Relation, SqlFunction};
+use understudy_values::{Result, SqlError, SqlType};
 
 use super::execute::run_plan;
 use super::planning::{cached_plan, find_plan, plan_for_key};

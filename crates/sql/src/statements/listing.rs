@@ -14,11 +14,11 @@ use foldhash::quality::RandomState;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::OnceCell;
-use understudy_dialect::{
-    Materialization, Result, SqlError, SqlType, is_streamed, is_volatile_call,
-};
+use understudy_binder::is_streamed;
 use understudy_query::{BoundPlan, Engine};
+use understudy_rewrite::{Materialization, is_volatile_call};
 use understudy_transaction::{Catalog, Listing, ReadView};
+use understudy_values::{Result, SqlError, SqlType};
 
 use crate::context::StatementContext;
 use crate::plan::{ExecutionPath, Plan};

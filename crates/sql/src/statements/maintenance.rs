@@ -1,6 +1,7 @@
 //! `LOCK TABLE`, `ANALYZE` and `VACUUM`.
 
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
+
 use understudy_transaction::LockMode;
 
 use crate::catalog::{self, Body, Table};

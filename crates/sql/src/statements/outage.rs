@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
 
 use crate::context::StatementContext;
 use crate::services::Services;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{Result, SqlType};
+use understudy_values::{Result, SqlType};
 
 use crate::context::StatementContext;
 use crate::plan::{Plan, PlanKey};

@@ -1,6 +1,6 @@
 //! How a statement answers.
 
-use understudy_dialect::{Format, Result, SqlError};
+use understudy_values::{Format, Result, SqlError};
 
 use super::copy::CopyOut;
 use crate::results::Rows;

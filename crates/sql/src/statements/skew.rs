@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_placement::{Layout, SliceId, WorkerId};
 use understudy_transaction::Transaction;
+use understudy_values::{Result, SqlError, SqlState};
 
 use crate::catalog;
 

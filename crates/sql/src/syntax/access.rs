@@ -3,7 +3,7 @@
 use std::fmt;
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::Name;
 use super::definitions::{Definition, Kind};

@@ -4,11 +4,13 @@
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use understudy_dialect::ast::helpers::attached_token::AttachedToken;
-use understudy_dialect::ast::{
+use understudy_binder::is_value_keyword;
+use understudy_parser::ast::helpers::attached_token::AttachedToken;
+use understudy_parser::ast::{
     self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, TableWithJoins,
 };
-use understudy_dialect::{SqlText, hidden_identifier, identifier, is_value_keyword};
+use understudy_parser::{SqlText, hidden_identifier};
+use understudy_values::identifier;
 
 /// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no
 /// defaults.
@@ -238,7 +240,7 @@ pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
     else {
         return None;
     };
-    let parts = understudy_dialect::name_parts(name);
+    let parts = understudy_parser::name_parts(name);
     let called = match alias {
         Some(alias) if !alias.columns.is_empty() => return None,
         Some(alias) => identifier(&alias.name),

@@ -2,7 +2,8 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, ast};
+use understudy_parser::ast;
+use understudy_values::{Result, SqlError};
 
 use super::reader::Reader;
 use super::{Name, build};
@@ -214,8 +215,8 @@ impl Reader<'_> {
             ast::Expr::Subquery(query) => {
                 let one = |nth| {
                     // Each column gets a copy of the query.
-                    understudy_dialect::checkpoint()?;
-                    Ok(understudy_dialect::subquery_result(query, nth, width))
+                    understudy_values::checkpoint()?;
+                    Ok(understudy_binder::subquery_result(query, nth, width))
                 };
                 (0..width).map(one).collect()
             }

@@ -2,8 +2,8 @@
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_budget::current_bytes;
-use understudy_dialect::{Result, SqlError};
 use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlError};
 
 use super::definitions::Definition;
 use super::reader::Reader;

@@ -1,9 +1,10 @@
 //! The grammar of `COPY`, old and new.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlState, parse_name};
 use understudy_files::text::{CopyFormat, CopyOptions};
 use understudy_files::{Compression, FileFormat};
+use understudy_parser::parse_name;
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::reader::Reader;
 use super::{Command, Name, Parsed, build};

@@ -2,7 +2,8 @@
 
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType};
+use understudy_parser::SqlText;
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::access::{AccessChange, Target};
 use super::definitions::{
@@ -327,7 +328,7 @@ impl Reader<'_> {
                 Some("REFERENCES") => {
                     constraints.push(self.references(name, vec![column.name.clone()])?)
                 }
-                Some("COLLATE") => understudy_dialect::check_collation(&self.name()?)?,
+                Some("COLLATE") => understudy_binder::check_collation(&self.name()?)?,
                 Some("GENERATED") => {
                     let (generated, options) = self.identity()?;
                     (column.identity, column.sequence, column.not_null) =

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use understudy_dialect::{SqlText, SqlType, ast};
+use understudy_parser::{SqlText, ast};
+use understudy_values::SqlType;
 
 use super::Name;
 use super::access::AccessChange;

@@ -2,7 +2,9 @@
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, Returns, SqlError, SqlState, SqlText, SqlType};
+use understudy_binder::Returns;
+use understudy_parser::SqlText;
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::reader::Reader;
 use super::{Definition, Name};

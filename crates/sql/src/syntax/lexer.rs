@@ -165,7 +165,7 @@ fn comment_end(bytes: &[u8], mut at: usize) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use datafusion::sql::sqlparser::tokenizer::Token;
-    use understudy_dialect::SqlText;
+    use understudy_parser::SqlText;
 
     use super::*;
 

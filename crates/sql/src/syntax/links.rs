@@ -2,7 +2,8 @@
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType, ast};
+use understudy_parser::{SqlText, ast};
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::Name;
 use super::definitions::{Alteration, Constraint, Definition};

@@ -18,7 +18,7 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{Context, Format, SqlType, checkpoint, decode, reserve};
+use understudy_values::{Context, Format, SqlType, checkpoint, decode, reserve};
 
 use super::lexer::{Lexed, NUMBER_MARK, STRING_MARK, is_word_byte};
 

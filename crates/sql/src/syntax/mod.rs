@@ -24,9 +24,10 @@ mod shape;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use understudy_dialect::{Result, SqlType, ast};
 use understudy_files::text::CopyOptions;
+use understudy_parser::ast;
 use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlType};
 
 pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
@@ -262,7 +263,7 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     let mut reader = Reader::new(sql)?;
     let mut statements = Vec::new();
     while reader.start_statement() {
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         statements.push(reader.statement()?);
         reader.end_statement()?;
     }

@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlState, ast, identifier, name_parts};
+use understudy_parser::{ast, name_parts};
 use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlError, SqlState, identifier};
 
 use super::changes::Change;
 use super::definitions::{Definition, NewTable};
@@ -36,7 +37,7 @@ impl Reader<'_> {
         let has_changes = tables.iter().any(|table| matches!(table.body, Body::Change(_)));
         for CommonTable { name, columns, materialized, body } in tables {
             // Each part gets a copy of all the items before it.
-            understudy_dialect::checkpoint()?;
+            understudy_values::checkpoint()?;
             // If any item is a change, each item becomes a part, and leaves in `with` a query of
             // what that part gives.
             let result = build::select_from(&build::provided(&parts.len().to_string()), &[]);

@@ -3,9 +3,8 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
-use understudy_dialect::{
-    Result, SqlError, SqlText, SqlType, Tokens, ast, identifier, parse_query,
-};
+use understudy_parser::{SqlText, Tokens, ast, parse_query};
+use understudy_values::{Result, SqlError, SqlType, identifier};
 
 use super::Name;
 
@@ -158,7 +157,7 @@ impl<'t> Reader<'t> {
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         let mut items = vec![item(self)?];
         while self.take_token(Token::Comma) {
-            understudy_dialect::checkpoint()?;
+            understudy_values::checkpoint()?;
             items.push(item(self)?);
         }
         Ok(items)

@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
-use understudy_dialect::ast::{self, Value, ValueWithSpan, VisitMut};
-use understudy_dialect::{Binder, Lifter, SqlType, parameter_number};
+use understudy_binder::{Binder, Lifter, parameter_number};
+use understudy_parser::ast::{self, Value, ValueWithSpan, VisitMut};
+use understudy_values::SqlType;
 
 use super::lexer::{Lexed, Literal};
 use super::{Action, Change, Command, Effect, Parsed};

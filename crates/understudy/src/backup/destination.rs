@@ -13,7 +13,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use understudy_dialect::SqlState;
+use understudy_values::SqlState;
+
 use understudy_files::Location;
 
 use super::{At, BackupError, Result, manifest};
@@ -151,7 +152,7 @@ fn require_vacant(location: &Location) -> Result<bool> {
     }
 }
 
-fn remove_saved(root: &Location) -> understudy_dialect::Result<()> {
+fn remove_saved(root: &Location) -> understudy_values::Result<()> {
     root.join(manifest::TEMPORARY_NAME).remove().and_then(|()| root.join(TABLES).remove())
 }
 

@@ -19,7 +19,6 @@ use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use understudy_budget::free_memory_bytes;
-use understudy_dialect::SqlState;
 use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
 use understudy_files::{Location, Readers, aside_with_budget, cut_by_size, written_bytes};
 use understudy_placement::{Epoch, SliceId};
@@ -27,6 +26,7 @@ use understudy_query::Setbacks;
 use understudy_rows::{ColumnType, Filter, TableShape};
 use understudy_sql::NamedTable;
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, ReadView, TransactionError};
+use understudy_values::SqlState;
 use understudy_worker::Worker;
 
 use super::manifest::{Summary, damaged};

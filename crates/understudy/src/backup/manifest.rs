@@ -8,10 +8,10 @@ use std::path::{Component, Path, PathBuf};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use understudy_dialect::SqlState;
 use understudy_files::{Location, Readers, Source, Target};
 use understudy_host::codec;
 use understudy_sql::Image;
+use understudy_values::SqlState;
 
 use super::{At, BackupError, Result};
 

@@ -21,10 +21,10 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::SqlError;
 use understudy_files::{Location, aside};
 use understudy_placement::WorkerId;
 use understudy_sql::{Database, TableChoice};
+use understudy_values::SqlError;
 
 pub use files::{FileTask, FileWork};
 pub use manifest::Summary;

@@ -15,8 +15,8 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use understudy_dialect::SqlError;
 use understudy_sql::Actor;
+use understudy_values::SqlError;
 
 use super::connections::Connection;
 use super::{Console, Shared, refusal};

@@ -18,9 +18,9 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use understudy_dialect::{SqlError, SqlState};
 use understudy_gateway::{Access, LoginLimits, Throttle};
 use understudy_sql::{Actor, Database, PastStatement, SessionReport, Signal};
+use understudy_values::{SqlError, SqlState};
 
 use crate::monitor::{Monitor, SystemStatus};
 use crate::outage::Outage;

@@ -14,11 +14,11 @@ use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 use tokio::sync::OnceCell;
-use understudy_dialect::{SqlError, SqlState};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_placement::{Map, NodeId, SliceId, WorkerId};
 use understudy_sql::{Actor, Database, PastStatement, Report, RoleId, Signal, Viewer, gateway_of};
+use understudy_values::{SqlError, SqlState};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;

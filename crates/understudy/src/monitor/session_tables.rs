@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Float8, Int4, Int8, Name, Oid, Text, TimestampTz};
 use understudy_introspection::{SystemTable, Table};
 use understudy_placement::TransactionId;
 use understudy_sql::{PastStatement, SessionReport, Viewer};
+use understudy_values::SqlType::{Bool, Float8, Int4, Int8, Name, Oid, Text, TimestampTz};
 
 use super::Monitor;
 

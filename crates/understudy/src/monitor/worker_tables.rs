@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use understudy_dialect::SqlType::{Float8, Int4, Int8, Name, Text};
 use understudy_introspection::{SystemTable, Table};
 use understudy_placement::WorkerId;
 use understudy_rows::TableId;
 use understudy_sql::Viewer;
 use understudy_transaction::TableSize;
+use understudy_values::SqlType::{Float8, Int4, Int8, Name, Text};
 
 use super::{Monitor, SystemStatus};
 use crate::admin::{self, Reply, Request};

@@ -162,7 +162,7 @@ impl Coordinator {
             grant,
         };
         // Each worker's message is a copy of the plan.
-        understudy_dialect::reserve(2 * plan.encoded.len()).map_err(Failure::Sql)?;
+        understudy_values::reserve(2 * plan.encoded.len()).map_err(Failure::Sql)?;
         loop {
             let install =
                 |handle| Request::Install { handle, task: task.clone(), key, plan: plan.clone() };

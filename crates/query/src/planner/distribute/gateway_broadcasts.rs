@@ -16,7 +16,7 @@ use datafusion::arrow::compute::{
 use datafusion::common::Result;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use futures::TryStreamExt;
-use understudy_dialect::held_bytes;
+use understudy_values::held_bytes;
 
 use super::placement::{Place, Placed};
 use super::{Distributor, Fetch};

@@ -6,8 +6,10 @@
 
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, ident, when};
 use futures::TryStreamExt;
-use understudy_dialect::{RelationColumn, Result, RowTable, SqlError, SqlType, ast};
+use understudy_binder::{RelationColumn, RowTable};
+use understudy_parser::ast;
 use understudy_rows::value_at;
+use understudy_values::{Result, SqlError, SqlType};
 
 use super::{Staged, Staging};
 use crate::bulk::{UpdatedKey, name_at, project};

@@ -11,8 +11,8 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScan};
-use understudy_dialect::{is_repeatable, is_repeatable_expression};
 use understudy_query::{StoredTable, required_value};
+use understudy_rewrite::{is_repeatable, is_repeatable_expression};
 use understudy_rows::TableId;
 
 /// A row of the table matters only if its `column` equals `value` for some row of `source`.

@@ -19,10 +19,10 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_query::{Output, StoredTable, WriteError, new_row_id};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Spread, TableShape, Value};
 use understudy_transaction::{BulkAction, BulkGrant, LockMode, TransactionError};
+use understudy_values::{Result, SqlError, SqlType};
 
 use exchanges::refuse_exchanges;
 pub use modifying_with::run_modifying_with;

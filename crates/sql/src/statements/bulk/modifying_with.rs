@@ -16,8 +16,11 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use understudy_dialect::{BoundQuery, Result, SqlError, SqlType, is_repeatable, packed};
+use understudy_binder::BoundQuery;
+use understudy_functions::packed;
+use understudy_rewrite::is_repeatable;
 use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlError, SqlType};
 
 use super::{Staged, Staging, apply_staged, returned_rows, rows_in_order, stage_rows};
 use crate::bulk::{BulkWrite, ModifyingWith, Returning, described, inserted_earlier, project};

@@ -10,9 +10,9 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
 use futures::TryStreamExt;
-use understudy_dialect::{Result, SqlError};
 use understudy_rows::{Filter, TableId};
 use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlError};
 
 use super::matching::{Match, is_scan_of, matches};
 use crate::context::StatementContext;

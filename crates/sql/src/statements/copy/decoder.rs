@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::SessionState;
-use understudy_dialect::{
-    Binder, ColumnDecoder, Context, Result, ResultColumn, SqlError, SqlState, SqlType, pack_column,
-    round_column,
-};
+use understudy_binder::Binder;
 use understudy_files::text::{CopyOptions, Fields, malformed, named_by};
+use understudy_functions::pack_column;
 use understudy_query::row_ids;
+use understudy_values::{
+    ColumnDecoder, Context, Result, ResultColumn, SqlError, SqlState, SqlType, round_column,
+};
 
 use crate::catalog::{ColumnDefinition, Table};
 use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_dialect::{Result, SqlError};
 use understudy_files::text::{BlockSplitter, CopyOptions};
 use understudy_rows::value_at;
 use understudy_transaction::{BulkAction, BulkWriter};
+use understudy_values::{Result, SqlError};
 
 use super::decoder::{BadRow, Block, Decoder};
 use crate::context::StatementContext;

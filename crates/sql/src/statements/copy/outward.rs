@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use understudy_dialect::{Format, Result, TimeZone};
 use understudy_files::text::{CopyOptions, Encoder};
+use understudy_values::{Format, Result, TimeZone};
 
 use crate::results::Rows;
 use crate::services::Services;

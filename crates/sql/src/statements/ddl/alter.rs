@@ -13,12 +13,12 @@ use datafusion::common::Column;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
-use understudy_dialect::{
-    Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, ast, pack_column,
-    round_microseconds, with_effects_kept,
-};
+use understudy_binder::with_effects_kept;
+use understudy_functions::pack_column;
+use understudy_parser::{SqlText, ast};
 use understudy_rows::{ColumnId, Value, value_at};
 use understudy_transaction::LockMode;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType, round_microseconds};
 
 use super::columns::compile_default;
 use super::create::{fill, key_name, second_primary_key};

@@ -1,9 +1,10 @@
 //! Building up a table's definition, a column and a constraint at a time, for `CREATE` and `ALTER`
 //! alike.
 
-use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, RowTable, SqlError, SqlState, SqlText, SqlType,
-};
+use understudy_binder::{RelationColumn, RowTable};
+use understudy_parser::SqlText;
+use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
+
 use understudy_rows::{ColumnId, Spread, TableId, Value};
 
 use crate::catalog::{AddedWith, Check, ColumnDefinition, TableDefinition};

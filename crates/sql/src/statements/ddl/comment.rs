@@ -1,7 +1,7 @@
 //! `COMMENT ON`. A comment is an entry of its own, so that writing one disturbs nobody who is using
 //! the table.
 
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use crate::catalog::{self, ColumnDefinition, Subject};
 use crate::context::StatementContext;

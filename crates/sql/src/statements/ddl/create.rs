@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
-use understudy_dialect::{Binder, BoundQuery, Result, SqlError, SqlState, SqlText, SqlType, ast};
+use understudy_binder::{Binder, BoundQuery};
+use understudy_parser::{SqlText, ast};
 use understudy_rows::Value;
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use super::columns::MAX_COLUMNS;
 use super::indexes::{add_foreign_key, add_index};

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{LockMode, Transaction};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::indexes::{drop_index, drop_reference};
 use super::new_table_id;

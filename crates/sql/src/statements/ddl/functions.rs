@@ -1,7 +1,8 @@
 //! `CREATE FUNCTION`. A function is kept as a relation named by its signature, so it is owned,
 //! dropped, commented on and backed up as a view is.
 
-use understudy_dialect::{Binder, Result, SqlError, SqlState};
+use understudy_binder::Binder;
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::catalog::{Body, FunctionReads, Oid, Relation, TEMPORARY_PREFIX};

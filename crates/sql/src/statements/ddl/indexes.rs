@@ -1,12 +1,12 @@
 //! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they
 //! name.
 
-use understudy_dialect::ast::BinaryOperator;
-use understudy_dialect::{
-    Binder, Context, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, TimeZone,
-};
+use understudy_binder::Binder;
+use understudy_parser::SqlText;
+use understudy_parser::ast::BinaryOperator;
 use understudy_rows::ColumnId;
 use understudy_transaction::LockMode;
+use understudy_values::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, TimeZone};
 
 use super::columns::{boolean, compile_stored};
 use super::names::invented_name;
@@ -57,7 +57,7 @@ pub(super) async fn add_index(
     let word = |key: &IndexKey| match key {
         IndexKey::Column(id) => Ok(table.definition.name_of(*id).to_owned()),
         IndexKey::Expression(text) => {
-            Ok(understudy_dialect::column_name(&text.expression()?).replace("?column?", "expr"))
+            Ok(understudy_binder::column_name(&text.expression()?).replace("?column?", "expr"))
         }
     };
     let words = keys.iter().map(word).collect::<Result<Vec<_>>>()?.join("_");

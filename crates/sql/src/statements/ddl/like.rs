@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::Result;
+use understudy_values::Result;
 
 use crate::catalog::{self, Oid, Relation, Subject, Table, TableDefinition};
 use crate::context::StatementContext;

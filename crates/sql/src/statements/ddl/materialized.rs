@@ -4,7 +4,8 @@
 //! the privileges of an administrator who refreshes the view, and a revoked owner would go on
 //! receiving rows.
 
-use understudy_dialect::Result;
+use understudy_values::Result;
+
 use understudy_transaction::LockMode;
 
 use super::create::fill;

@@ -18,7 +18,8 @@ mod names;
 mod roles;
 mod sequences;
 
-use understudy_dialect::{Result, SqlState};
+use understudy_values::{Result, SqlState};
+
 use understudy_rows::TableId;
 
 use alter::alter;

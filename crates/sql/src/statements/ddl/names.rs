@@ -1,6 +1,6 @@
 //! Names for the constraints, indexes and sequences that a statement does not name.
 
-use understudy_dialect::{MAX_NAME_BYTES, Result, checkpoint, clip_name};
+use understudy_values::{MAX_NAME_BYTES, Result, checkpoint, clip_name};
 
 /// `TABLE_COLUMNS_LABEL`, with a number after the label if that is taken. `columns` may be empty.
 ///

@@ -3,7 +3,7 @@
 //! Only a superuser manages roles, except that anybody may change their own password and variables.
 //! Only an object's owner grants privileges on it.
 
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::new_oid;
 use super::sequences::sequences_of;
@@ -267,7 +267,7 @@ fn change_rights(
 ) -> Result<()> {
     let scope = context.scope();
     let mut apply = |object: Object, what: String| {
-        understudy_dialect::checkpoint()?;
+        understudy_values::checkpoint()?;
         scope.must_own(object, &what)?;
         let mut rights = object.rights(&scope)?;
         change(&mut rights).map(|()| object.set_rights(context.transaction, &rights))

@@ -1,7 +1,9 @@
 //! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring
 //! with them.
 
-use understudy_dialect::{Result, SqlError, SqlText, SqlType};
+use understudy_parser::SqlText;
+use understudy_values::{Result, SqlError, SqlType};
+
 use understudy_rows::ColumnId;
 
 use super::columns::compile_default;

@@ -17,9 +17,10 @@ mod table_change;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use understudy_dialect::{Result, SqlError, SqlState, SqlText};
+use understudy_parser::SqlText;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::LockMode;
+use understudy_values::{Result, SqlError, SqlState};
 
 pub use referred::{note_referred, write_for_checks};
 use search::{References, all_values, first_text, run_action};

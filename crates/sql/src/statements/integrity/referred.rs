@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
 use futures::TryStreamExt;
-use understudy_dialect::Result;
 use understudy_transaction::BulkAction;
+use understudy_values::Result;
 
 use super::table_change::{MAX_VALUES, TableChange, can_be_bounded};
 use crate::bulk::BulkWrite;

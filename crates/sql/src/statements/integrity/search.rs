@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use understudy_dialect::ast::{self, BinaryOperator, Expr};
-use understudy_dialect::{Result, SqlError, SqlType};
+use understudy_parser::ast::{self, BinaryOperator, Expr};
 use understudy_rows::{ColumnId, Value, array_of};
+use understudy_values::{Result, SqlError, SqlType};
 
 use super::table_change::{Event, MAX_VALUES, TableChange, can_be_bounded};
 use super::{redact_detail, write_for_checks};

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_rows::{ColumnId, Filter, Row, Test, Value};
 use understudy_transaction::MAX_LISTED_VALUES;
+use understudy_values::{Result, SqlError, SqlType};
 
 use crate::catalog::{ForeignKey, Index, IndexKey, Table};
 use crate::context::{Bound, Bounds};

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_files::progress::Counts;
 use understudy_files::text::named_by;
 use understudy_files::{self as files, FileFormat, Location, Parts, WrittenFile, aside};
 use understudy_query::{exported_files, exporting, reads};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::permitted;
 use crate::access::RoleId;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
-use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_files::aside_with_budget;
 use understudy_files::progress::MeterId;
 use understudy_host::{DOWN_AFTER, Service};
 use understudy_placement::WorkerId;
 use understudy_transaction::{BulkGrant, BulkWriter};
+use understudy_values::{Result, SqlError, SqlState};
 
 use super::pieces::{Piece, divide};
 use super::task::{LoadSpec, LoadTask, Loaded};

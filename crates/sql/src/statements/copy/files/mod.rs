@@ -12,7 +12,8 @@ mod reading;
 mod rejects;
 mod task;
 
-use understudy_dialect::Result;
+use understudy_values::Result;
+
 use understudy_files::Location;
 
 pub use exporting::export;

@@ -12,14 +12,12 @@ use arrow::datatypes::Fields as FileFields;
 use arrow::util::display::array_value_to_string;
 use datafusion::execution::SessionState;
 use memchr::memchr_iter;
-use understudy_dialect::{
-    Binder, ColumnDecoder, NoTables, RelationColumn, Result, RowTable, SqlError, SqlState,
-    checkpoint,
-};
+use understudy_binder::{Binder, NoTables, RelationColumn, RowTable};
 use understudy_files::columnar::{FileColumn, ParquetReader};
 use understudy_files::progress::Counts;
 use understudy_files::text::{CopyFormat, Fields, TextBlock, TextReader, malformed};
 use understudy_files::{FileFormat, Source, cut_by_size, rows_that_fit};
+use understudy_values::{ColumnDecoder, Result, SqlError, SqlState, checkpoint};
 
 use super::pieces::Piece;
 use super::rejects::Reject;

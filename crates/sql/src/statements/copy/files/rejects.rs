@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::LogicalPlanBuilder;
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState, SqlType};
+use understudy_values::{Result, SqlError, SqlState, SqlType};
 
 use crate::catalog::Table;
 use crate::context::StatementContext;

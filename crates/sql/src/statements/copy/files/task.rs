@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use datafusion::execution::SessionState;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
-use understudy_dialect::{Binder, Context, NoTables, Result, SqlError, SqlState};
+use understudy_binder::{Binder, NoTables};
 use understudy_files::progress::{Counts, MeterId, Reporter};
 use understudy_files::text::CopyOptions;
 use understudy_files::{FileFormat, aside_with_budget};
@@ -18,6 +18,7 @@ use understudy_host::{Host, Service};
 use understudy_query::Serving;
 use understudy_rows::{Value, value_at};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, TransactionError};
+use understudy_values::{Context, Result, SqlError, SqlState};
 use understudy_worker::Worker;
 
 use super::pieces::Piece;

@@ -1,0 +1,535 @@
+//! One `SELECT`, in the order of its meaning: `FROM`, `WHERE`, grouping, `HAVING`, windows,
+//! set-returning functions, `DISTINCT`, `ORDER BY`.
+
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
+use understudy_parser::ast;
+use understudy_rewrite::markers::has_subquery;
+use understudy_rewrite::nodes;
+use understudy_values::{Result, SqlError, SqlState, SqlType, identifier};
+
+use super::comparison::sort_key;
+use super::expression::unparenthesized;
+use super::grouping::Grouping;
+use super::query::{Output, Rows, refuse, sorted};
+use super::row_order::takes_rows_as_given;
+use super::scope::{Clause, ScopeColumn, missing_table};
+use super::volatility::{keep_steps_apart, volatile_steps};
+use super::{Binder, Typed};
+
+/// Nulls sort as if greatest.
+pub fn sort_by(value: &Typed, item: &ast::OrderByExpr) -> Result<SortExpr> {
+    refuse(&[(item.with_fill.is_some(), "WITH FILL")])?;
+    let ascending = item.options.asc.unwrap_or(true);
+    Ok(sort_key(value)?.sort(ascending, item.options.nulls_first.unwrap_or(!ascending)))
+}
+
+fn has_group_by(select: &ast::Select) -> bool {
+    !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty())
+}
+
+fn has_set(expr: &Expr) -> bool {
+    nodes::contains(expr, |part| matches!(part, Expr::Unnest(_)))
+}
+
+/// The name that PostgreSQL gives a result column that has no alias.
+pub fn column_name(expr: &ast::Expr) -> String {
+    own_name(expr).map_or_else(|| "?column?".to_owned(), |(name, _)| name)
+}
+
+/// A name, and whether it is firm enough to outrank that of an enclosing cast or `CASE`.
+fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
+    use ast::Expr as Form;
+    let type_name = |data_type: &ast::DataType| {
+        SqlType::with_precision(data_type).map_or_else(
+            |_| {
+                if super::literals::wide_decimal(data_type).is_some() {
+                    "numeric".to_owned()
+                } else if matches!(data_type, ast::DataType::Interval { .. }) {
+                    "interval".to_owned()
+                } else {
+                    data_type.to_string().to_lowercase()
+                }
+            },
+            |(known, _)| known.name().to_owned(),
+        )
+    };
+    let firm = |inner: &ast::Expr| own_name(inner).filter(|(_, firm)| *firm);
+    let name =
+        match expr {
+            Form::Identifier(name) => return Some((identifier(name), true)),
+            Form::CompoundIdentifier(parts) => return Some((identifier(parts.last()?), true)),
+            Form::Function(function) => {
+                return Some((understudy_parser::name_parts(&function.name).pop()?, true));
+            }
+            Form::QualifiedWildcard(table, _) => {
+                return Some((understudy_parser::name_parts(table).pop()?, true));
+            }
+            Form::Value(it) if matches!(it.value, ast::Value::NationalStringLiteral(_)) => {
+                return Some(("bpchar".to_owned(), false));
+            }
+            Form::Nested(inner) | Form::Collate { expr: inner, .. } => return own_name(inner),
+            Form::CompoundFieldAccess { root, access_chain } => {
+                return own_name(
+                    access_chain
+                        .iter()
+                        .rev()
+                        .find_map(|link| {
+                            if let ast::AccessExpr::Dot(name) = link { Some(name) } else { None }
+                        })
+                        .unwrap_or(root),
+                );
+            }
+            Form::Cast { expr, data_type, .. } => {
+                return firm(expr).or_else(|| Some((type_name(data_type), false)));
+            }
+            Form::TypedString(typed) => return Some((type_name(&typed.data_type), false)),
+            Form::Interval(_) => return Some(("interval".to_owned(), false)),
+            Form::Case { else_result, .. } => {
+                return else_result
+                    .as_deref()
+                    .and_then(firm)
+                    .or_else(|| Some(("case".to_owned(), false)));
+            }
+            Form::Subquery(query) => {
+                let mut body = &*query.body;
+                loop {
+                    body = match body {
+                        ast::SetExpr::SetOperation { left, .. } => left,
+                        ast::SetExpr::Query(inner) => &inner.body,
+                        ast::SetExpr::Values(_) => return Some(("column1".to_owned(), true)),
+                        _ => break,
+                    };
+                }
+                return match body.as_select()?.projection.first()? {
+                    ast::SelectItem::UnnamedExpr(inner) => Some((column_name(inner), true)),
+                    ast::SelectItem::ExprWithAlias { alias, .. } => Some((identifier(alias), true)),
+                    _ => None,
+                };
+            }
+            Form::Exists { negated: false, .. } => "exists",
+            Form::Array(_) => "array",
+            Form::BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => "overlaps",
+            Form::Extract { .. } => "extract",
+            Form::Position { .. } => "position",
+            Form::Overlay { .. } => "overlay",
+            Form::AtTimeZone { .. } => "timezone",
+            Form::Substring { .. } => "substring",
+            Form::Trim { trim_where: Some(ast::TrimWhereField::Leading), .. } => "ltrim",
+            Form::Trim { trim_where: Some(ast::TrimWhereField::Trailing), .. } => "rtrim",
+            Form::Trim { .. } => "btrim",
+            _ => return None,
+        };
+    Some((name.to_owned(), true))
+}
+
+impl From<&ScopeColumn> for Output {
+    fn from(column: &ScopeColumn) -> Output {
+        Output {
+            name: column.name.clone(),
+            value: column.value(),
+            declared: column.declared,
+            precision: column.precision,
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order: &[ast::OrderByExpr],
+    ) -> Result<Rows> {
+        refuse(&[
+            (select.into.is_some(), "SELECT INTO here"),
+            (select.top.is_some(), "TOP"),
+            (select.qualify.is_some(), "QUALIFY"),
+            (select.prewhere.is_some(), "PREWHERE"),
+            (select.exclude.is_some(), "EXCLUDE"),
+            (
+                select.value_table_mode.is_some() || select.select_modifiers.is_some(),
+                "a modifier of SELECT",
+            ),
+            (!select.lateral_views.is_empty(), "LATERAL VIEW"),
+            (!select.connect_by.is_empty(), "CONNECT BY"),
+            (
+                !select.cluster_by.is_empty()
+                    || !select.distribute_by.is_empty()
+                    || !select.sort_by.is_empty(),
+                "CLUSTER, DISTRIBUTE or SORT BY",
+            ),
+        ])?;
+        let (plan, mut scope) = self.from(&select.from)?;
+        scope.aggregates_for_subqueries = Some(Vec::new());
+        scope.windows = select.named_window.clone();
+        scope.subqueries = (has_group_by(select) || select.distinct.is_some()).then(Vec::new);
+        Ok(self.within(scope, Clause::Results, |binder| binder.select_from(plan, select, order))?.0)
+    }
+
+    fn select_from(
+        &mut self,
+        mut plan: LogicalPlan,
+        select: &ast::Select,
+        order: &[ast::OrderByExpr],
+    ) -> Result<Rows> {
+        // Parameters take their types in the order that PostgreSQL meets them.
+        let mut columns = Vec::new();
+        let clause = if self.query_depth == 1 { self.outermost_list } else { Clause::Results };
+        let bind_where = |binder: &mut Self| {
+            select.selection.as_ref().map(|it| binder.row_condition(it, "WHERE")).transpose()
+        };
+        // It meets the `WHERE` of a change before the `SET`.
+        let of_change = (clause != Clause::Results).then(|| bind_where(self)).transpose()?;
+        for item in &select.projection {
+            columns.extend(self.in_clause(clause, |binder| binder.select_item(item))?);
+        }
+        super::volatility::keep_results_apart(&mut columns)?;
+        let results = || columns.iter().map(|output| &output.value.expr);
+        let is_aggregate = |part: &Expr| matches!(part, Expr::AggregateFunction(_));
+        let shows_order = results().any(takes_rows_as_given)
+            || (order.is_empty() && !results().any(|it| nodes::contains(it, is_aggregate)));
+        let mut tie_breakers = Vec::new();
+        let is_ungrouped =
+            !has_group_by(select) && !results().any(|it| nodes::contains(it, is_aggregate));
+        if is_ungrouped && !order.is_empty() && select.distinct != Some(ast::Distinct::Distinct) {
+            (plan, tie_breakers) = self.tie_breakers(plan)?;
+        }
+        let mut keys = std::mem::take(&mut self.scope().lateral_order);
+        keys.retain(|_| shows_order);
+        if let Some(condition) = of_change.map_or_else(|| bind_where(self), Ok)? {
+            if shows_order && keys.is_empty() {
+                (plan, keys) = self.order_to_restore(plan, std::slice::from_ref(&condition))?;
+            }
+            plan = self.restrict(plan, condition)?;
+        }
+        plan = self.sorted_again(plan, &keys)?;
+        self.separate_twin_keys(&select.group_by, &mut columns)?;
+        let having = select.having.as_ref().map(|having| {
+            self.in_clause(Clause::Having, |binder| binder.condition(having, "HAVING"))
+        });
+        let mut steps = volatile_steps(columns.iter().map(|output| &output.value.expr));
+        let having = having.map(|having| keep_steps_apart(having?, &mut steps)).transpose()?;
+        let order_values = order
+            .iter()
+            .map(|item| self.result_or_input(&item.expr, &columns, "ORDER BY"))
+            .collect::<Result<Vec<_>>>()?;
+        let grouping = self.group_by(&select.group_by, &columns)?;
+        let distinct_on = match &select.distinct {
+            Some(ast::Distinct::On(exprs)) if exprs.len() > nodes::MAX_SORT_KEYS => {
+                let message = format!("DISTINCT ON can have at most {} keys", nodes::MAX_SORT_KEYS);
+                return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+            }
+            Some(ast::Distinct::On(exprs)) => exprs
+                .iter()
+                .map(|expr| self.result_or_input(expr, &columns, "DISTINCT ON"))
+                .collect::<Result<_>>()?,
+            _ => Vec::new(),
+        };
+        if order_values.iter().take(distinct_on.len()).any(|value| !distinct_on.contains(value)) {
+            return Err(SqlState::INVALID_COLUMN_REFERENCE
+                .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+        }
+
+        // Every later step rewrites these, so they are kept in one list, with the `HAVING`
+        // condition last.
+        let values =
+            || columns.iter().map(|output| &output.value).chain(&order_values).chain(&distinct_on);
+        let types: Vec<SqlType> = values().map(|value| value.sql_type).collect();
+        let mut exprs: Vec<Expr> = values().map(|value| value.expr.clone()).collect();
+        let has_having = having.is_some();
+        exprs.extend(having);
+        let own_count = exprs.len();
+        exprs.extend(self.scope().aggregates_for_subqueries.take().into_iter().flatten());
+        if grouping.is_some()
+            || has_having
+            || exprs.iter().any(|expr| {
+                nodes::contains(expr, |part| matches!(part, Expr::AggregateFunction(_)))
+            })
+        {
+            let mut grouping = grouping.unwrap_or_default();
+            self.match_questions_with_keys(&mut grouping, &mut exprs)?;
+            plan = self.group(plan, grouping, &mut exprs)?;
+            self.scope().is_grouped = true;
+            tie_breakers.clear();
+        }
+        plan = nodes::extend(plan, exprs.split_off(own_count))?;
+        if let Some(having) = exprs.pop_if(|_| has_having) {
+            plan = self.restrict(plan, having)?;
+        }
+        // Like any volatile result, a call of a function's body is made for each element of a set,
+        // and after the sort unless a key needs it.
+        let is_reference = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(..));
+        let mut after_sort = self.free_volatile_markers(&exprs);
+        let after_sets = if exprs.iter().any(has_set) { after_sort.clone() } else { Vec::new() };
+        after_sort.retain(|marked| {
+            let is_needed = select.distinct == Some(ast::Distinct::Distinct)
+                || exprs[columns.len()..].iter().any(|key| nodes::contains(key, |it| it == marked));
+            // Correlated rows would not be sorted again after the join.
+            let may_wait = !after_sets.is_empty() || !nodes::plan_contains(&plan, is_reference);
+            !order.is_empty() && !is_needed && may_wait
+        });
+        let later = [after_sets.as_slice(), &after_sort].concat();
+        plan = self.join_in_order(plan, &mut exprs, &later, shows_order)?;
+        plan = self.compute_windows(plan, &mut exprs)?;
+        // As in PostgreSQL, `DISTINCT ON` and the sort come first if no key needs the sets. Each
+        // row's elements then stay in order.
+        let postpones_sets = select.distinct != Some(ast::Distinct::Distinct)
+            && !order.is_empty()
+            && exprs[..columns.len()].iter().any(has_set)
+            && !exprs[columns.len()..].iter().any(has_set);
+        if !postpones_sets {
+            plan = self.expand_sets(plan, &mut exprs)?;
+        }
+        if !after_sets.is_empty() {
+            plan = self.join_in_order(plan, &mut exprs, &after_sort, shows_order)?;
+        }
+        if select.distinct == Some(ast::Distinct::Distinct) {
+            let (results, keys) = exprs.split_at(columns.len());
+            if keys.iter().any(|key| !results.contains(key) && key.as_literal().is_none()) {
+                return Err(SqlState::INVALID_COLUMN_REFERENCE.error(
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+                ));
+            }
+            let keys = results
+                .iter()
+                .zip(&types)
+                .map(|(expr, &sql_type)| self.known(Typed::new(expr.clone(), sql_type)));
+            let grouping = Grouping::by(keys.collect::<Result<_>>()?);
+            plan = self.group(plan, grouping, &mut exprs)?;
+        } else if exprs.len() > columns.len() && exprs.iter().any(Expr::is_volatile) {
+            plan = self.compute_volatile_keys(plan, &mut exprs, columns.len())?;
+        }
+
+        let mut values =
+            exprs.into_iter().zip(types).map(|(expr, sql_type)| Typed::new(expr, sql_type));
+        columns.iter_mut().zip(&mut values).for_each(|(output, value)| output.value = value);
+        let mut keys = order
+            .iter()
+            .zip(&mut values)
+            .map(|(item, value)| sort_by(&value, item))
+            .collect::<Result<Vec<_>>>()?;
+        keys.retain(|key| key.expr.as_literal().is_none());
+        if !keys.is_empty() && keys.len() + tie_breakers.len() <= nodes::MAX_SORT_KEYS {
+            keys.extend(tie_breakers);
+        }
+        let partition = values.map(|value| sort_key(&value)).collect::<Result<Vec<_>>>()?;
+        if !partition.is_empty() {
+            let (numbered, position) = self.numbered(plan, partition, keys.clone())?;
+            plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
+        }
+        plan = self.sort_columns(plan, keys, &mut columns)?;
+        if postpones_sets || !after_sort.is_empty() {
+            let mut results =
+                Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
+            plan = self.expand_sets(plan, &mut results)?;
+            plan = self.join_in_order(plan, &mut results, &[], true)?;
+            columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
+        }
+        Ok(Rows { plan, columns })
+    }
+
+    /// Joins the subqueries of `exprs` but for the `later` ones, and gives the rows their order
+    /// again if the query `shows_order`.
+    fn join_in_order(
+        &mut self,
+        mut plan: LogicalPlan,
+        exprs: &mut [Expr],
+        later: &[Expr],
+        shows_order: bool,
+    ) -> Result<LogicalPlan> {
+        let mut order = Vec::new();
+        if shows_order {
+            (plan, order) = self.order_to_restore(plan, exprs)?;
+        }
+        plan = self.join_subqueries_but(plan, exprs, later)?;
+        self.sorted_again(plan, &order)
+    }
+
+    /// Sorts by columns, so that no key is computed again where sorted streams merge or as a
+    /// result.
+    fn sort_columns(
+        &mut self,
+        plan: LogicalPlan,
+        mut keys: Vec<SortExpr>,
+        results: &mut [Output],
+    ) -> Result<LogicalPlan> {
+        let (mut added, mut computed) = (Vec::new(), Vec::new());
+        for key in keys.iter_mut().filter(|key| key.expr.try_as_col().is_none()) {
+            let column = self.fresh("order");
+            added.push(nodes::named(key.expr.clone(), &column));
+            computed
+                .push((std::mem::replace(&mut key.expr, Expr::Column(column)), key.expr.clone()));
+        }
+        nodes::rewrite_each(results.iter_mut().map(|output| &mut output.value.expr), |expr| {
+            nodes::substitute(expr, &computed)
+        })?;
+        sorted(nodes::extend(plan, added)?, keys)
+    }
+
+    /// A volatile result that is also a sort key must have one value for both. The other results,
+    /// the first `results` of `exprs`, are computed after the sort, so that `nextval` counts in its
+    /// order.
+    fn compute_volatile_keys(
+        &mut self,
+        mut plan: LogicalPlan,
+        exprs: &mut [Expr],
+        results: usize,
+    ) -> Result<LogicalPlan> {
+        for key in nodes::find_all(
+            exprs[results..].iter().filter(|key| key.is_volatile() && !has_set(key)),
+            |_| true,
+        ) {
+            let column = self.add_column(&mut plan, key.clone())?;
+            let (results, keys) = exprs.split_at_mut(results);
+            let shown = results.iter_mut().find(|result| **result == key);
+            keys.iter_mut()
+                .filter(|same| **same == key)
+                .chain(shown)
+                .for_each(|expr| *expr = column.clone());
+        }
+        Ok(plan)
+    }
+
+    /// A condition on single rows, where no number's scale can show.
+    pub(super) fn row_condition(
+        &mut self,
+        condition: &ast::Expr,
+        clause: &'static str,
+    ) -> Result<Expr> {
+        self.in_clause(Clause::Plain(clause), |binder| {
+            binder.padding_scale(true, |binder| binder.condition(condition, clause))
+        })
+    }
+
+    pub(super) fn sort_keys(&mut self, order: &[ast::OrderByExpr]) -> Result<Vec<SortExpr>> {
+        order.iter().map(|item| sort_by(&self.bind_known(&item.expr)?, item)).collect()
+    }
+
+    fn select_item(&mut self, item: &ast::SelectItem) -> Result<Vec<Output>> {
+        // A star is short, and may stand for thousands of columns.
+        understudy_values::checkpoint()?;
+        let (expr, name) = match item {
+            ast::SelectItem::UnnamedExpr(expr) => (expr, column_name(expr)),
+            ast::SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
+                return Err(SqlError::syntax(format!("syntax error at or near \"{alias}\"")));
+            }
+            ast::SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias)),
+            ast::SelectItem::Wildcard(options) if options.to_string().is_empty() => {
+                if self.scope().columns.is_empty() {
+                    return Err(SqlError::syntax("SELECT * with no tables specified is not valid"));
+                }
+                let columns = self.scopes.last().into_iter().flat_map(|scope| &scope.columns);
+                return self.all_columns(columns.filter(|column| !column.merged), 0);
+            }
+            ast::SelectItem::QualifiedWildcard(
+                ast::SelectItemQualifiedWildcardKind::ObjectName(table),
+                options,
+            ) if options.to_string().is_empty() => {
+                let name = understudy_parser::name_parts(table);
+                let missing = || missing_table(name.last().map_or("", String::as_str));
+                self.mention_table(table.0.iter().filter_map(|part| part.as_ident()))?;
+                let found = self.table_named(&name)?.ok_or_else(missing)?;
+                return self.all_columns(found.columns(), found.distance);
+            }
+            other => return Err(SqlError::unsupported(format!("the result {other}"))),
+        };
+        if let Some(fields) = self.record_columns(expr, &name)? {
+            return Ok(fields);
+        }
+        let was_momentary = std::mem::take(&mut self.momentary);
+        let value = self.bind(expr);
+        let is_momentary = self.momentary;
+        self.momentary |= was_momentary;
+        let value = value?;
+        self.note_key(expr, &value);
+        if is_momentary && !value.expr.any_column_refs() {
+            self.momentary_results.push(value.expr.clone());
+        }
+        let is_declared_column = |column: &datafusion::common::Column| {
+            self.scope().columns.iter().any(|known| known.declared && known.column == *column)
+        };
+        let declared = matches!(unparenthesized(expr), ast::Expr::Cast { .. })
+            || value.expr.try_as_col().is_some_and(is_declared_column);
+        let precision = match unparenthesized(expr) {
+            ast::Expr::Cast { data_type, .. }
+            | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                SqlType::with_precision(data_type).ok().and_then(|(_, precision)| precision)
+            }
+            _ => {
+                let is_value =
+                    |known: &&ScopeColumn| value.expr.try_as_col() == Some(&known.column);
+                self.scope().columns.iter().find(is_value).and_then(|known| known.precision)
+            }
+        };
+        Ok(vec![Output { name, value, declared, precision }])
+    }
+
+    /// What a `*` stands for.
+    fn all_columns<'c>(
+        &self,
+        columns: impl Iterator<Item = &'c ScopeColumn>,
+        distance: usize,
+    ) -> Result<Vec<Output>> {
+        let output = |column: &ScopeColumn| {
+            self.use_column(column)?;
+            Ok(Output { value: column.seen_from(distance), ..Output::from(column) })
+        };
+        columns.filter(|column| !column.hidden).map(output).collect()
+    }
+
+    /// An item of `ORDER BY` or the like: a result's position, a result's name, or else an
+    /// expression.
+    pub(super) fn result_or_input(
+        &mut self,
+        expr: &ast::Expr,
+        results: &[Output],
+        clause: &str,
+    ) -> Result<Typed> {
+        // A position or a name is short, and the result that it copies may be long.
+        understudy_values::checkpoint()?;
+        let chosen = match unparenthesized(expr) {
+            ast::Expr::Value(constant) if !matches!(constant.value, ast::Value::Placeholder(_)) => {
+                let position = constant
+                    .to_string()
+                    .parse::<usize>()
+                    .map_err(|_| SqlError::syntax(format!("non-integer constant in {clause}")))?;
+                let missing = || {
+                    SqlState::INVALID_COLUMN_REFERENCE
+                        .error(format!("{clause} position {position} is not in select list"))
+                };
+                Some(results.get(position.wrapping_sub(1)).ok_or_else(missing)?)
+            }
+            ast::Expr::Identifier(name) => {
+                let name = identifier(name);
+                let mut matches = results.iter().filter(|output| output.name == name);
+                let first = matches.next();
+                if matches.any(|other| first.is_some_and(|first| first.value != other.value)) {
+                    return Err(SqlState::AMBIGUOUS_COLUMN
+                        .error(format!("{clause} \"{name}\" is ambiguous")));
+                }
+                first
+            }
+            _ => None,
+        };
+        let mut earlier = self.scope().keys_with_subqueries.iter();
+        let earlier = earlier.find(|(written, _)| written == unparenthesized(expr));
+        let known = chosen.map(|output| &output.value).or(earlier.map(|(_, value)| value));
+        if let Some(value) = known.cloned() {
+            if chosen.is_none() && self.notes_places() {
+                self.bind_known(expr)?;
+            }
+            return self.known(value);
+        }
+        let value = self.bind_known(expr)?;
+        self.note_key(expr, &value);
+        Ok(value)
+    }
+
+    /// A subquery that is bound twice gives two values that are not equal. So an expression with
+    /// one is kept, in case a key repeats it.
+    fn note_key(&mut self, written: &ast::Expr, value: &Typed) {
+        if has_subquery(&value.expr) {
+            let entry = (unparenthesized(written).clone(), value.clone());
+            self.scope().keys_with_subqueries.push(entry);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! From a query's syntax tree to a logical plan, by PostgreSQL's rules of names and types.
+//!
+//! [`Binder`] emits a plan in which every coercion is explicit. Wherever DataFusion's operator
+//! would answer differently, the plan calls one of our functions. [`Lifter`] turns a tree's
+//! constants into parameters beforehand, so that one plan can serve many values.
+
+mod bind;
+mod lifting;
+
+pub use bind::{
+    Binder, BoundQuery, BuiltInRival, Catalog, FORMER_COLUMNS, ForeignFunction, KnownRelation,
+    NoTables, Relation, RelationColumn, Returns, RowTable, SessionLiteral, SqlFunction,
+    TableMention, Typed, assign_value, assignment_cast, check_collation, column_name,
+    computed_once, explicit_cast, has_written_order, is_built_in, is_list, is_streamed,
+    is_value_keyword, looks_immutable, sort_key, spelled_alike, subquery_result,
+    with_built_ins_qualified, with_effects_kept, without_table,
+};
+pub use lifting::{Lifter, parameter_number};

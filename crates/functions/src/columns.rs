@@ -1,0 +1,188 @@
+//! The Rust types that functions take and give, and how each is read from and gathered into an
+//! Arrow array.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewBuilder, BooleanBuilder, NullBufferBuilder, PrimitiveArray,
+    StringViewBuilder,
+};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
+    Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+};
+use understudy_values::calendar::{Date, Instant, Time, Timestamp};
+use understudy_values::interval::Interval;
+use understudy_values::{Numeric, Result, SqlState, SqlType, TimeZone, reserve};
+
+pub trait Input<'a>: Sized {
+    const TYPE: SqlType;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self>;
+}
+
+pub trait Output: Sized {
+    const TYPE: SqlType;
+    fn collect(
+        length: usize,
+        data_type: &DataType,
+        compute: impl FnMut(usize) -> Result<Option<Self>>,
+    ) -> Result<ArrayRef>;
+}
+
+macro_rules! primitives {
+    ($($rust:ty: $sql:expr, $arrow:ty, $read:expr, $write:expr;)*) => {$(
+        impl<'a> Input<'a> for $rust {
+            const TYPE: SqlType = $sql;
+            fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+                let values = &array.as_primitive::<$arrow>().values()[..];
+                Ok(move |index: usize| $read(values[index]))
+            }
+        }
+
+        impl Output for $rust {
+            const TYPE: SqlType = $sql;
+            fn collect(
+                length: usize,
+                data_type: &DataType,
+                mut compute: impl FnMut(usize) -> Result<Option<Self>>,
+            ) -> Result<ArrayRef> {
+                let (mut values, mut nulls) =
+                    (vec![Default::default(); length], NullBufferBuilder::new(length));
+                for (row, slot) in values.iter_mut().enumerate() {
+                    match compute(row)? {
+                        Some(value) => *slot = $write(value),
+                        None => {
+                            nulls.append_n_non_nulls(row - nulls.len());
+                            nulls.append_null();
+                        }
+                    }
+                }
+                nulls.append_n_non_nulls(length - nulls.len());
+                Ok(Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls.finish())
+                    .with_data_type(data_type.clone())))
+            }
+        }
+    )*};
+}
+
+// Every NaN that a function gives is the positive one, which Arrow sorts last as PostgreSQL does.
+primitives! {
+    i16: SqlType::Int2, Int16Type, i16::from, i16::from;
+    i32: SqlType::Int4, Int32Type, i32::from, i32::from;
+    i64: SqlType::Int8, Int64Type, i64::from, i64::from;
+    i128: SqlType::Decimal { precision: 38, scale: 0 }, Decimal128Type, i128::from, i128::from;
+    f32: SqlType::Float4, Float32Type, f32::from, |value: f32| if value.is_nan() {
+        f32::NAN
+    } else {
+        value
+    };
+    f64: SqlType::Float8, Float64Type, f64::from, |value: f64| if value.is_nan() {
+        f64::NAN
+    } else {
+        value
+    };
+    Date: SqlType::Date, Date32Type, Date, |date: Date| date.0;
+    Time: SqlType::Time, Time64MicrosecondType, Time, |time: Time| time.0;
+    Timestamp: SqlType::Timestamp, TimestampMicrosecondType, Timestamp,
+        |timestamp: Timestamp| timestamp.0;
+    Instant: SqlType::TimestampTz, TimestampMicrosecondType, Instant, |instant: Instant| instant.0;
+    Interval: SqlType::Interval, IntervalMonthDayNanoType, Interval::from, Interval::into;
+}
+
+/// Each value is bounded by itself, but a batch of thousands of the longest would not fit in
+/// memory.
+const MAX_BATCH_BYTES: usize = 256 << 20;
+
+/// A batch of results of this size is small, so none of them needs a checkpoint.
+const MAX_UNCHECKED_BYTES: usize = 128;
+
+pub fn check_batch(bytes: usize) -> Result<()> {
+    let too_much = || {
+        SqlState::OUT_OF_MEMORY.error("a function's results for one batch of rows exceed 256 MiB")
+    };
+    if bytes <= MAX_BATCH_BYTES { Ok(()) } else { Err(too_much()) }
+}
+
+macro_rules! built {
+    ($($rust:ty: $sql:expr, $builder:ty, $write:expr, $bytes:expr;)*) => {$(
+        impl Output for $rust {
+            const TYPE: SqlType = $sql;
+            fn collect(
+                length: usize,
+                _: &DataType,
+                mut compute: impl FnMut(usize) -> Result<Option<Self>>,
+            ) -> Result<ArrayRef> {
+                let (mut builder, mut bytes) = (<$builder>::with_capacity(length), 0);
+                for row in 0..length {
+                    let value = compute(row)?.map($write);
+                    let more = value.as_ref().map_or(0, $bytes);
+                    bytes += more;
+                    check_batch(bytes)?;
+                    if more > MAX_UNCHECKED_BYTES {
+                        reserve(more)?;
+                    }
+                    builder.append_option(value);
+                }
+                Ok(Arc::new(builder.finish()))
+            }
+        }
+    )*};
+}
+
+built! {
+    bool: SqlType::Bool, BooleanBuilder, std::convert::identity, |_| 0;
+    &str: SqlType::Text, StringViewBuilder, std::convert::identity, |text| text.len();
+    String: SqlType::Text, StringViewBuilder, std::convert::identity, String::len;
+    Vec<u8>: SqlType::Bytea, BinaryViewBuilder, std::convert::identity, Vec::len;
+    Numeric: SqlType::Numeric, BinaryViewBuilder, |number| number.to_bytes(), |bytes| bytes.len();
+}
+
+impl<'a> Input<'a> for bool {
+    const TYPE: SqlType = SqlType::Bool;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        let values = array.as_boolean();
+        Ok(move |index| values.value(index))
+    }
+}
+
+impl<'a> Input<'a> for &'a str {
+    const TYPE: SqlType = SqlType::Text;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        let values = array.as_string_view();
+        Ok(move |index| values.value(index))
+    }
+}
+
+impl<'a> Input<'a> for &'a [u8] {
+    const TYPE: SqlType = SqlType::Bytea;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        let values = array.as_binary_view();
+        Ok(move |index| values.value(index))
+    }
+}
+
+/// Any exact number is read directly, so that none need be converted to the held form only to be
+/// decoded.
+impl<'a> Input<'a> for Numeric {
+    const TYPE: SqlType = SqlType::Numeric;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        Ok(move |index| match *array.data_type() {
+            DataType::Int16 => Numeric::new(array.as_primitive::<Int16Type>().value(index), 0),
+            DataType::Int32 => Numeric::new(array.as_primitive::<Int32Type>().value(index), 0),
+            DataType::Int64 => Numeric::new(array.as_primitive::<Int64Type>().value(index), 0),
+            DataType::Decimal128(_, scale) => {
+                Numeric::new(array.as_primitive::<Decimal128Type>().value(index), scale as u32)
+            }
+            _ => Numeric::from_bytes(array.as_binary_view().value(index)),
+        })
+    }
+}
+
+/// The session's zone, which the planner passes as a constant name.
+impl<'a> Input<'a> for TimeZone {
+    const TYPE: SqlType = SqlType::Unknown;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        let zone = TimeZone::parse(array.as_string_view().value(0))?;
+        Ok(move |_| zone)
+    }
+}

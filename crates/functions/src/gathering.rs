@@ -1,0 +1,271 @@
+//! DataFusion's `array_agg`, made to own up to its memory.
+//!
+//! It counts 16 bytes for a text of any length, so a `string_agg` could grow without the pool's
+//! knowing. As a window function it is counted by nobody, and gives every row a copy of its frame.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use datafusion_common::{Result, ScalarValue, resources_err};
+use datafusion_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion_expr::utils::AggregateOrderSensitivity;
+use datafusion_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature,
+};
+use datafusion_functions_aggregate::array_agg::ArrayAgg;
+use datafusion_physical_expr::PhysicalSortExpr;
+use datafusion_physical_expr::expressions::Column;
+use understudy_budget::free_memory_bytes;
+use understudy_values::{VIEW_BYTES, held_bytes};
+
+pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(false));
+pub static GATHER_FRAME: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(true));
+
+/// For the arrays of all the rows that share a frame.
+const MAX_FRAME_COPIES_BYTES: usize = 512 << 20;
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Gather {
+    inner: ArrayAgg,
+    is_window: bool,
+}
+
+impl Gather {
+    fn function(is_window: bool) -> Arc<AggregateUDF> {
+        Arc::new(AggregateUDF::new_from_impl(Gather { inner: ArrayAgg::default(), is_window }))
+    }
+}
+
+impl AggregateUDFImpl for Gather {
+    fn name(&self) -> &str {
+        if self.is_window { "gather_frame" } else { "gather" }
+    }
+
+    fn signature(&self) -> &Signature {
+        self.inner.signature()
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.inner.return_type(types)
+    }
+
+    fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let keys = arguments.ordering_fields.iter().enumerate();
+        // The accumulator names the fields of its state after its keys.
+        let rename = |(position, field): (usize, &FieldRef)| {
+            Arc::new(field.as_ref().clone().with_name(key_at(position).to_string()))
+        };
+        let renamed = Vec::from_iter(keys.map(rename));
+        let ordering_fields = if renamed.len() > 1 { &renamed } else { arguments.ordering_fields };
+        self.inner.state_fields(StateFieldsArgs { ordering_fields, ..arguments })
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        self.inner.order_sensitivity()
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        // The accumulators that sort, or drop duplicates, copy their values and count them.
+        let counts_itself = arguments.is_distinct || !arguments.order_bys.is_empty();
+        let inner = match with_keys_apart(&arguments)? {
+            Some((schema, keys)) => {
+                let arguments = AccumulatorArgs { schema: &schema, order_bys: &keys, ..arguments };
+                self.inner.accumulator(arguments)?
+            }
+            None => self.inner.accumulator(arguments)?,
+        };
+        let is_window = self.is_window;
+        Ok(if counts_itself {
+            Box::new(Compacting(inner))
+        } else {
+            Box::new(OneGroup { inner, is_window, rows: 0, bytes: 0 })
+        })
+    }
+
+    fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
+        self.inner.groups_accumulator_supported(arguments)
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        arguments: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let element_bytes =
+            arguments.expr_fields[0].data_type().primitive_width().unwrap_or(VIEW_BYTES);
+        let inner = self.inner.create_groups_accumulator(arguments)?;
+        Ok(Box::new(Groups { inner, groups: 0, bytes: 0, elements: 0, element_bytes }))
+    }
+}
+
+/// If there are several sort keys, gives keys of the same types that all differ. DataFusion's
+/// accumulator would drop a repeated key, and yet be given a column for it, so that the later keys
+/// and their directions would no longer line up.
+fn with_keys_apart(arguments: &AccumulatorArgs) -> Result<Option<(Schema, Vec<PhysicalSortExpr>)>> {
+    let keys = arguments.order_bys;
+    if keys.len() <= 1 {
+        return Ok(None);
+    }
+    let (mut fields, mut apart) = (Vec::new(), Vec::new());
+    for (position, key) in keys.iter().enumerate() {
+        fields.push(Field::new("key", key.expr.data_type(arguments.schema)?, true));
+        apart.push(PhysicalSortExpr::new(Arc::new(key_at(position)), key.options));
+    }
+    Ok(Some((Schema::new(fields), apart)))
+}
+
+fn key_at(position: usize) -> Column {
+    Column::new("key", position)
+}
+
+/// DataFusion builds each group's texts in a new buffer of several kilobytes, and holds those of
+/// all the groups until it has joined them.
+#[derive(Debug)]
+struct Compacting(Box<dyn Accumulator>);
+
+impl Accumulator for Compacting {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.retract_batch(values)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.0.supports_retract_batch()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.0.merge_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        understudy_values::checkpoint()?;
+        Ok(self.0.evaluate()?.compacted())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        understudy_values::checkpoint()?;
+        Ok(self.0.state()?.into_iter().map(ScalarValue::compacted).collect())
+    }
+
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+}
+
+#[derive(Debug)]
+struct OneGroup {
+    inner: Box<dyn Accumulator>,
+    is_window: bool,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Accumulator for OneGroup {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.rows += values[0].len();
+        self.bytes += held_bytes(&values[0]);
+        self.inner.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.rows = self.rows.saturating_sub(values[0].len());
+        self.bytes = self.bytes.saturating_sub(held_bytes(&values[0]));
+        self.inner.retract_batch(values)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.inner.supports_retract_batch()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.bytes += held_bytes(&states[0]);
+        self.inner.merge_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        if self.is_window && self.rows.saturating_mul(self.bytes) > MAX_FRAME_COPIES_BYTES {
+            return resources_err!(
+                "a frame of {} rows is too large to gather for each of them",
+                self.rows
+            );
+        }
+        self.inner.evaluate()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.inner.state()
+    }
+
+    /// The inner count is of the views, and stands here for the copy that is made of them at the
+    /// end.
+    fn size(&self) -> usize {
+        self.inner.size() + self.bytes
+    }
+}
+
+struct Groups {
+    inner: Box<dyn GroupsAccumulator>,
+    groups: usize,
+    bytes: usize,
+    elements: usize,
+    element_bytes: usize,
+}
+
+fn elements_of(lists: &ArrayRef) -> usize {
+    let offsets = lists.as_list::<i32>().offsets();
+    (offsets[lists.len()] - offsets[0]) as usize
+}
+
+impl GroupsAccumulator for Groups {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        count: usize,
+    ) -> Result<()> {
+        (self.groups, self.bytes) = (count, self.bytes + held_bytes(&values[0]));
+        self.elements += filter.map_or(groups.len(), BooleanArray::true_count);
+        self.inner.update_batch(values, groups, filter, count)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
+        (self.groups, self.bytes) = (count, self.bytes + held_bytes(&states[0]));
+        self.elements += elements_of(&states[0]);
+        self.inner.merge_batch(states, groups, count)
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        // DataFusion lists the place of every element, and then copies them all. That memory is
+        // soon freed, and a spill needs it too, so it is refused only if the node does not have it.
+        let needed = self.elements * (size_of::<(usize, usize)>() + self.element_bytes);
+        if needed > free_memory_bytes() {
+            understudy_values::reserve(needed)?;
+        }
+        let emitted = self.inner.evaluate(emit_to)?;
+        self.elements = self.elements.saturating_sub(elements_of(&emitted));
+        self.groups = self.groups.saturating_sub(emitted.len());
+        self.bytes =
+            if self.groups == 0 { 0 } else { self.bytes.saturating_sub(held_bytes(&emitted)) };
+        Ok(emitted)
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(vec![self.evaluate(emit_to)?])
+    }
+
+    fn convert_to_state(
+        &self,
+        values: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        self.inner.convert_to_state(values, filter)
+    }
+
+    fn size(&self) -> usize {
+        self.inner.size() + self.bytes
+    }
+}

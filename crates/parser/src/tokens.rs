@@ -1,0 +1,231 @@
+//! Queries and expressions, read from the midst of a caller's own grammar.
+
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use understudy_budget::{catch_stop, or_unwind};
+use understudy_values::{Result, SqlError};
+
+use super::effort::Effort;
+use super::grammar::Grammar;
+use super::respelling::respelled;
+use super::{depth, precedence, references, reserved_words, with_position};
+use crate::ast;
+
+/// The tokens of one text, which may hold several statements.
+pub struct Tokens<'t> {
+    /// For looking at and stepping over single tokens. Trees must be taken through
+    /// [`Tokens::read`].
+    pub parser: Parser<'static>,
+    /// The identifiers that were too long, as they were written.
+    pub truncated_names: Vec<String>,
+    text: &'t str,
+    effort: Effort,
+    may_be_deep: bool,
+    may_be_misread: bool,
+    may_misread_names: bool,
+}
+
+impl<'t> Tokens<'t> {
+    pub fn new(text: &'t str) -> Result<Tokens<'t>> {
+        let mut tokens = respelled(tokenize(text)?)?;
+        let truncated_names = super::names::truncate_names(&mut tokens);
+        quote_qualified_names(&mut tokens);
+        free_names(&mut tokens);
+        free_grouping_words(&mut tokens);
+        free_calls(&mut tokens);
+        respell(&mut tokens);
+        strengthen_row_locks(&mut tokens);
+        let mut may_be_deep = false;
+        for statement in tokens.split(|token| token.token == Token::SemiColon) {
+            may_be_deep |= depth::check_tokens(statement)?;
+        }
+        let may_be_misread = precedence::may_be_misread(&tokens);
+        let may_misread_names = references::may_be_misread(&tokens);
+        let effort = Effort::for_tokens(tokens.len());
+        let has = |keyword| {
+            tokens
+                .iter()
+                .any(|it| matches!(&it.token, Token::Word(word) if word.keyword == keyword))
+        };
+        let grammar = match (has(Keyword::NATURAL), has(Keyword::SYSTEM_TIME)) {
+            (false, false) => &Grammar { nests_joins: true, reads_history: false },
+            (false, true) => &Grammar { nests_joins: true, reads_history: true },
+            (true, false) => &Grammar { nests_joins: false, reads_history: false },
+            (true, true) => &Grammar { nests_joins: false, reads_history: true },
+        };
+        let parser = Parser::new(grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
+        Ok(Tokens {
+            parser: parser.with_tokens_with_locations(tokens),
+            truncated_names,
+            text,
+            effort,
+            may_be_deep,
+            may_be_misread,
+            may_misread_names,
+        })
+    }
+
+    /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive
+    /// code.
+    pub fn read<T: ast::VisitMut>(
+        &mut self,
+        step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+    ) -> Result<T> {
+        let tree = self.effort.spend_on(self.may_be_deep, || step(&mut self.parser))?;
+        let mut tree =
+            tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
+        if self.may_be_misread {
+            tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;
+        }
+        if self.may_be_deep {
+            tree.visit(&mut depth::Limit::default()).break_value().map_or(Ok(()), Err)?;
+        }
+        if self.may_misread_names {
+            let _ = tree.visit(&mut references::Repair);
+        }
+        Ok(tree)
+    }
+
+    /// A syntax error, or `0A000` if the statement has a spelling that is valid but cannot be read.
+    pub fn explaining(&self, error: SqlError) -> SqlError {
+        super::left_out::explaining(error, &self.parser, self.text)
+    }
+}
+
+/// Even a space is a token, of nearly a hundred bytes, and the list doubles as it grows.
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    // The texts of the tokens, which may double too.
+    understudy_values::reserve(2 * text.len())?;
+    let (mut tokens, mut count) = (Vec::new(), 0usize);
+    let counted = |token| {
+        let growth =
+            if count.is_power_of_two() { 2 * count * size_of::<TokenWithSpan>() } else { 0 };
+        or_unwind(understudy_budget::reserve(growth));
+        count += 1;
+        token
+    };
+    let mut tokenizer = Tokenizer::new(&Grammar { nests_joins: true, reads_history: false }, text);
+    catch_stop(|| tokenizer.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted))?
+        .map_err(|error| with_position(error.into(), text))?;
+    Ok(tokens)
+}
+
+/// `sqlparser` knows neither `FOR NO KEY UPDATE` nor `FOR KEY SHARE`. Each is read as the next
+/// stronger lock.
+fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{FOR, KEY, NO, SHARE, UPDATE};
+    let is = |(token, keyword): (&TokenWithSpan, &Keyword)| {
+        matches!(&token.token, Token::Word(word)
+            if word.keyword == *keyword)
+    };
+    for phrase in [&[FOR, NO, KEY, UPDATE][..], &[FOR, KEY, SHARE]] {
+        for at in 0..tokens.len() {
+            if let Some(words) = tokens.get_mut(at..at + phrase.len())
+                && words.iter().zip(phrase).all(is)
+            {
+                words[1..phrase.len() - 1].fill(TokenWithSpan::new_eof());
+            }
+        }
+    }
+    tokens.retain(|token| token.token != Token::EOF);
+}
+
+/// After a qualifier, a reserved word is a name. `sqlparser` would read the `user` of `t.user` as a
+/// function and the `null` of `t.null` as a value.
+fn quote_qualified_names(tokens: &mut [TokenWithSpan]) {
+    for at in 1..tokens.len() {
+        if tokens[at - 1].token == Token::Period
+            && tokens.get(at + 1).is_none_or(|next| next.token != Token::LParen)
+            && let Token::Word(word) = &tokens[at].token
+            && word.keyword != Keyword::NoKeyword
+            && let Some(name) = reserved_words().find(|it| it.eq_ignore_ascii_case(&word.value))
+        {
+            tokens[at].token = Token::make_word(name, Some('"'));
+        }
+    }
+}
+
+/// Other systems reserve these, and so `sqlparser` will not have them as aliases.
+fn free_names(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{
+        ANTI, ASOF, CLUSTER, CONNECT, DISTRIBUTE, EXCLUDE, EXPLAIN, FORMAT, GLOBAL, MAP, MINUS,
+        OPEN, OUTPUT, PIVOT, PREWHERE, PRIOR, QUALIFY, SAMPLE, SEMI, SETTINGS, SORT, START, STRUCT,
+        TOP, UNPIVOT, VIEW,
+    };
+    for token in tokens {
+        if let Token::Word(word) = &mut token.token
+            && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | EXCLUDE | EXPLAIN | FORMAT
+            | GLOBAL | MAP | MINUS | OPEN | OUTPUT | PIVOT | PREWHERE | PRIOR | QUALIFY
+            | SAMPLE | SEMI | SETTINGS | SORT | START | STRUCT | TOP | UNPIVOT | VIEW =
+                word.keyword
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+}
+
+/// `sqlparser` demands a list after these words in `GROUP BY`, where they may also name a column.
+fn free_grouping_words(tokens: &mut [TokenWithSpan]) {
+    for at in 0..tokens.len() {
+        if tokens.get(at + 1).is_none_or(|next| next.token != Token::LParen)
+            && let Token::Word(word) = &mut tokens[at].token
+            && matches!(word.keyword, Keyword::CUBE | Keyword::ROLLUP)
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+}
+
+/// To PostgreSQL these are ordinary calls, and so may be of a user's function, unless keywords
+/// separate their arguments. `sqlparser` would give them forms of their own.
+fn free_calls(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{CEIL, FLOOR, FOR, FROM, OVERLAY, PLACING, SIMILAR, SUBSTR, SUBSTRING};
+    // For each open parenthesis, its position and whether such a keyword is directly within it.
+    let mut open = Vec::new();
+    for at in 0..tokens.len() {
+        match &mut tokens[at].token {
+            Token::LParen => open.push((at, false)),
+            Token::RParen => {
+                if let Some((start @ 1.., false)) = open.pop()
+                    && let Token::Word(name) = &mut tokens[start - 1].token
+                    && matches!(name.keyword, OVERLAY | SUBSTRING)
+                {
+                    name.keyword = Keyword::NoKeyword;
+                }
+            }
+            Token::Word(word) => match (word.keyword, open.last_mut()) {
+                (CEIL | FLOOR | SUBSTR, _) => word.keyword = Keyword::NoKeyword,
+                (FOR | FROM | PLACING | SIMILAR, Some((_, has_keyword))) => *has_keyword = true,
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+}
+
+/// Phrases that `sqlparser` cannot read, and that mean the same with some of their words left out
+/// or exchanged.
+fn respell(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{ASYMMETRIC, BETWEEN, FOR, FROM, JOIN, ONLY, READ};
+    let keyword = |token: &TokenWithSpan| {
+        if let Token::Word(word) = &token.token { Some(word.keyword) } else { None }
+    };
+    for at in 0..tokens.len() {
+        let word = |ahead: usize| tokens.get(at + ahead).and_then(keyword);
+        let dropped = match (word(0), word(1)) {
+            (Some(FROM | JOIN), Some(ONLY))
+                if tokens.get(at + 2).is_some_and(|next| *next == Token::LParen) =>
+            {
+                let end = tokens.iter().skip(at).take(9).position(|token| *token == Token::RParen);
+                end.into_iter().for_each(|end| tokens[at + end] = TokenWithSpan::new_eof());
+                1..3
+            }
+            (Some(FROM | JOIN), Some(ONLY)) | (Some(BETWEEN), Some(ASYMMETRIC)) => 1..2,
+            (Some(FOR), Some(READ)) if word(2) == Some(ONLY) => 0..3,
+            _ => continue,
+        };
+        tokens[at..][dropped].fill(TokenWithSpan::new_eof());
+    }
+    tokens.retain(|token| token.token != Token::EOF);
+}
