@@ -4,46 +4,17 @@
 //! plan here has one partition, because parallelism comes from tasks. A task is then a single
 //! future, which is cheap to start and can be moved between priority pools.
 
-mod bad_row;
-mod barrier;
-mod checked;
-mod codec;
-mod concat;
+mod aggregates;
+mod bounds;
 mod context;
-mod deduplicate;
-mod dense;
-mod edges;
-mod export;
-mod from_relay;
-mod given;
-mod in_turn;
-mod intermediate;
-mod kept_join;
-mod kept_values;
-mod key_set;
-mod loop_join;
-mod materialize;
+mod control;
+mod exchanges;
+mod joins;
 mod measured;
-mod nesting;
 mod order;
-mod overflow;
-mod parallel;
-mod per_part;
-mod ranged_join;
-mod recursion;
-mod repetition;
-mod restarts;
-mod round_trip;
-mod row_by_row;
-mod runtime_filter;
-mod scan;
-mod sink;
-mod sort_memory;
-mod spilled_join;
-mod stage_head;
-mod template;
-mod window_checkpoints;
-mod window_memory;
+mod reading;
+mod shipping;
+mod writing;
 
 use std::fmt;
 use std::sync::Arc;
@@ -61,35 +32,39 @@ use datafusion::physical_plan::{
     PlanProperties, ReplaceChildrenOptions,
 };
 
-pub(crate) use barrier::Barrier;
-pub(crate) use codec::{Codec, Outline};
-pub(crate) use concat::Concat;
 pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
-pub(crate) use in_turn::InTurn;
-pub(crate) use intermediate::IntermediateGather;
-pub(crate) use restarts::Restarts;
+pub(crate) use control::barrier::Barrier;
+pub(crate) use control::concat::Concat;
+pub(crate) use control::in_turn::InTurn;
+pub(crate) use exchanges::intermediate::IntermediateGather;
+pub(crate) use shipping::codec::{Codec, Outline};
+pub(crate) use writing::restarts::Restarts;
 
-pub(crate) use edges::{Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning};
-pub(crate) use export::ToFiles;
-pub use export::{exported_files, exporting};
-pub(crate) use from_relay::FromRelay;
-use given::Given;
-pub(crate) use key_set::KeySet;
-pub(crate) use materialize::{Location, Materialize, MaterializedScan, Partition};
+pub(crate) use aggregates::per_part::{PartCache, PerPart};
+use control::given::Given;
+pub(crate) use control::materialize::{Location, Materialize, MaterializedScan, Partition};
+pub(crate) use control::recursion::LastRound;
+pub(crate) use control::row_by_row::with_sequence_calls_in_order;
+pub(crate) use exchanges::edges::{
+    Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning,
+};
+pub(crate) use exchanges::from_relay::FromRelay;
+pub(crate) use exchanges::stage_head::{Routes, StageHead};
+pub(crate) use joins::key_set::KeySet;
+pub(crate) use joins::runtime_filter::{
+    CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter,
+};
+pub(crate) use joins::spilled_join::Spilling;
 pub(crate) use measured::{Steps, measured, step_for, steps_of};
 pub(crate) use order::is_sorted;
-pub(crate) use parallel::probes;
-pub(crate) use per_part::{PartCache, PerPart};
-pub(crate) use recursion::LastRound;
-pub(crate) use round_trip::{check_stage, check_template};
-pub(crate) use row_by_row::with_sequence_calls_in_order;
-pub(crate) use runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
-pub(crate) use scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
-pub use sink::Output;
-pub(crate) use sink::{RenewedGrant, Sink};
-pub(crate) use spilled_join::Spilling;
-pub(crate) use stage_head::{Routes, StageHead};
-pub(crate) use template::{PlanTemplates, pack};
+pub(crate) use reading::parallel::probes;
+pub(crate) use reading::scan::{ConditionOfRows, Restriction, Scan, ScanOrigin};
+pub(crate) use shipping::round_trip::{check_stage, check_template};
+pub(crate) use shipping::template::{PlanTemplates, pack};
+pub(crate) use writing::export::ToFiles;
+pub use writing::export::{exported_files, exporting};
+pub use writing::sink::Output;
+pub(crate) use writing::sink::{RenewedGrant, Sink};
 
 use crate::batches::{Batches, in_safe_batches};
 use crate::pools::yielding;
@@ -201,19 +176,22 @@ pub(crate) fn for_this_worker(
     shown: Option<&Plan>,
     running: &RunningTask,
 ) -> Result<Plan> {
-    let ready = for_running(&parallel::with_threads(per_part::only_if_repeated(plan, running)?)?)?;
+    let ready = for_running(&reading::parallel::with_threads(
+        aggregates::per_part::only_if_repeated(plan, running)?,
+    )?)?;
     let Some(shown) = shown.filter(|_| running.caller.query.is_analyzed) else { return Ok(ready) };
     measured(&ready, &steps_of(shown, running.task.fragment), &running.caller.row_counts)
 }
 
 /// The rewrites that both gateways and workers make to a plan just before running it.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
-    let plan = recursion::with_own_recursion(&order::without_assumed_order(plan)?)?;
-    let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(&plan)?)?;
-    let plan = sort_memory::with_sized_batches(&plan)?;
-    kept_join::with_kept_hash_tables(&checked::with_checkpoints(&window_memory::within_memory(
-        &plan,
-    )?)?)
+    let plan = control::recursion::with_own_recursion(&order::without_assumed_order(plan)?)?;
+    let plan =
+        joins::deduplicate::before_semi_joins(&aggregates::dense::with_dense_aggregates(&plan)?)?;
+    let plan = bounds::sort_memory::with_sized_batches(&plan)?;
+    joins::kept_join::with_kept_hash_tables(&bounds::checked::with_checkpoints(
+        &bounds::window_memory::within_memory(&plan)?,
+    )?)
 }
 
 /// A fragment's plan made ready to run over `rows`, which stand for what each of its scans gives,

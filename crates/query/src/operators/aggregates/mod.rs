@@ -1,0 +1,5 @@
+//! Aggregates that are quicker or stricter than DataFusion's own.
+
+pub(super) mod dense;
+pub(super) mod overflow;
+pub(super) mod per_part;

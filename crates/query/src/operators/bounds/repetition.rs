@@ -1,0 +1,185 @@
+//! Bounds on the operators that make many copies of one value in a single step.
+//!
+//! Repeating a text costs only a view, but repeating an array copies its elements. A join does that
+//! for each pair of a batch, `unnest` for each element, and a constant for each row. Grouping sets
+//! likewise repeat a whole batch. No checkpoint comes before the damage is done. So such an
+//! operator is given few rows at a time, and only after room has been found for the copies.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::unnest::UnnestExec;
+use futures::{StreamExt, TryStreamExt, stream};
+use understudy_values::{held_bytes, reserve};
+
+use crate::batches::{Batches, MAX_EXPANDED_BYTES};
+use crate::node::{Node, provided};
+use crate::operators::{Expression, Operation, Plan};
+
+const USUAL_BATCH_ROWS: usize = 8192;
+/// The rows in each batch of a join that has arrays on either side.
+const ARRAY_JOIN_ROWS: usize = 32;
+const VALUE_BYTES: usize = size_of::<u128>();
+
+/// Puts a [`Metered`] node over those of `plan`'s inputs that need one. Gives the size of batch
+/// that `plan` must then be run with, if that is not the usual.
+pub(crate) fn limit_repetition(plan: &Plan, inputs: &mut [Plan]) -> Result<Option<usize>> {
+    let has_arrays = |side: &Plan| {
+        side.schema().fields().iter().any(|it| matches!(it.data_type(), DataType::List(_)))
+    };
+    let is_join =
+        plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
+    let mut rows = (MAX_EXPANDED_BYTES / bytes_per_row(plan)?.max(1)).max(1);
+    let copies = match plan.downcast_ref::<UnnestExec>() {
+        Some(unnest) => Copies::ForElements(
+            unnest.list_column_indices().iter().map(|it| it.index_in_input_schema).collect(),
+        ),
+        None if is_join && (inputs.iter().any(has_arrays) || rows < USUAL_BATCH_ROWS) => {
+            rows = rows.min(ARRAY_JOIN_ROWS);
+            // The left side is kept whole, and would be charged for all of a batch with each slice
+            // of it.
+            let left = Metered { rows: usize::MAX, copies: Copies::Each(rows) };
+            let right = Metered { rows, copies: Copies::Each(rows) };
+            for (input, metered) in inputs.iter_mut().zip([left, right]) {
+                *input = metered.in_place_of(input, vec![input.clone()]);
+            }
+            return Ok(Some(rows));
+        }
+        None if rows < USUAL_BATCH_ROWS => Copies::Each(0),
+        None => return Ok(None),
+    };
+    if let [input] = inputs {
+        *input = Metered { rows, copies }.in_place_of(input, vec![input.clone()]);
+    }
+    Ok(None)
+}
+
+/// What a node makes of each row that it is given, whatever the row holds.
+fn bytes_per_row(plan: &Plan) -> Result<usize> {
+    // Our functions take a constant as it is. Anywhere else it is repeated for each row.
+    fn of_constants(expression: &Expression) -> usize {
+        match expression.downcast_ref::<Literal>().map(Literal::value) {
+            Some(ScalarValue::List(array)) => held_bytes(array.as_ref()),
+            _ => {
+                let is_call = expression.is::<ScalarFunctionExpr>();
+                let repeated =
+                    expression.children().into_iter().filter(|it| !(is_call && it.is::<Literal>()));
+                repeated.map(of_constants).sum()
+            }
+        }
+    }
+    let mut bytes = 0;
+    plan.apply_expressions(&mut |expression| {
+        bytes += of_constants(expression);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if let Some(grouping) = plan.downcast_ref::<AggregateExec>().map(AggregateExec::group_expr) {
+        // Each set makes a group of the row, as well as a copy.
+        bytes += grouping.groups().len().saturating_sub(1) * VALUE_BYTES;
+    }
+    Ok(bytes)
+}
+
+/// The same context, but for the number of rows that operators put in a batch.
+pub(crate) fn with_batch_rows(context: &Arc<TaskContext>, rows: usize) -> Result<Arc<TaskContext>> {
+    if context.session_config().batch_size() == rows {
+        return Ok(context.clone());
+    }
+    Ok(provided::<Node>(context)?.context(context.session_config().clone().with_batch_size(rows)))
+}
+
+/// What the largest of a column's values holds apart from its fixed part.
+pub(crate) fn widest_value(column: &ArrayRef) -> usize {
+    match column.data_type() {
+        DataType::Utf8View => column.as_string_view().lengths().max().unwrap_or(0) as usize,
+        DataType::BinaryView => column.as_binary_view().lengths().max().unwrap_or(0) as usize,
+        DataType::List(_) => {
+            let lists = column.as_list::<i32>();
+            let longest = (0..lists.len()).max_by_key(|&row| lists.value_length(row));
+            longest.map_or(0, |row| held_bytes(&lists.value(row)))
+        }
+        _ => 0,
+    }
+}
+
+/// The same rows, at most so many at a time, and each batch only once there is room for its copies.
+#[derive(Debug)]
+struct Metered {
+    rows: usize,
+    copies: Copies,
+}
+
+/// How often the operator above may copy a row in one step.
+#[derive(Debug)]
+enum Copies {
+    Each(usize),
+    /// Once for each element of the arrays in these columns.
+    ForElements(Vec<usize>),
+}
+
+impl Copies {
+    fn bytes(&self, batch: &RecordBatch) -> usize {
+        let row_bytes = |except: &[usize]| {
+            let columns = batch
+                .columns()
+                .iter()
+                .enumerate()
+                .filter(|(position, _)| !except.contains(position));
+            let bytes = |column: &ArrayRef| match column.data_type() {
+                DataType::List(_) => widest_value(column),
+                other => other.primitive_width().unwrap_or(VALUE_BYTES),
+            };
+            columns.map(|(_, column)| bytes(column)).sum::<usize>()
+        };
+        match self {
+            Copies::Each(times) => times * row_bytes(&[]),
+            Copies::ForElements(positions) => {
+                let arrays = positions
+                    .iter()
+                    .filter_map(|&position| batch.column(position).as_list_opt::<i32>());
+                let lengths = arrays.flat_map(|lists| lists.offsets().lengths());
+                // Short arrays are taken together, up to a batch. A long one is taken whole.
+                let (longest, total) =
+                    lengths.fold((0, 0), |(longest, total), it| (it.max(longest), total + it));
+                longest.max(total.min(USUAL_BATCH_ROWS)) * (row_bytes(positions) + VALUE_BYTES)
+            }
+        }
+    }
+}
+
+impl Operation for Metered {
+    const NAME: &str = "Metered";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let slices = move |batch: RecordBatch| {
+            let metered = self.clone();
+            stream::iter((0..batch.num_rows()).step_by(self.rows)).map(move |start| {
+                let slice = batch.slice(start, metered.rows.min(batch.num_rows() - start));
+                reserve(metered.copies.bytes(&slice))?;
+                Ok(slice)
+            })
+        };
+        let batches = inputs[0].execute(0, with_batch_rows(&context, USUAL_BATCH_ROWS)?)?;
+        Ok(batches.map_ok(slices).try_flatten().boxed())
+    }
+}
+
+impl fmt::Display for Metered {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}

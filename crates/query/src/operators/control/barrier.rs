@@ -1,0 +1,74 @@
+//! A [security barrier](understudy_rewrite::Barrier) in a physical plan.
+//!
+//! It keeps a view's joins apart from its reader's, which would otherwise be reordered together, so
+//! that the reader's join condition could meet rows that the view's joins drop. Runtime filters may
+//! pass through it, since they only compare plain columns. It is removed when its place in the
+//! distributed plan is settled, and so never reaches a worker.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::Session;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
+use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use futures::StreamExt;
+
+use crate::batches::Batches;
+use crate::operators::{Operation, Plan};
+
+#[derive(Debug)]
+pub(crate) struct Barrier;
+
+impl Barrier {
+    /// DataFusion's physical planner, taught to plan barriers, shared subplans and exports.
+    pub fn physical_planner() -> DefaultPhysicalPlanner {
+        DefaultPhysicalPlanner::with_extension_planners(vec![
+            Arc::new(Barrier),
+            Arc::new(crate::operators::writing::export::ExportPlanner),
+        ])
+    }
+}
+
+#[async_trait]
+impl ExtensionPlanner for Barrier {
+    async fn plan_extension(
+        &self,
+        _: &dyn PhysicalPlanner,
+        node: &dyn UserDefinedLogicalNode,
+        _: &[&LogicalPlan],
+        inputs: &[Plan],
+        _: &dyn Session,
+        _: &PhysicalPlanningContext,
+    ) -> Result<Option<Plan>> {
+        if let Some(shared) = node.as_any().downcast_ref::<understudy_rewrite::Shared>() {
+            let once = super::recursion::OncePerRound::new(shared.id);
+            return Ok(Some(once.plan(inputs[0].schema(), inputs.to_vec())));
+        }
+        let is_barrier = node.as_any().is::<understudy_rewrite::Barrier>();
+        Ok(is_barrier.then(|| Barrier.plan(inputs[0].schema(), inputs.to_vec())))
+    }
+}
+
+impl Operation for Barrier {
+    const NAME: &str = "Barrier";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        _: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        Ok(inputs[0].execute(0, context)?.boxed())
+    }
+}
+
+impl fmt::Display for Barrier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}

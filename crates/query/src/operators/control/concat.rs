@@ -1,0 +1,63 @@
+//! `UNION ALL`, and anything else that would have several partitions, as one.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_plan::ExecutionPlanProperties;
+use futures::StreamExt;
+
+use crate::batches::Batches;
+use crate::operators::{Operation, Plan, nodes_of, relabel};
+
+/// All partitions of all inputs, in no order. Every task runs every branch, over its own slices.
+#[derive(Debug)]
+pub(crate) struct Concat;
+
+impl Operation for Concat {
+    const NAME: &str = "Concat";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let mut streams = Vec::new();
+        for input in inputs {
+            for partition in 0..input.output_partitioning().partition_count() {
+                streams.push(input.execute(partition, context.clone())?);
+            }
+        }
+        let batches = match draws_numbers(inputs)? {
+            // The order in which the inputs are read would show in their numbers.
+            true => futures::stream::iter(streams).flatten().left_stream(),
+            false => futures::stream::select_all(streams).right_stream(),
+        };
+        Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
+    }
+}
+
+pub(crate) fn draws_numbers(plans: &[Plan]) -> Result<bool> {
+    let mut draws = false;
+    for node in plans.iter().flat_map(nodes_of) {
+        node.apply_expressions(&mut |expression| {
+            expression.apply(|part| {
+                let call = part.downcast_ref::<ScalarFunctionExpr>();
+                draws |= call.is_some_and(|call| call.name() == "pg_catalog.nextval");
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+    }
+    Ok(draws)
+}
+
+impl fmt::Display for Concat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}

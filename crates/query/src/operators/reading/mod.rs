@@ -1,0 +1,4 @@
+//! Reading stored tables.
+
+pub(super) mod parallel;
+pub(super) mod scan;

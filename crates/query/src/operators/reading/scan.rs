@@ -1,0 +1,195 @@
+//! Reading a stored table.
+//!
+//! A scan reads the slices that its task was given, and no others. It cannot run outside a task,
+//! and the worker refuses a slice of which it holds no current copy: a task in the wrong place
+//! fails, and never comes back short.
+
+use std::fmt;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryFutureExt};
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Epoch, SliceId};
+use understudy_rows::{ColumnId, ColumnType, Condition, Filter, TableShape, Test, Value, array_of};
+use understudy_storage::{PartView, TableView};
+use understudy_transaction::ReadView;
+use understudy_worker::Worker;
+
+use crate::batches::Batches;
+use crate::failure::Failure;
+use crate::node::provided;
+use crate::operators::{Operation, Plan, RunningTask, relabel};
+use crate::transport::Count;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub table: Arc<TableShape>,
+    pub projection: Vec<usize>,
+    pub filter: Filter,
+    /// The columns that have secondary indexes.
+    pub indexed: Vec<ColumnId>,
+    /// Whether it is expected to give enough rows to keep several threads busy.
+    pub is_large: bool,
+    /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
+    #[serde(skip)]
+    pub names: Option<(String, SchemaRef)>,
+    #[serde(skip)]
+    pub origin: ScanOrigin,
+}
+
+/// Where a scan's filter came from, so that the gateway can make it again for other values.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ScanOrigin {
+    /// Which of the query's reads it is. `None` if the query has materializations.
+    pub read: Option<usize>,
+    pub restrictions: Vec<Restriction>,
+}
+
+/// A condition on one of a scan's columns that follows from the rows of a gateway broadcast.
+#[derive(Clone)]
+pub(crate) struct Restriction {
+    pub broadcast: usize,
+    pub column: usize,
+    pub condition: ConditionOfRows,
+}
+
+/// Takes the scan, its column and the rows. It is always right to give no condition.
+pub(crate) type ConditionOfRows =
+    Arc<dyn Fn(&Scan, usize, &RecordBatch) -> Option<Condition> + Send + Sync>;
+
+impl fmt::Debug for Restriction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "column {} by broadcast {}", self.column, self.broadcast)
+    }
+}
+
+/// Some parts of each of some slices.
+pub(crate) type Parts = Vec<(SliceId, Vec<PartView>)>;
+
+/// When a context provides this, its scan reads only these parts.
+pub(crate) struct ChosenParts(pub Parts);
+
+impl Scan {
+    /// A view of each slice, which is right for the rows that pass the filter. It takes the slices'
+    /// locks, so it must not run at low priority.
+    pub async fn open_views(
+        &self,
+        worker: &Worker,
+        view: &ReadView,
+        slices: &[(SliceId, Epoch)],
+    ) -> Result<Vec<TableView>, Failure> {
+        let open = |&(slice, epoch): &(SliceId, Epoch)| {
+            worker.open_view(slice, epoch, view.clone(), self.table.clone(), &self.filter)
+        };
+        let views = try_join_all(slices.iter().map(open)).await;
+        views.map_err(|error| Failure::reading(worker.id(), error))
+    }
+
+    /// The parts of the task's slices that may hold rows for this scan.
+    pub(crate) async fn parts(&self, running: &Arc<RunningTask>) -> Result<Parts, Failure> {
+        let (scan, owned) = (self.clone(), running.clone());
+        let opening = async move {
+            scan.open_views(&owned.worker, &owned.task.view, &owned.task.slices).await
+        };
+        let views = running.caller.node.pools.run_at_high_priority(opening).await?;
+        let parts = |(&(slice, _), view): (&_, TableView)| (slice, view.parts(&self.filter));
+        Ok(running.task.slices.iter().zip(views).map(parts).collect())
+    }
+}
+
+impl Operation for Scan {
+    const NAME: &str = "Scan";
+
+    fn run(
+        self: Arc<Self>,
+        _: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let running = provided::<RunningTask>(&context)?;
+        let batches = async move {
+            let parts = match provided::<ChosenParts>(&context) {
+                Ok(chosen) => chosen.0.clone(),
+                Err(_) => self.parts(&running).await?,
+            };
+            let mut batches = parts.into_iter().flat_map(move |(slice, parts)| {
+                let scan = PartView::scan_all(parts, &self.projection, &self.filter);
+                scan.map(|scan| scan.indexed_by(&self.indexed))
+                    .into_iter()
+                    .flatten()
+                    .map(move |batch| (slice, batch))
+            });
+            // What is decoded goes into the worker's cache, and stays there long after this query.
+            let batches =
+                std::iter::from_fn(move || understudy_budget::uncounted(|| batches.next()));
+            Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
+                let worker = &running.worker;
+                let batch = batch.map_err(|error| {
+                    Failure::reading(worker.id(), worker.scan_failed(slice, error))
+                })?;
+                running.count(Count { rows_read: batch.num_rows() as u64, ..Count::default() });
+                relabel(batch, &schema)
+            }))
+        };
+        Ok(batches.try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for Scan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some((table, schema)) = &self.names else {
+            return write!(formatter, "Scan {}", self.table.id);
+        };
+        let name = |position: usize| schema.field(position).name().as_str();
+        let columns: Vec<_> = self.projection.iter().map(|&position| name(position)).collect();
+        write!(formatter, "Scan {table} ({})", columns.join(", "))?;
+        for (nth, condition) in self.filter.conditions.iter().enumerate() {
+            let position = self.table.position_of(condition.column).ok_or(fmt::Error)?;
+            let test = describe(&condition.test, self.table.columns[position].column_type);
+            write!(
+                formatter,
+                " {} {} {test}",
+                if nth == 0 { "where" } else { "and" },
+                name(position)
+            )?;
+            if matches!(condition.test, Test::OneOf(_)) && self.indexed.contains(&condition.column)
+            {
+                formatter.write_str(" by index")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe(test: &Test, column_type: ColumnType) -> String {
+    let show = |value: &Value| {
+        let array = array_of(column_type, [value]).ok();
+        let text = array.and_then(|array| {
+            datafusion::arrow::util::display::array_value_to_string(&array, 0).ok()
+        });
+        text.unwrap_or_else(|| format!("{value:?}"))
+    };
+    let bound = |bound: &Bound<Value>, sign: &str| match bound {
+        Bound::Included(value) => Some(format!("{sign}= {}", show(value))),
+        Bound::Excluded(value) => Some(format!("{sign} {}", show(value))),
+        Bound::Unbounded => None,
+    };
+    match test {
+        Test::OneOf(values) if values.len() == 1 => format!("= {}", show(&values[0])),
+        Test::OneOf(values) if values.len() > 8 => format!("in ({} values)", values.len()),
+        Test::OneOf(values) => {
+            format!("in ({})", values.iter().map(show).collect::<Vec<_>>().join(", "))
+        }
+        Test::Between(low, high) => [bound(low, ">"), bound(high, "<")]
+            .into_iter()
+            .flatten()
+            .collect::<Vec<_>>()
+            .join(" and "),
+    }
+}
