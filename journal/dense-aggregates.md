@@ -11,10 +11,10 @@ starting a plan for a block costs as much as scanning it. A faster hash table sa
 setting up.
 
 **Choice.** Nearly every group here is a day, a store or a product: one integer with a small range.
-[One operator](../crates/query/src/operators/aggregates/dense.rs) keeps counts and sums for such a key in
-arrays. It is put into a plan just before that runs, so the planner knows nothing of it. It needs no
-statistics either. At the first batch whose range is too wide or too sparse, or that has a null, it
-hands the rest to the aggregate that it replaced.
+[One operator](../crates/query/src/operators/aggregates/dense.rs) keeps counts and sums for such a
+key in arrays. It is put into a plan just before that runs, so the planner knows nothing of it. It
+needs no statistics either. At the first batch whose range is too wide or too sparse, or that has a
+null, it hands the rest to the aggregate that it replaced.
 
 The gateway also now merges the workers' groups before it joins them to the table that names them.
 For the dashboard of the whole chain's sales today, that is 1,000 rows through the join instead of

@@ -9,7 +9,7 @@ in Arrow arrays, as plain integers.
 
 | | last date | `infinity` | PostgreSQL's input forms and templates |
 | --- | --- | --- | --- |
-| PostgreSQL, and [ours](../crates/values/src/calendar.rs) | the year 5,874,897 | yes | yes |
+| PostgreSQL, and [ours](../crates/values/src/time/calendar.rs) | the year 5,874,897 | yes | yes |
 | `chrono` 0.4.46 | the year 262,142 | no | no |
 | `jiff` 1.2.0 | the year 9,999 | no | no |
 

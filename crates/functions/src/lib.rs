@@ -76,7 +76,7 @@ pub use row_format::{encoding_bytes, for_each_encoded_row};
 pub use total::{CHECKED_COUNT, CHECKED_SUM, FOLDS, fold};
 pub use with_value::{WITH_VALUE, is_large, variable, with_value};
 
-/// Stands for an `IN` list in a generic plan, until its [parameters](understudy_rewrite::Parameters) are known.
+/// Stands for an `IN` list in a generic plan, until its parameters are known.
 pub const IS_LISTED: &str = "is_listed";
 
 /// Takes the position of a generic plan's parameter and its value, and gives the value.

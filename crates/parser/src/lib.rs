@@ -79,7 +79,7 @@ pub fn reserved_words() -> impl Iterator<Item = &'static str> {
 /// that `sqlparser` can print, since an error may show the expression.
 const HIDDEN_QUOTE: char = '`';
 
-/// The only way to name a [hidden](understudy_binder::RelationColumn::hidden) column. It has no spelling in
+/// The only way to name a hidden column. It has no spelling in
 /// SQL.
 pub fn hidden_identifier(name: &str) -> ast::Ident {
     ast::Ident { quote_style: Some(HIDDEN_QUOTE), ..ast::Ident::new(name) }

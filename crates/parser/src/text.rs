@@ -226,7 +226,7 @@ mod tests {
                 panic!("{edited}")
             };
             assert!(
-                matches!(*expr, ast::Expr::Identifier(name) if understudy_values::identifier(&name) == string)
+                matches!(*expr, ast::Expr::Identifier(name) if crate::identifier(&name) == string)
             );
             assert_eq!(*pattern, ast::Expr::value(ast::Value::SingleQuotedString(string)));
         }

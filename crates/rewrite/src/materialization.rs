@@ -173,7 +173,7 @@ fn scans_in(plan: &LogicalPlan) -> Vec<(&Materialization, &TableScan)> {
     found
 }
 
-/// Optimizes a plan from [`Binder`](understudy_binder::Binder). The result may scan [`Materialization`]s.
+/// Optimizes a plan from the binder. The result may scan [`Materialization`]s.
 pub fn optimize(state: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
     let numbered = with_own_numbers(plan)?;
     let (plan, mut resolver) = (numbered.as_ref().unwrap_or(plan), Resolver::default());

@@ -53,7 +53,7 @@ const RULES: [&str; 16] = [
     "optimize_projections",
 ];
 
-/// Registers the functions and rules that plans from [`Binder`](understudy_binder::Binder) need. Call it after
+/// Registers the functions and rules that plans from the binder need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());

@@ -3,15 +3,9 @@
 //! Nothing here knows of plans. [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from
 //! the client.
 
-pub mod calendar;
-mod calendar_fields;
-pub mod calendar_input;
-pub mod calendar_text;
 pub mod decimal;
 pub mod error;
 pub mod foreign;
-pub mod interval;
-pub mod interval_input;
 pub mod json;
 pub mod json_edits;
 mod names;
@@ -23,11 +17,11 @@ pub mod precision;
 pub mod primitive;
 pub mod regexp;
 mod sizes;
+mod time;
 pub mod types;
 mod unknown_name;
 pub mod uuid;
 mod wire;
-pub mod zone;
 
 pub use error::{Result, SqlError, SqlState, blame, checkpoint, reserve};
 pub use foreign::admit_column;
@@ -36,9 +30,10 @@ pub use numeric::Numeric;
 pub use postgres_names::{PostgresSetting, quote_identifier};
 pub use precision::{round_column, round_microseconds};
 pub use sizes::{VIEW_BYTES, held_bytes};
+pub use time::zone::TimeZone;
+pub use time::{calendar, calendar_input, calendar_text, interval, interval_input, zone};
 pub use types::{Element, SqlType};
 pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, display_value};
-pub use zone::TimeZone;
 
 /// What the meaning of a statement or of a value's text depends on, besides the catalog.
 #[derive(

@@ -184,7 +184,8 @@ impl<'t> RowTable<'t> {
 pub struct RelationColumn {
     pub name: String,
     pub sql_type: SqlType,
-    /// Left out of `*`, and named only by a [`hidden_identifier`](understudy_parser::hidden_identifier).
+    /// Left out of `*`, and named only by a
+    /// [`hidden_identifier`](understudy_parser::hidden_identifier).
     pub hidden: bool,
     /// The decimals of a second to which a time or a timestamp is rounded, if it was given any.
     pub precision: Option<u8>,

@@ -58,7 +58,7 @@ pub enum SqlType {
     RegRole,
     /// Held as text, as is `Jsonb`.
     Json,
-    /// One-dimensional; made by [`SqlType::array`]. Stored only once it is [packed](understudy_functions::packed).
+    /// One-dimensional; made by [`SqlType::array`]. Stored only once it is packed.
     Array(Element),
     /// A string literal, null or parameter that its context has not yet given a type. Never a
     /// result.
@@ -148,7 +148,7 @@ impl SqlType {
             .flatten()
     }
 
-    /// The nearest type for a column that did not come from [`Binder`](understudy_binder::Binder). See the
+    /// The nearest type for a column that did not come from the binder. See the
     /// module's essay for what this cannot tell apart.
     pub fn from_field(field: &Field) -> Result<SqlType> {
         SqlType::from_arrow(field.data_type())

@@ -6,8 +6,8 @@ use bytes::{BufMut, BytesMut};
 use super::calendar::{DAY, Date, HOUR, Instant, MINUTE, SECOND, Time, Timestamp, out_of_range};
 use super::calendar_fields::Fault;
 use super::calendar_input::{self, Reading};
-use super::primitive::{put, utf8};
 use super::zone::TimeZone;
+use crate::primitive::{put, utf8};
 use crate::{Context, Result, SqlError, SqlState};
 
 fn malformed(type_name: &str, bytes: &[u8]) -> SqlError {

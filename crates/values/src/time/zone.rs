@@ -87,7 +87,7 @@ static ABBREVIATIONS: LazyLock<Vec<Abbreviation>> = LazyLock::new(|| {
         };
         Abbreviation { name, zone: TimeZone(rule), meanings }
     };
-    include_str!("../catalog/zone_abbreviations.txt")
+    include_str!("../../catalog/zone_abbreviations.txt")
         .lines()
         .enumerate()
         .map(abbreviation)

@@ -8,7 +8,7 @@ use bytes::{BufMut, BytesMut};
 
 use super::calendar::{DAY, HOUR, MINUTE, SECOND, Time, out_of_range};
 use super::calendar_text::write_time;
-use super::primitive::put;
+use crate::primitive::put;
 use crate::{Result, SqlError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
