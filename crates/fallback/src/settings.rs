@@ -14,7 +14,9 @@ pub struct Settings {
     /// A peer that answers nothing for this long is reported to the council.
     pub heartbeat_timeout: Duration,
     /// Whether so many workers share each core that their timers would take much of it. The worker
-    /// then always wakes as seldom as an idle one does.
+    /// then always wakes as seldom as an idle one does, which halves the 0.3% of a core that its
+    /// timers take. It is off elsewhere, because upkeep then waits longer. A node turns it on above
+    /// 16 workers a core. See `journal/overload.md`.
     pub is_crowded: bool,
     /// How fast files are read in the background to look for damage.
     pub scrub_bytes_per_second: u64,

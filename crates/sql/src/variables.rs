@@ -76,10 +76,17 @@ const VARIABLES: &[Variable] = &[
     Variable("default_transaction_read_only", "off", true, Rule::Boolean),
     // Any positive number asks for the shortest text that reads back exactly.
     Variable("extra_float_digits", "1", false, Rule::OneOf(&["1", "2", "3"])),
-    // For tests: plans without the rules that only make a query faster.
+    // Plans without the rules that only make a query faster, so that a wrong answer can be traced
+    // to one of them. It gains no speed, and is off because queries slow down, by an amount that
+    // was not measured. Turn it on to check a suspect answer. See journal/optimizer-rules.md.
     Variable("forbid_optional_rules", "off", false, Rule::Boolean),
+    // Makes every query do all of its work, with no cached aggregate or small table, so that a
+    // repeated query can be timed. It gains no speed, and is off because repeats then cost as much
+    // as first runs. Turn it on in a benchmark. See journal/standard-queries.md.
     Variable("forbid_result_reuse", "off", false, Rule::Boolean),
-    // For tests: plans small tables as large ones would be planned.
+    // Plans small tables as large ones would be planned. With it the fuzzer found 98 differences in
+    // 150,000 statements, against 4 in 100,000. It is off because those plans are slower on small
+    // tables. Turn it on to test an exchange with few rows. See journal/differential-fuzzer.md.
     Variable(
         "force_plan_shape",
         "none",

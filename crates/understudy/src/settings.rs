@@ -57,11 +57,17 @@ pub struct Settings {
     worker_memory: Option<Size>,
     gateway_memory: Option<Size>,
     max_connections: Option<NonZeroU32>,
-    /// Prefixes, with commas between them.
+    /// Prefixes, with commas between them, under which `COPY` may use files. All workers then read
+    /// or write at once, where a client sends one stream, though that gain was not measured by
+    /// itself. It is empty by default, because it lets SQL reach the machines' files. Set it for
+    /// large loads and exports. See `journal/files.md`.
     file_locations: Option<String>,
     // Times are written as in SQL's `SET`.
     history_retention: Option<String>,
     login_timeout: Option<String>,
+    // These three free what a runaway statement or a forgotten transaction holds. That gain was not
+    // measured. They are off, as in PostgreSQL, because any one limit would fail somebody's batch.
+    // Set them where analysts share a system with a feed. See `journal/statement-budgets.md`.
     statement_timeout: Option<String>,
     lock_timeout: Option<String>,
     idle_in_transaction_session_timeout: Option<String>,

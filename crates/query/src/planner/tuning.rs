@@ -42,10 +42,14 @@ pub struct Tuning {
     pub min_streams: usize,
     /// Beyond those it gets a stream for this many rows, which cost about as much to relay.
     pub rows_per_stream: f64,
-    /// Spools exchanges from the first attempt, and not only after failures.
+    /// Spools exchanges from the first attempt, so that even the first lost worker costs only its
+    /// own tasks. It is off because healthy queries would then write all that they exchange to
+    /// disk. Neither the gain nor that cost was measured apart. Turn it on to test spooling without
+    /// failures. See `journal/one-exchange.md`.
     pub always_spools: bool,
-    /// Runs even fragments without exchanges as stages, to measure what sending them straight
-    /// saves.
+    /// Runs even fragments without exchanges as stages. It gains nothing, and is off because short
+    /// queries take 1.15 to 1.7 times as long. Turn it on to measure what sending them straight
+    /// saves. See `journal/distributing-plans.md`.
     #[cfg(test)]
     pub always_staged: bool,
 }

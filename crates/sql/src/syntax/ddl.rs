@@ -246,6 +246,10 @@ impl Reader<'_> {
     }
 
     /// What follows `DISTRIBUTED`.
+    ///
+    /// `OVER 4 WORKERS PER (store)` cut a store's query from 140 ms of processor time to 2.9 on 512
+    /// workers. It is off unless written, because it also raised the skew from 1.2 to 17.6. Use it
+    /// where most queries name one of many stores. See `journal/two-level-hashing.md`.
     fn distribution(&mut self) -> Result<Distribution> {
         let by = self.after("BY", Self::columns)?.unwrap_or_default();
         if !by.is_empty() && !self.sees("OVER") {
