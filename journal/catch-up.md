@@ -38,10 +38,10 @@ that one of them waited meanwhile was 56 ms. The files were in the senders' page
 ## At `box`
 
 These runs are of commit `0423641`, on 32 cores that ran nothing else, with the analysts and the
-feed going. There was one run of each of [these commands](../docs/benchmarks.md#catch-up-and-stalls)
-with shorter durations. Times run from `understudy start` until `status` calls every node serving.
-In every run no answer was wrong, no client saw an error, and `understudy check` found the copies
-equal.
+feed going. There was one run of each of [these
+commands](benchmarks-before-c70c74a5.md#catch-up-and-stalls) with shorter durations. Times run from
+`understudy start` until `status` calls every node serving. In every run no answer was wrong, no
+client saw an error, and `understudy check` found the copies equal.
 
 | the worker had | changes a second | copied | serving after |
 | --- | --- | --- | --- |

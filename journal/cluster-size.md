@@ -32,7 +32,7 @@ worst pair sets the pace of every all-worker query. Shared clusters of 8 give ne
 at less than a third of the risk. The risk depends only on the number of peer machines, so for any
 such number the best layout is the one that loads them evenly.
 
-**Measured** on 16 machines ([the table](../docs/scale.md#cluster-size)). Under scans a dead
+**Measured** on 16 machines ([the table](fifty-machines.md#cluster-size)). Under scans a dead
 worker's peers spent 98%, 35%, 12% and −3% more at sizes 2, 4, 8 and 16, which is the theory within
 the noise. Under the day's mix it was less, since a fallback already does its share of the writing.
 Only clusters of two slowed by more than the noise, so 4 stays. With a whole machine down,

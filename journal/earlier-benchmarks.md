@@ -1,9 +1,9 @@
 # Benchmarks from before the council decided commits
 
 These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. The baseline is
-commit `c50fd27`. [Later runs](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
-for PostgreSQL with the whole history, and the run with a sales promotion. Waits are p50 / p99 in
-milliseconds.
+commit `c50fd27`. [Later runs](benchmarks-before-c70c74a5.md#the-trading-day-at-box) replace them,
+except for PostgreSQL with the whole history, and the run with a sales promotion. Waits are p50 /
+p99 in milliseconds.
 
 ## Alternately with the baseline
 

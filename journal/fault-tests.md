@@ -166,7 +166,7 @@ either later version.
 | 8 | **An uncommitted value was shown**, by `set_config` in a borrowing `UPDATE`. | Fixed in `2b6136b`: `a_function_with_effects_sees_no_borrowed_row`. |
 | 9 | Long statements got `58000` with one worker down in each cluster. Failures of different workers, one after another, counted as one outage. | Fixed in `2b6136b`. Both seeds pass, though a seed does not fix the timing. |
 | 10 | A streamed `SELECT` of 2 million rows had not ended after the checker's 2 minutes, while a worker in each cluster was killed about every 1.5 s. The next took 39 s; with no worker failing it takes 6 s. The likely cause is that each failure starts it again from its first row. | [Fixed](rows-exactly-once.md) in `5de2e2f`, for plans whose workers exchange no rows. The same command passes. |
-| 11 | A driver reported a `COPY` done whose commit had failed. Found [at scale](../docs/scale.md#what-fails), not by this audit, whose clients use neither `COPY` nor the extended protocol. | Fixed in `2b6136b`. The fix was read, but not run under these faults. |
+| 11 | A driver reported a `COPY` done whose commit had failed. Found [at scale](fifty-machines.md#what-fails), not by this audit, whose clients use neither `COPY` nor the extended protocol. | Fixed in `2b6136b`. The fix was read, but not run under these faults. |
 | 12 | A transaction whose gateway had been paused saw a dropped table as empty, and then failed. Found by the simulator's seed 54520, not by this audit. | Fixed in `0682c48`. The seed was seen to fail before and pass after. |
 
 ### Changes to fault tests

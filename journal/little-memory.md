@@ -26,4 +26,5 @@ default, for its speed.
 beside the reports and ad hoc queries of `box`, because not all of a running task's memory is
 counted. Workers reached 70 and 89 MiB, and on an overloaded machine, where admission slots expire
 after 20 s, up to 340. And at 64 MiB the cache is only 4 MiB, so nearly every read decodes its
-blocks again, which is why [the day's load is not held](../docs/benchmarks.md#little-memory).
+blocks again, which is why [the day's load is not
+held](benchmarks-before-c70c74a5.md#little-memory).

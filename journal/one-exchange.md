@@ -56,7 +56,7 @@ Relays cost up to one and a half times the ring's processor time at 64 workers, 
 **The figures at 3,200 decide nothing.** The workers got from six to eleven cores, of which their
 timers took half or more. In a second run with relays, and in one of two with 1,024 workers, workers
 were evicted for silence and the join did not finish either. The ring's 2.2 to 5.7 s for 400,000
-rows in [an earlier run](../docs/scale.md#3200-workers-on-one-machine) has yet to be matched on a
+rows in [an earlier run](fifty-machines.md#3200-workers-on-one-machine) has yet to be matched on a
 quiet machine.
 
 The insert is cheaper on 64 workers than on 16, where it is not shuffled and every task writes to

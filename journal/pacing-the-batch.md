@@ -12,7 +12,7 @@ ran.
 | **half of the cores** | 1.5 to 1.8 s | 11 and 10 | 17 and 17 |
 
 These are `bench night` at `box` on a shared machine, with five batches a run. [Quiet
-runs](../docs/benchmarks.md#the-night-at-box) followed.
+runs](benchmarks-before-c70c74a5.md#the-night-at-box) followed.
 
 Sleeping between steps was not built. A worker cannot see what the other workers on its machine are
 doing, so their bursts of work would coincide. Instead every worker [confines its bulk

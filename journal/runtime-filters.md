@@ -21,7 +21,8 @@ Arrow's string views, and `LIKE '%a%b%'` runs without a regular expression.
 
 **Measured** as the workers' processor time for one warm run, in seconds, with 8 workers at
 scale 10. The machine was overloaded by other work, so elapsed time meant nothing, and these figures
-vary by about a fifth. The [elapsed times](../docs/benchmarks.md#tpc-h) are from another machine.
+vary by about a fifth. The [elapsed times](benchmarks-before-c70c74a5.md#tpc-h) are from another
+machine.
 
 | | Q2 | Q7 | Q9 | Q10 | Q13 | Q16 | Q17 | Q18 | Q19 | Q20 | Q21 | geometric mean of 22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

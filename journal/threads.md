@@ -128,9 +128,9 @@ round. It separates commits from queries, whereas the division that failed above
 worker's two roles in one commit.
 
 Neither trial included an overload, and that was a mistake. In [a later
-stampede](../docs/benchmarks.md#other-loads) the feed made 25,000 changes a second, where it had
-made 46,000. The division is the first suspect, and should be run against two shared threads under
-that load.
+stampede](benchmarks-before-c70c74a5.md#other-loads) the feed made 25,000 changes a second, where it
+had made 46,000. The division is the first suspect, and should be run against two shared threads
+under that load.
 
 Two guesses were wrong. Batching the acknowledgements of outcomes gained nothing, since one sync
 already releases them together with that of the next prepare. And a Unix socket saves the network
