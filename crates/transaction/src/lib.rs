@@ -27,7 +27,7 @@
 //! - settlement, its second phase, in `coordinator/settling.rs`;
 //! - snapshots and optimistic validation, in `coordinator/reading.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
-//! - inserts and additions in one visit, in `coordinator/operations.rs`;
+//! - inserts and additions in one visit, in `coordinator/writing/operations.rs`;
 //! - starting a write before its snapshot has come, in `coordinator/provisional.rs`;
 //! - deadlock detection, in `coordinator/deadlock.rs`;
 //! - backdating, in `coordinator/backdating.rs`;

@@ -5,16 +5,12 @@
 //! except that its snapshot holds back the horizon (the oldest timestamp that can still be read).
 
 mod backdating;
-mod buffer;
 mod catalog;
 mod commit;
 mod deadlock;
-mod findings;
 mod listings;
 mod locking;
-mod operations;
 mod provisional;
-mod read_points;
 mod reading;
 mod registry;
 mod settling;
@@ -39,11 +35,11 @@ pub use backdating::LockPolicy;
 pub use catalog::Catalog;
 pub use commit::PreparedTransaction;
 pub use listings::Listing;
-pub use operations::ReadBack;
-pub use read_points::ReadPoint;
 pub use registry::OpenTransaction;
 pub use transaction::{Audience, Transaction};
 pub use writing::Savepoint;
+pub use writing::operations::ReadBack;
+pub use writing::read_points::ReadPoint;
 
 use crate::Result;
 use crate::protocol::{GatewayRequest, LockOrder};

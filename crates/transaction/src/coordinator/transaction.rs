@@ -16,12 +16,12 @@ use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, Transactio
 use understudy_rows::{Filter, TableId, TableShape};
 
 use super::backdating::Backdating;
-use super::buffer::Buffer;
 use super::listings::Listings;
-use super::operations::Sent;
 use super::provisional::Provisional;
-use super::read_points::LastChanges;
 use super::reading::Reads;
+use super::writing::buffer::Buffer;
+use super::writing::operations::Sent;
+use super::writing::read_points::LastChanges;
 use super::{Catalog, Coordinator};
 use crate::protocol::{Advice, Answer, Caller, LockMode, LockOrder, Request, RequestNumber};
 use crate::{Result, TransactionError};

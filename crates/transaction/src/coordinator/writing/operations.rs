@@ -33,8 +33,8 @@ use understudy_placement::SliceId;
 use understudy_rows::{Filter, Key, TableId, TableShape};
 use understudy_storage::{Applied, Operation, Operations};
 
-use super::Transaction;
-use super::reading::KeysBySlice;
+use crate::coordinator::Transaction;
+use crate::coordinator::reading::KeysBySlice;
 use crate::protocol::{Answer, OperationsRequest, Prepared, Request, WriteRequest};
 use crate::router::unexpected;
 use crate::{Result, TransactionError, sizes};
@@ -66,7 +66,7 @@ impl ReadBack {
 
 /// The operations that a transaction's slices have admitted.
 #[derive(Default)]
-pub(super) struct Sent {
+pub(crate) struct Sent {
     statements: usize,
     rows: usize,
     /// Few transactions come back to these rows, so they are indexed only when one may.
@@ -144,7 +144,7 @@ impl Transaction {
 
     /// Locks the rows that the transaction has added to and that a scan may find. Otherwise any
     /// other addition to them would fail its validation.
-    pub(super) async fn lock_added_rows(
+    pub(crate) async fn lock_added_rows(
         &mut self,
         table: &Arc<TableShape>,
         filter: &Filter,
@@ -164,7 +164,7 @@ impl Transaction {
     }
 
     /// Takes the locks that the transaction still needs on rows that it has added to.
-    pub(super) async fn finish_locks(&mut self) -> Result<()> {
+    pub(crate) async fn finish_locks(&mut self) -> Result<()> {
         while let Some((table, mut keys)) = self.sent.unfinished_locks.last().cloned() {
             let locked = self.take_locks(&table, &keys).await;
             let is_too_large = locked == Err(TransactionError::FetchTooLarge) && keys.len() > 1;

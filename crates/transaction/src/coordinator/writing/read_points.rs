@@ -9,8 +9,8 @@ use std::sync::Arc;
 use understudy_placement::Statement;
 use understudy_rows::TableId;
 
-use super::catalog::OwnChanges;
-use super::{Catalog, Transaction};
+use crate::coordinator::catalog::OwnChanges;
+use crate::coordinator::{Catalog, Transaction};
 
 /// Which of its transaction's changes a query is to see. The default is none of them. It must not
 /// be used after a rollback to a savepoint that precedes it.
@@ -23,7 +23,7 @@ pub struct ReadPoint {
 
 /// For each table, the last statement of each kind that has not been rolled back.
 #[derive(Clone, Debug, Default)]
-pub(super) struct LastChanges {
+pub(crate) struct LastChanges {
     pub writes: BTreeMap<TableId, Statement>,
     /// Those that updated or deleted rows.
     overwrites: BTreeMap<TableId, Statement>,

@@ -14,8 +14,8 @@ use std::collections::BTreeSet;
 use understudy_placement::Statement;
 use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
-use super::Transaction;
 use crate::Result;
+use crate::coordinator::Transaction;
 use crate::protocol::Finding;
 
 impl Transaction {
@@ -82,7 +82,7 @@ impl Transaction {
     }
 
     /// Turns into reads what was learned by the statements that are about to be rolled back.
-    pub(super) fn remember_findings(&mut self, from: Statement) {
+    pub(crate) fn remember_findings(&mut self, from: Statement) {
         for (statement, finding) in self.take_findings() {
             match finding {
                 Finding::Vacant(table, filter) => self.vacancies.push((statement, table, filter)),

@@ -5,6 +5,11 @@
 //! those which the slices have acknowledged. A flush that was cut short can therefore be undone by
 //! number and made again, like any other statement.
 
+pub mod buffer;
+mod findings;
+pub mod operations;
+pub mod read_points;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,10 +17,10 @@ use understudy_council::Positions;
 use understudy_placement::{SliceId, Statement};
 use understudy_rows::{Key, Row, TableId, TableShape};
 
+use self::buffer::Buffer;
+use self::read_points::LastChanges;
 use super::Transaction;
-use super::buffer::Buffer;
 use super::catalog::OwnChanges;
-use super::read_points::LastChanges;
 use super::registry::BulkStatement;
 use crate::protocol::{
     Prepared, ReadSet, ReadView, Request, RequestNumber, TableEdits, TableReads, WriteRequest,
