@@ -34,6 +34,7 @@ the chosen option was built, so that no measurement decided it.
 | [What does a reader do at a prepared row, and who resolves orphans?](resolving-transactions.md) | Ask the transaction's gateway; no leases | A read of 48 slices under the feed: 7.1 ms at p99 | For orphans; readers no longer ask |
 | [How does a reader learn of commits that a slice has not heard of?](outcomes-in-snapshots.md) | The council lists them, and the read carries the list | A reader beside a paused gateway: 2.1 s before, 9 ms after | Yes |
 | [How do rows and the catalog stay consistent?](one-snapshot.md) | One function moves both to a newer snapshot | 68 of about 750 transactions saw two states; then none of about 700 | Yes |
+| [Who may change which of a transaction's fields?](transaction-parts.md) | Five parts, each private to the file that states its invariants | 41 fields before, 16 after | Yes |
 | [How does DDL commit?](committing-ddl.md) | In the council's deciding entry, with forward validation of its reads | The old way made a snapshot wait in 216 of 400 seeds | Yes; it replaced prepared catalog changes |
 | [How can `INSERT .. SELECT` read a table that the feed is changing?](backdating.md) | Commit it at its snapshot, and reserve its target | An insert into the source: 2,560 ms before, 3.7 after | Yes |
 | [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |

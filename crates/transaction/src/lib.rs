@@ -25,7 +25,8 @@
 //!
 //! - two-phase commit, in `coordinator/commit.rs`;
 //! - settlement, its second phase, in `coordinator/settling.rs`;
-//! - snapshots and optimistic validation, in `coordinator/reading.rs`;
+//! - optimistic validation, in `coordinator/reading.rs`;
+//! - moving a snapshot, in `coordinator/snapshot.rs`;
 //! - two-phase locking, in `coordinator/locking.rs`;
 //! - inserts and additions in one visit, in `coordinator/writing/operations.rs`;
 //! - starting a write before its snapshot has come, in `coordinator/provisional.rs`;

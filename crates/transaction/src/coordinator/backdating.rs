@@ -39,9 +39,8 @@ use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::catalog::{Extent, resources_of};
-use super::reading::Reads;
 use super::{Catalog, Coordinator, Transaction};
-use crate::protocol::{GatewayRequest, LockMode};
+use crate::protocol::GatewayRequest;
 use crate::{Result, TransactionError};
 
 /// A gateway that neither answers nor takes a timestamp for this long is taken to have served a
@@ -66,7 +65,6 @@ pub(super) struct Backdating {
     /// Without a policy the transaction may lock anything.
     policy: Option<LockPolicy>,
     may_lock: BTreeMap<TableId, bool>,
-    pub wrote_in_bulk: bool,
 
     /// The shared tables and the catalog entries that it has read.
     used: BTreeSet<Resource>,
@@ -74,19 +72,11 @@ pub(super) struct Backdating {
     undeclared: Vec<Resource>,
     catalog_was_refreshed: bool,
 
-    /// The keys whose changes a listing of the catalog would show.
-    pub listed_changes: BTreeSet<String>,
     pub reserved: BTreeSet<Resource>,
     /// It has too many targets, or its reservation does not protect what it has changed.
     pub is_ruled_out: bool,
     /// Each succeeds if nobody read its targets between the snapshot and their reservation.
     inquiries: Vec<oneshot::Receiver<()>>,
-    /// Its reads seemed overwritten, so its snapshot no longer follows the ranges that it locks.
-    /// That may prove untrue once pending additions are folded, and it may then commit at a later
-    /// timestamp. So its reads under those ranges are validated like plain ones.
-    pub is_pinned: bool,
-    /// Its snapshot is another's commit timestamp, which its own commit must not share.
-    pub snapshot_is_shared: bool,
 }
 
 impl Transaction {
@@ -126,8 +116,7 @@ impl Transaction {
     pub async fn check_creation(&mut self) -> Result<()> {
         let Some(id) = self.id.filter(|_| self.is_unlocked_creation()) else { return Ok(()) };
         Box::pin(self.publish_changes()).await;
-        if !self.backdating.is_ruled_out
-            && self.coordinator.council().can_backdate(id, self.snapshot).await?
+        if !self.backdating.is_ruled_out && self.council().can_backdate(id, self.snapshot()).await?
         {
             return Ok(());
         }
@@ -136,7 +125,7 @@ impl Transaction {
 
     /// Makes the transaction lock what it reads from now on, wherever its user may.
     pub fn lock_sources(&mut self) {
-        self.reads_lock = true;
+        self.locks.cover_reads = true;
     }
 
     pub(super) fn may_lock(&mut self, table: TableId) -> bool {
@@ -145,8 +134,8 @@ impl Transaction {
         };
         let decide =
             || self.catalog.key_of_table(table).is_some_and(|key| policy(&self.catalog, &key));
-        self.private.contains(&table)
-            || self.written.contains(&table)
+        self.definitions.is_private(table)
+            || self.writes.touch(table)
             || *may_lock.entry(table).or_insert_with(decide)
     }
 
@@ -154,8 +143,8 @@ impl Transaction {
     /// have locked what it read simply fails then, since a retry costs it less.
     pub(super) fn may_backdate(&mut self) -> bool {
         let tables = Vec::from_iter(self.reads.tables());
-        let is_worthwhile = self.backdating.wrote_in_bulk || self.only_creates();
-        !self.backdating.snapshot_is_shared
+        let is_worthwhile = self.has_written_in_bulk() || self.only_creates();
+        !self.snapshot.is_shared()
             && tables.into_iter().any(|table| is_worthwhile || !self.may_lock(table))
     }
 
@@ -163,10 +152,9 @@ impl Transaction {
     pub(super) async fn declare_reads(&mut self, tables: &[TableId]) -> Result<()> {
         self.note_use(tables);
         if !self.backdating.undeclared.is_empty() {
-            self.declare_at(&self.backdating.undeclared, self.snapshot).await?;
+            self.declare_at(&self.backdating.undeclared, self.snapshot()).await?;
             self.backdating.undeclared.clear();
-            let missed =
-                self.catalog.check_backdated(self.coordinator.council(), self.snapshot, false);
+            let missed = self.catalog.check_backdated(self.council(), self.snapshot(), false);
             missed.or_else(|outdated| self.take_backdated(outdated))?;
         }
         self.declare_new_listings().await
@@ -190,18 +178,18 @@ impl Transaction {
         if self.catalog.was_listed() {
             Box::pin(self.declare_listings(to)).await?;
         }
-        Ok(self.catalog.check_backdated(self.coordinator.council(), to, false)?)
+        Ok(self.catalog.check_backdated(self.council(), to, false)?)
     }
 
     async fn declare_at(&self, resources: &[Resource], at: Timestamp) -> Result<(), CouncilError> {
-        if self.coordinator.host().planted(Bug::HideReads) {
+        if self.planted(Bug::HideReads) {
             return Ok(());
         }
-        self.coordinator.council().declare_reads(self.id, resources, at).await
+        self.council().declare_reads(self.id, resources, at).await
     }
 
     fn note_use(&mut self, tables: &[TableId]) {
-        let tables = tables.iter().filter(|table| !self.private.contains(table));
+        let tables = tables.iter().filter(|&&table| !self.definitions.is_private(table));
         let Backdating { used, undeclared, .. } = &mut self.backdating;
         let resources = tables.copied().map(Resource::table).chain(self.catalog.take_newly_used());
         undeclared.extend(resources.filter(|&resource| used.insert(resource)));
@@ -213,7 +201,7 @@ impl Transaction {
         if !self.is_noticeable() {
             return Vec::new();
         }
-        self.note_use(&Vec::from_iter(self.written.iter().copied()));
+        self.note_use(&self.writes.tables());
         let listing = self.catalog.was_listed().then_some(Resource::LISTING);
         let spared = self.listings.spared.iter().copied().map(Resource::sparing);
         self.backdating.used.iter().copied().chain(listing).chain(spared).collect()
@@ -221,51 +209,29 @@ impl Transaction {
 
     /// Readies the snapshot for a read of these tables that no lock may cover.
     pub(super) async fn prepare_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
-        let is_fill = if self.reads_lock {
+        let is_fill = if self.locks.cover_reads {
             tables.iter().any(|&table| !self.may_lock(table))
                 || !self.backdating.reserved.is_empty()
         } else {
-            self.backdating.wrote_in_bulk
-                && tables.iter().any(|table| !self.private.contains(table))
+            self.has_written_in_bulk()
+                && tables.iter().any(|&table| !self.definitions.is_private(table))
                 && self.only_creates()
         };
         if is_fill {
             Box::pin(self.reserve_targets()).await?;
         }
         // This is the last moment at which it can surely get a timestamp of its own.
-        self.snapshot_is_behind |=
-            self.backdating.snapshot_is_shared && self.reads.is_empty() && !tables.is_empty();
+        self.snapshot.is_behind |=
+            self.snapshot.is_shared() && self.reads.is_empty() && !tables.is_empty();
         Ok(())
     }
 
-    /// Moves the snapshot to `now` or, if its reads have been overwritten and it may still be
-    /// backdated, leaves it where it is. The ranges that it has locked are then read as they were.
-    pub(super) async fn move_snapshot_or_pin(&mut self, now: Timestamp) -> Result<()> {
-        if !self.backdating.is_pinned {
-            match self.move_snapshot(now).await {
-                Err(TransactionError::Conflict { .. }) if self.may_backdate() => {}
-                moved => return moved,
-            }
-            probe!("transaction: a snapshot is pinned by overwritten reads");
-            self.backdating.is_pinned = true;
-        }
-        // Its own changes can only be shown on top of the rows that they replaced, and rows that it
-        // has asked to lock for update must be the newest.
-        let mut current = Reads::default();
-        for (table, filter, mode) in &self.ranges {
-            if *mode == LockMode::Exclusive || self.written.contains(&table.id) {
-                current.add(table, filter.clone());
-            }
-        }
-        self.check_unchanged(&current, now).await.map_err(as_target_used)
-    }
-
     async fn reserve_targets(&mut self) -> Result<()> {
-        let tables = self.written.difference(&self.private).copied().map(Resource::table);
+        let shared =
+            self.writes.tables().into_iter().filter(|&it| !self.definitions.is_private(it));
         let entries = self.catalog.changed_keys().flat_map(resources_of);
-        let is_listed =
-            self.catalog.changed_keys().any(|key| self.backdating.listed_changes.contains(key));
-        let targets = tables.chain(entries).chain(is_listed.then_some(Resource::LISTING)).collect();
+        let listing = self.changes_listings().then_some(Resource::LISTING);
+        let targets = shared.map(Resource::table).chain(entries).chain(listing).collect();
         Box::pin(self.publish_changes()).await;
         self.reserve(targets).await
     }
@@ -292,7 +258,7 @@ impl Transaction {
         } else {
             probe!("transaction: gateways are asked who has read a target");
             let ((sender, receiver), snapshot, targets) =
-                (oneshot::channel(), self.snapshot, targets.clone());
+                (oneshot::channel(), self.snapshot(), targets.clone());
             self.coordinator.host().spawn(async move {
                 let inquiry = coordinator.are_unread(id, snapshot, targets);
                 if timeout(INQUIRY_TIMEOUT, inquiry).await == Ok(true) {
@@ -326,7 +292,7 @@ impl Transaction {
             loop {
                 // A reader that has revoked the reservation may be waiting for this transaction to
                 // end, and must not wait for a slow gateway's answer too.
-                if !self.coordinator.council().can_backdate(id, self.snapshot).await? {
+                if !self.council().can_backdate(id, self.snapshot()).await? {
                     return Ok(false);
                 }
                 match timeout(LATE_ANSWER, &mut answers).await {
@@ -340,7 +306,7 @@ impl Transaction {
                 }
             }
         }
-        Ok(self.coordinator.council().can_backdate(id, self.snapshot).await?)
+        Ok(self.council().can_backdate(id, self.snapshot()).await?)
     }
 }
 

@@ -42,14 +42,12 @@ use tokio::time::{Instant, timeout_at};
 use understudy_council::{CatalogChange, CommitDecision, CouncilError, Positions, Proposal, When};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Outcome, SliceId, Timestamp, TransactionId};
-use understudy_rows::TableId;
 
 use super::Transaction;
 use super::backdating::as_target_used;
 use super::catalog::Extent;
 use super::registry::Phase;
 use super::settling::{Completion, SecondCopies};
-use super::transaction::SliceProgress;
 use crate::protocol::{Prepared, TableReads};
 use crate::{Result, TransactionError};
 
@@ -127,7 +125,7 @@ impl Transaction {
     pub async fn prepare(mut self) -> Result<PreparedTransaction> {
         self.close_grants();
         if self.id.is_none()
-            && self.buffer.first_statement().is_none()
+            && self.writes.buffer.first_statement().is_none()
             && self.catalog.own.is_empty()
         {
             return Ok(PreparedTransaction(None));
@@ -147,7 +145,7 @@ impl Transaction {
         decision: Decision,
         client: oneshot::Sender<Result<Timestamp>>,
     ) {
-        let (id, map_before) = (self.ensure_id(), self.coordinator.council().map());
+        let (id, map_before) = (self.ensure_id(), self.council().map());
         let result = self.reach_outcome(id, decision).await;
         let outcome = match &result {
             Ok(timestamp) => Some(Outcome::Committed(*timestamp)),
@@ -176,17 +174,16 @@ impl Transaction {
 
     /// `None` if there is nothing for the council to decide.
     async fn prepare_slices(&mut self) -> Result<Option<Decision>> {
-        if !self.sent.unfinished_locks.is_empty()
-            && !self.coordinator.host().planted(Bug::CommitOutOfTurn)
-        {
+        if !self.writes.sent.unfinished_locks.is_empty() && !self.planted(Bug::CommitOutOfTurn) {
             probe!("transaction: a commit first takes a lock that was cut short");
             Box::pin(self.finish_locks()).await?;
         }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
         let must_validate = self.is_noticeable() && !self.reads.is_empty();
-        let has_unprepared_rows = |it: &SliceProgress| it.written_upto.is_some() && !it.is_prepared;
-        let is_costly = changes_catalog || self.slices.values().any(has_unprepared_rows);
+        let unprepared =
+            self.participants.such_that(|it| it.written_upto.is_some() && !it.is_prepared);
+        let is_costly = changes_catalog || !unprepared.is_empty();
         let place = match self.must_check_listings() {
             true => Box::pin(self.place_by_listings()).await?,
             false => Place::Anywhere,
@@ -196,18 +193,17 @@ impl Transaction {
             (must_validate || place == Place::AtEarlyStamp) && !changes_catalog && !backdates;
         let mut edits = self.buffered_edits()?;
         // Every slice has to know that readers may wait for an early stamp.
-        for (&slice, _) in self.slices.iter().filter(|(_, it)| !it.is_prepared || takes_early_stamp)
-        {
+        for slice in self.participants.such_that(|it| !it.is_prepared || takes_early_stamp) {
             edits.entry(slice).or_default();
         }
-        if !changes_catalog && !self.has_sent_rows() {
+        if !changes_catalog && !self.participants.has_sent_rows() {
             // It only locked. What it read under those locks is right if the slices still have
             // them.
             return self.send_edits(edits, None, BTreeMap::new()).await.map(|()| None);
         }
-        if self.wrote_shared || changes_catalog {
+        if self.wrote_shared() || changes_catalog {
             // The council checks only what comes after the snapshot.
-            self.check_catalog(self.snapshot)?;
+            self.check_catalog(self.snapshot())?;
         }
 
         let may_backdate = must_validate && self.may_backdate();
@@ -218,7 +214,7 @@ impl Transaction {
         let validates_forward = must_validate && changes_catalog && !backdates;
         let read_sets = if validates_forward { self.read_sets() } else { BTreeMap::new() };
         read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
-        let prepare = Prepared { takes_early_stamp, statement: self.statement };
+        let prepare = Prepared { takes_early_stamp, statement: self.writes.statement() };
         let prepared = self.send_edits(edits, Some(prepare), read_sets).await;
         prepared.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
         Ok(Some(if backdates {
@@ -231,12 +227,9 @@ impl Transaction {
     }
 
     fn read_sets(&self) -> BTreeMap<SliceId, Vec<TableReads>> {
-        match self.coordinator.host().planted(Bug::SkipReadCheck) {
+        match self.planted(Bug::SkipReadCheck) {
             true => BTreeMap::new(),
-            false => self.reads.by_slice(
-                &self.coordinator.council().map().layout,
-                self.coordinator.max_search_bytes(),
-            ),
+            false => self.by_slice(&self.reads),
         }
     }
 
@@ -282,16 +275,16 @@ impl Transaction {
     }
 
     async fn place_at_snapshot(&mut self) -> Result<Option<Place>> {
-        let is_ready = !self.backdating.snapshot_is_shared && self.ready_to_backdate().await?;
+        let is_ready = !self.snapshot.is_shared() && self.ready_to_backdate().await?;
         Ok(is_ready.then_some(Place::AtSnapshot))
     }
 
     /// For one whose target was used at the last moment, and whose reads may well still hold.
     async fn prepare_read_sets(&mut self) -> Result<()> {
-        self.lock_timeout = Some(MAX_UNCANCELLABLE_WAIT);
+        self.locks.timeout = Some(MAX_UNCANCELLABLE_WAIT);
         let read_sets = self.read_sets();
         let edits = read_sets.keys().map(|&slice| (slice, Vec::new())).collect();
-        let prepare = Prepared { takes_early_stamp: false, statement: self.statement };
+        let prepare = Prepared { takes_early_stamp: false, statement: self.writes.statement() };
         match self.send_edits(edits, Some(prepare), read_sets).await {
             Err(TransactionError::LockTimeout) => Err(CouncilError::TargetUsed.into()),
             prepared => prepared.map_err(as_target_used),
@@ -302,12 +295,10 @@ impl Transaction {
         self.coordinator.registry().set_phase(id, Phase::Proposed);
         let (is_costly, validates_forward, may_backdate) = match decision {
             Decision::Backdated => {
-                let positions = self.unrecorded.clone();
                 match Box::pin(self.backdate(id)).await {
                     Err(TransactionError::Council(CouncilError::TargetUsed)) => {}
                     decided => return decided,
                 }
-                self.unrecorded = positions;
                 Box::pin(self.prepare_read_sets()).await?;
                 (false, true, true)
             }
@@ -340,11 +331,11 @@ impl Transaction {
 
     async fn propose(&mut self, id: TransactionId) -> Result<Timestamp> {
         if !self.must_check_listings() || self.has_opaque_listing() {
-            return self.propose_from(id, self.snapshot).await;
+            return self.propose_from(id, self.snapshot()).await;
         }
         // The council cannot run a query. It refuses the commit if any definition has changed since
         // the listings were checked, and leaves it undecided so that they can be checked again.
-        let (deadline, positions) = (Instant::now() + MAX_LISTING_CHECKS, self.unrecorded.clone());
+        let deadline = Instant::now() + MAX_LISTING_CHECKS;
         loop {
             let now = self.coordinator.timestamp().await?;
             self.check_catalog(now)?;
@@ -354,14 +345,13 @@ impl Transaction {
                     if Instant::now() < deadline => {}
                 decided => return decided,
             }
-            self.unrecorded = positions.clone();
         }
     }
 
     /// All that the transaction has read of the catalog must be known to hold at `checked`.
     async fn propose_from(&mut self, id: TransactionId, checked: Timestamp) -> Result<Timestamp> {
-        let catalog_changes = self.catalog.changes(&self.backdating.listed_changes);
-        let relies_on_catalog = self.wrote_shared || !catalog_changes.is_empty();
+        let catalog_changes = self.catalog_changes();
+        let relies_on_catalog = self.wrote_shared() || !catalog_changes.is_empty();
         let mut catalog_keys = if relies_on_catalog { self.catalog.used() } else { Vec::new() };
         if self.must_check_listings() {
             catalog_keys.push(CatalogChange::LISTING.to_owned());
@@ -371,7 +361,7 @@ impl Transaction {
             catalog_keys,
             catalog_changes,
             author: self.catalog.author,
-            written: self.written.iter().copied().collect(),
+            written: self.writes.tables(),
         };
         self.decide(id, when).await
     }
@@ -386,16 +376,16 @@ impl Transaction {
             "a change to the catalog never takes its timestamp early"
         );
         self.has_early_stamp = true;
-        let early = When::Early { written: self.written.iter().copied().collect() };
+        let early = When::Early { written: self.writes.tables() };
         let proposal = self.proposal(id, early);
-        let timestamp = match self.coordinator.council().commit(proposal).await? {
+        let timestamp = match self.council().commit(proposal).await? {
             CommitDecision::Stamped(timestamp) => timestamp,
             CommitDecision::Refused(error) => return Err(error.into()),
             _ => return Err(CouncilError::Aborted(id).into()),
         };
 
         self.check_catalog(timestamp)?;
-        if !self.coordinator.host().planted(Bug::SkipReadCheck) {
+        if !self.planted(Bug::SkipReadCheck) {
             let checked = async {
                 // Readers of its rows are waiting.
                 self.confirm_listings(timestamp, Instant::now() + MAX_UNCANCELLABLE_WAIT).await?;
@@ -408,7 +398,7 @@ impl Transaction {
                 ) if may_backdate => {
                     // Any reader of its targets now revokes its reservation and so aborts it.
                     // Readers therefore need not wait for it.
-                    self.coordinator.council().withdraw_stamp(id).await?;
+                    self.council().withdraw_stamp(id).await?;
                     return match self.ready_to_backdate().await? {
                         true => self.backdate(id).await,
                         false => Err(CouncilError::TargetUsed.into()),
@@ -422,58 +412,50 @@ impl Transaction {
 
     async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
         assert!(
-            !self.backdating.snapshot_is_shared,
+            !self.snapshot.is_shared(),
             "a backdated commit does not reuse its snapshot from another commit"
         );
         probe!("transaction: a commit is backdated");
         // Its listings hold at its snapshot like any reader's, provided that all are declared.
         self.declare_new_listings().await?;
         let when = When::AtSnapshot {
-            snapshot: self.snapshot,
+            snapshot: self.snapshot(),
             catalog_keys: self.catalog.used(),
-            catalog_changes: self.catalog.changes(&self.backdating.listed_changes),
+            catalog_changes: self.catalog_changes(),
             author: self.catalog.author,
-            written: self.written.iter().copied().collect(),
+            written: self.writes.tables(),
         };
         self.decide(id, when).await
     }
 
     async fn decide(&mut self, id: TransactionId, when: When) -> Result<Timestamp> {
-        let (proposal, council) = (self.proposal(id, when), self.coordinator.council());
+        let (proposal, council) = (self.proposal(id, when), self.council());
         let _turn = council.wait_to_propose(&proposal.when).await?;
         committed_at(id, council.commit(proposal).await)
     }
 
     fn proposal(&mut self, transaction: TransactionId, when: When) -> Proposal {
         assert!(
-            self.buffer.first_statement().is_none(),
+            self.writes.buffer.first_statement().is_none(),
             "every write is prepared before a commit is proposed"
         );
-        let (participants, used) = (self.slices.keys().copied().collect(), self.resources_used());
-        let mut positions = std::mem::take(&mut self.unrecorded);
-        if self.coordinator.host().planted(Bug::CommitWithoutPositions) {
+        let (participants, used) = (self.participants.such_that(|_| true), self.resources_used());
+        let (mut positions, recorded) =
+            self.participants.positions(matches!(when, When::Early { .. }));
+        if self.planted(Bug::CommitWithoutPositions) {
             positions = Positions::default();
         }
-        let recorded = self.recorded.clone();
-        if matches!(when, When::Early { .. }) {
-            self.recorded.merge(&positions);
-        }
         Proposal { transaction, participants, positions, recorded, used, when }
-    }
-
-    /// Leaves in `created` only the tables that no catalog entry owns.
-    fn keep_tables_in_use(&mut self) {
-        let owned: Vec<TableId> =
-            self.catalog.own.values().flatten().filter_map(|entry| entry.table).collect();
-        self.created.retain(|table| !owned.contains(table));
     }
 
     fn completion(&mut self) -> Option<Completion> {
         self.close_grants();
         Some(Completion {
             id: self.id.take()?,
-            participants: self.slices.keys().copied().collect(),
-            is_urgent: self.is_contended || self.has_early_stamp || self.backdating.wrote_in_bulk,
+            participants: self.participants.such_that(|_| true),
+            is_urgent: self.locks.are_contended
+                || self.has_early_stamp
+                || self.has_written_in_bulk(),
             // The council keeps a reservation until it hears that its transaction is over.
             is_listed: self.has_early_stamp || !self.backdating.reserved.is_empty(),
             second_copies: SecondCopies::default(),
@@ -486,14 +468,6 @@ impl Drop for Transaction {
         if let Some(completion) = self.completion() {
             self.coordinator.complete(completion, Outcome::Aborted);
         }
-        if !self.created.is_empty() {
-            let (council, tables) =
-                (self.coordinator.council().clone(), self.created.iter().copied().collect());
-            self.coordinator.host().spawn(async move {
-                if let Err(error) = council.discard_tables(tables).await {
-                    tracing::warn!(%error, "tables that nothing names stay on the workers");
-                }
-            });
-        }
+        self.discard_created_tables();
     }
 }

@@ -83,13 +83,13 @@ impl Transaction {
     /// Whether the listings are known to hold at `upto`, without running them again.
     pub(super) fn listings_are_checked(&mut self, upto: Timestamp) -> bool {
         self.has_opaque_listing();
-        let (council, held_at) = (self.coordinator.council(), self.listings.held_at);
+        let (council, held_at) = (self.council(), self.listings.held_at);
         self.catalog.check_listed(council, Extent::Definitions, held_at, upto).is_ok()
     }
 
     /// Fails unless the listings show the same at `upto`.
     pub(super) async fn check_listings(&mut self, extent: Extent, upto: Timestamp) -> Result<()> {
-        let (is_opaque, council) = (self.has_opaque_listing(), self.coordinator.council());
+        let (is_opaque, council) = (self.has_opaque_listing(), self.council());
         let Err(changed) = self.catalog.check_listed(council, extent, self.listings.held_at, upto)
         else {
             return Ok(());
@@ -110,7 +110,7 @@ impl Transaction {
     pub(super) async fn declare_new_listings(&mut self) -> Result<()> {
         self.has_opaque_listing();
         let Some(first) = self.listings.undeclared else { return Ok(()) };
-        let verdict = Box::pin(self.declare_listings_from(first, self.snapshot)).await?;
+        let verdict = Box::pin(self.declare_listings_from(first, self.snapshot())).await?;
         self.listings.undeclared = None;
         verdict.or_else(|outdated| {
             self.listings.queries.truncate(first);
@@ -132,7 +132,7 @@ impl Transaction {
     ) -> Result<Result<(), CouncilError>> {
         let committed = self.revoke_noticed(first, at).await?;
         let Listings { queries, is_opaque, .. } = &self.listings;
-        Ok(match self.catalog.check_backdated(self.coordinator.council(), at, true) {
+        Ok(match self.catalog.check_backdated(self.council(), at, true) {
             Err(_) if !is_opaque && all_hold(&queries[first..], &committed, &[]).await => Ok(()),
             verdict => verdict,
         })

@@ -27,17 +27,17 @@
 //! A slice has only so much memory for locks. A call that it refuses is *escalated*: the whole
 //! table is locked instead, after which the transaction needs no other lock on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use understudy_host::probe;
-use understudy_placement::{SliceId, Timestamp};
+use understudy_placement::{MapVersion, SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
-use super::reading::{KeysBySlice, small_share};
+use super::reading::{KeysBySlice, Reads, small_share};
 use crate::protocol::{
     Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow,
 };
@@ -46,6 +46,41 @@ use crate::{Result, TransactionError};
 
 /// Calls are numbered from 1, so releasing this one gives nothing back.
 const NO_CALL: RequestNumber = RequestNumber(0);
+
+#[derive(Default)]
+pub(super) struct Locks {
+    ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
+    /// The tables that it has locked whole, for want of memory for the locks of their keys.
+    escalated: BTreeSet<TableId>,
+    /// The version of the map under which it last knew that it had lost no lock.
+    confirmed: MapVersion,
+    /// A lock call that has not completed, and the slices that it went to.
+    pub open_call: Option<(RequestNumber, Vec<SliceId>)>,
+    /// It has locked a range, or a row that had just changed, so others are likely to wait for it.
+    pub are_contended: bool,
+    /// Its reads take shared locks where they may, because it has written in bulk and would be
+    /// costly to abort.
+    pub cover_reads: bool,
+    pub timeout: Option<Duration>,
+}
+
+impl Locks {
+    pub fn new(confirmed: MapVersion) -> Locks {
+        Locks { confirmed, ..Locks::default() }
+    }
+
+    pub fn is_escalated(&self, table: TableId) -> bool {
+        self.escalated.contains(&table)
+    }
+
+    /// Some of the locked ranges, as reads to validate.
+    pub fn ranges(&self, test: impl Fn(TableId, LockMode) -> bool) -> Reads {
+        let mut reads = Reads::default();
+        let ranges = self.ranges.iter().filter(|(table, _, mode)| test(table.id, *mode));
+        ranges.for_each(|(table, filter, _)| reads.add(table, filter.clone()));
+        reads
+    }
+}
 
 impl Transaction {
     /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows
@@ -65,17 +100,17 @@ impl Transaction {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        if self.buffer.is_full() {
+        if self.writes.buffer.is_full() {
             self.flush().await?;
         }
         self.declare_reads(&[table.id]).await?;
         let (revisited, unfinished) =
-            (self.sent.among(table.id, keys), &mut self.sent.unfinished_locks);
+            (self.writes.sent.among(table.id, keys), &mut self.writes.sent.unfinished_locks);
         let earlier = unfinished.len();
         unfinished.extend((!revisited.is_empty()).then(|| (table.clone(), revisited)));
         let mut rows = self.take_locks(table, keys).await?;
-        self.sent.unfinished_locks.truncate(earlier);
-        self.buffer.overlay(table.id, keys, &mut rows)?;
+        self.writes.sent.unfinished_locks.truncate(earlier);
+        self.writes.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
 
@@ -84,10 +119,10 @@ impl Transaction {
         table: &Arc<TableShape>,
         keys: &[Key],
     ) -> Result<Vec<Option<Row>>> {
-        if self.escalated.contains(&table.id) {
+        if self.locks.is_escalated(table.id) {
             return Box::pin(self.read_keys(table, keys)).await;
         }
-        let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
+        let keys_by_slice = KeysBySlice::new(&self.council().map().layout, table, keys);
         let mut locked = vec![None; keys.len()];
         let mut newest = None;
         let share = small_share(keys_by_slice.slice_count());
@@ -107,7 +142,7 @@ impl Transaction {
             Err(TransactionError::FetchTooLarge) => self.release_open_call().await?,
             Err(TransactionError::LockBudget(_)) if self.may_lock(table.id) => {
                 Box::pin(self.escalate(table, LockMode::Exclusive)).await?;
-                self.escalated.insert(table.id);
+                self.locks.escalated.insert(table.id);
                 return Box::pin(self.read_keys(table, keys)).await;
             }
             _ => {}
@@ -119,24 +154,12 @@ impl Transaction {
             keys_by_slice.copy_rows(slice, rows, &mut locked);
             newest = newest.max(changed_by);
         }
-        assert!(self.open_call.is_none(), "a lock call is complete before its rows are used");
-        if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
-            self.is_contended = true;
+        assert!(self.locks.open_call.is_none(), "a lock call is complete before its rows are used");
+        if let Some(newest) = newest.filter(|_| !self.definitions.is_private(table.id)) {
+            self.locks.are_contended = true;
             self.move_snapshot_past(newest).await?;
         }
         Ok(locked)
-    }
-
-    /// Rows that were committed at `newest` must not be seen beside older rows, or an older
-    /// catalog.
-    pub(super) async fn move_snapshot_past(&mut self, newest: Timestamp) -> Result<()> {
-        if !self.reads.is_empty() {
-            return self.move_snapshot(self.coordinator.timestamp().await?).await;
-        }
-        // With no reads to check, this seldom needs a message.
-        self.move_snapshot(newest).await?;
-        self.backdating.snapshot_is_shared = true;
-        Ok(())
     }
 
     /// A call that `is_shared` is left open, for the operations that follow to give back.
@@ -150,7 +173,7 @@ impl Transaction {
         self.ensure_id();
         let (mut times_out_of_order, mut met_range) = (0, false);
         loop {
-            let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot);
+            let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot());
             let key_lock = |caller, keys| KeyLock {
                 caller,
                 lock_order,
@@ -160,15 +183,11 @@ impl Transaction {
                 is_shared,
                 max_bytes,
             };
-            let mut requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
+            let requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
                 Request::LockKeys(key_lock(caller, keys))
             });
-            let call = requests
-                .values_mut()
-                .find_map(Request::caller)
-                .expect("there are keys to lock")
-                .number;
-            self.open_call = Some((call, requests.keys().copied().collect()));
+            let call = self.participants.last_request();
+            self.locks.open_call = Some((call, requests.keys().copied().collect()));
             let answers = self.send_until_granted(requests).await?;
             match answers.last() {
                 Some(&(_, Answer::OutOfOrder(by))) => {
@@ -188,7 +207,7 @@ impl Transaction {
                     self.send_until_granted(requests).await?;
                 }
                 _ => {
-                    self.open_call.take_if(|_| !is_shared);
+                    self.locks.open_call.take_if(|_| !is_shared);
                     if met_range {
                         // The range's owner may have changed the table's definition. If so, failing
                         // now wastes less work than failing at commit.
@@ -211,27 +230,20 @@ impl Transaction {
         if self.coordinator.newest_timestamp() < upto {
             self.coordinator.timestamp().await?;
         }
-        let map_version = self.coordinator.council().map().version;
-        if map_version == self.locks_confirmed {
+        let map_version = self.council().map().version;
+        if map_version == self.locks.confirmed {
             return Ok(());
         }
-        let locked = self.slices.iter().filter(|(_, progress)| progress.acknowledged > NO_CALL);
-        let locked: Vec<_> = locked.map(|(&slice, _)| (slice, ())).collect();
-        if !locked.is_empty() {
-            let requests =
-                self.make_requests(locked, |caller, ()| Request::Release { caller, call: NO_CALL });
-            self.send_until_granted(requests).await?;
-        }
-        self.locks_confirmed = map_version;
+        let locked = self.participants.such_that(|it| it.acknowledged > NO_CALL);
+        self.tell_each(&locked, |caller| Request::Release { caller, call: NO_CALL }).await?;
+        self.locks.confirmed = map_version;
         Ok(())
     }
 
     pub(super) async fn release_open_call(&mut self) -> Result<()> {
-        let Some((call, slices)) = self.open_call.clone() else { return Ok(()) };
-        let slices = slices.into_iter().map(|slice| (slice, ()));
-        let requests = self.make_requests(slices, |caller, ()| Request::Release { caller, call });
-        self.send_until_granted(requests).await?;
-        self.open_call = None;
+        let Some((call, slices)) = self.locks.open_call.clone() else { return Ok(()) };
+        self.tell_each(&slices, |caller| Request::Release { caller, call }).await?;
+        self.locks.open_call = None;
         Ok(())
     }
 
@@ -275,11 +287,12 @@ impl Transaction {
             return Ok(());
         }
         let id = self.ensure_id();
-        self.is_contended = true;
+        self.locks.are_contended = true;
         self.coordinator.registry().update(id, |active| active.heavy |= !is_narrow(filter, table));
-        let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
-        let (call, lock_order) = (self.next_request(), self.coordinator.next_lock_order());
-        self.open_call = Some((call, slices.clone()));
+        let slices = self.council().map().layout.slices_for_filter(table, filter);
+        let (call, lock_order) =
+            (self.participants.next_request(), self.coordinator.next_lock_order());
+        self.locks.open_call = Some((call, slices.clone()));
         let range =
             |blocks_all| Range { call, lock_order, filter: filter.clone(), mode, blocks_all };
         for round in 0_u64.. {
@@ -297,9 +310,9 @@ impl Transaction {
                     .await;
             }
         }
-        self.open_call = None;
-        self.ranges.push((table.clone(), filter.clone(), mode));
-        self.snapshot_is_behind = true;
+        self.locks.open_call = None;
+        self.locks.ranges.push((table.clone(), filter.clone(), mode));
+        self.snapshot.is_behind = true;
         Ok(())
     }
 
@@ -333,7 +346,7 @@ impl Transaction {
                 && *held >= mode
                 && wider.conditions.iter().all(|condition| filter.conditions.contains(condition))
         };
-        self.private.contains(&table) || self.ranges.iter().any(covers)
+        self.definitions.is_private(table) || self.locks.ranges.iter().any(covers)
     }
 
     /// Whether the transaction has sent any request to lock or write, so that others may be waiting

@@ -46,19 +46,18 @@ impl Transaction {
     /// must [confirm](Self::confirm_snapshot) it before answering the statement, even with an
     /// error, and must be able to run the statement again in another transaction.
     pub fn start_provisionally(&mut self) {
-        let recent = self.coordinator.timestamp_within(MAX_AGE).filter(|_| self.hold.is_none());
-        let council = self.coordinator.council();
+        let recent =
+            self.coordinator.timestamp_within(MAX_AGE).filter(|_| !self.snapshot.is_taken());
+        let council = self.council();
         // A change that is known of already would only make the statement run twice.
         let is_current = |recent: &Timestamp| council.last_catalog_change() <= *recent;
         let Some(snapshot) = recent.filter(is_current) else { return };
-        let hold = council.hold(snapshot);
-        if self.catalog.advance(council, snapshot, None).is_ok() {
+        if self.start_at(snapshot).is_ok() {
             let coordinator = self.coordinator.clone();
             let timestamp = async move { coordinator.timestamp().await }.boxed().shared();
             // Polling it once sends the request.
             timestamp.clone().now_or_never();
             self.provisional = Some(Provisional { timestamp, catalog: self.catalog.version() });
-            (self.snapshot, self.hold) = (snapshot, Some(hold));
         }
     }
 
@@ -66,7 +65,7 @@ impl Transaction {
     /// or it might wait until it is refused, start afresh, and wait as long again.
     pub(super) fn until_outdated(&self) -> Option<impl Future<Output = TransactionError> + use<>> {
         let Provisional { timestamp, catalog } = self.provisional.as_ref()?;
-        let (timestamp, catalog, snapshot) = (timestamp.clone(), *catalog, self.snapshot);
+        let (timestamp, catalog, snapshot) = (timestamp.clone(), *catalog, self.snapshot());
         let coordinator = self.coordinator.clone();
         Some(async move {
             sleep(CHECK_AFTER).await;
@@ -84,13 +83,13 @@ impl Transaction {
     pub async fn confirm_snapshot(&mut self) -> Result<()> {
         let Some(Provisional { timestamp, catalog }) = &self.provisional else { return Ok(()) };
         let (catalog, now) = (*catalog, timestamp.clone().await?);
-        if self.coordinator.host().planted(Bug::KeepProvisionalSnapshot) {
+        if self.planted(Bug::KeepProvisionalSnapshot) {
             return Ok(());
         }
-        let newest = self.coordinator.council().catalog_at(now.max(self.snapshot))?;
+        let newest = self.council().catalog_at(now.max(self.snapshot()))?;
         if newest.has_gaps() || catalog != Some(newest.version()) {
             return Err(catalog_has_changed());
-        } else if now > self.snapshot {
+        } else if now > self.snapshot() {
             Box::pin(self.move_snapshot(now)).await?;
         }
         self.provisional = None;

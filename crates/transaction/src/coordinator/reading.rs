@@ -8,14 +8,6 @@
 //! Each read is recorded as a filter, and not as a list of rows, so validation also catches
 //! phantoms: rows that did not exist when the read was made.
 //!
-//! The same check lets the snapshot move forward when the transaction locks a row that is newer
-//! than it. The invariants are these:
-//!
-//! 1. The snapshot only moves forward.
-//! 2. It moves only if everything read so far is the same at the new timestamp, so the client never
-//!    sees a mixture of two states.
-//! 3. The rows and the catalog move together, in [`Transaction::move_snapshot`].
-//!
 //! Validation is conservative. It fails on any change to a row that passes a filter, even if the
 //! columns that were read are unchanged, and it does not search for another serial order.
 
@@ -23,12 +15,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use indexmap::IndexSet;
-use understudy_host::{Bug, probe};
+use understudy_host::Bug;
 use understudy_placement::{Layout, SliceId, Statement, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
-use super::catalog::Extent;
 use crate::protocol::{Answer, LockMode, ReadView, Request, TableReads};
 use crate::router::unexpected;
 use crate::{Result, TransactionError, sizes};
@@ -65,7 +56,7 @@ impl Reads {
     }
 
     /// A table whose filters would take them all past `max_bytes` counts as read whole.
-    pub fn by_slice(
+    fn by_slice(
         &self,
         layout: &Layout,
         mut max_bytes: usize,
@@ -186,17 +177,17 @@ impl Transaction {
             rows.extend(Box::pin(self.get(table, second)).await?);
             return Ok(rows);
         }
-        if self.reads_lock
+        if self.locks.cover_reads
             && !self.is_guarded(table.id, &Filter::default(), LockMode::Shared)
             && self.may_lock(table.id)
         {
             return self.lock(table, keys).await;
         }
-        if let Some(rows) = self.buffer.all_of(table.id, keys) {
+        if let Some(rows) = self.writes.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }
         // A lock on a row that it has sent costs less than validation, and cannot fail it.
-        let locked = self.sent.among(table.id, keys);
+        let locked = self.writes.sent.among(table.id, keys);
         if !locked.is_empty() {
             let rows = Box::pin(self.lock(table, &locked)).await?;
             if locked.len() == keys.len() {
@@ -204,7 +195,7 @@ impl Transaction {
             }
         }
         let mut rows = self.read_keys(table, keys).await?;
-        self.buffer.overlay(table.id, keys, &mut rows)?;
+        self.writes.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
 
@@ -216,9 +207,9 @@ impl Transaction {
     ) -> Result<Vec<Option<Row>>> {
         self.ready_snapshot_for(&[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
-        let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
+        let keys_by_slice = KeysBySlice::new(&self.council().map().layout, table, keys);
         let get = |(slice, keys)| {
-            let view = self.view_before(self.statement.next(), Some(slice));
+            let view = self.view_before(self.writes.statement().next(), Some(slice));
             (slice, Request::Get { view, table: table.clone(), keys, max_bytes: None })
         };
         let requests = keys_by_slice.parts().map(get).collect();
@@ -245,12 +236,12 @@ impl Transaction {
         self.ready_to_scan(table, filter).await?;
         self.ready_snapshot_for(&[table.id]).await?;
         self.note_read(table, filter);
-        let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
+        let slices = self.council().map().layout.slices_for_filter(table, filter);
         let scan = |slice| {
             (
                 slice,
                 Request::Scan {
-                    view: self.view_before(self.statement.next(), Some(slice)),
+                    view: self.view_before(self.writes.statement().next(), Some(slice)),
                     table: table.clone(),
                     filter: filter.clone(),
                     limit,
@@ -279,7 +270,7 @@ impl Transaction {
         let tables = Vec::from_iter(reads.iter().map(|(table, _)| table.id));
         self.ready_snapshot_for(&tables).await?;
         reads.iter().for_each(|(table, filter)| self.note_read(table, filter));
-        Ok(self.view_before(self.statement_began, None))
+        Ok(self.view_before(self.writes.statement_began(), None))
     }
 
     async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
@@ -288,10 +279,10 @@ impl Transaction {
             return Box::pin(self.ready_to_read_as_of(Timestamp(timestamp))).await;
         }
         self.lock_added_rows(table, filter).await?;
-        if self.reads_lock {
+        if self.locks.cover_reads {
             self.lock_where(table, filter, LockMode::Shared).await?;
         }
-        if self.buffer.holds(table.id) {
+        if self.writes.buffer.holds(table.id) {
             self.flush().await?;
         }
         Ok(())
@@ -301,7 +292,7 @@ impl Transaction {
     /// sees nothing later than its snapshot, so that has to move if it is earlier.
     async fn ready_to_read_as_of(&mut self, timestamp: Timestamp) -> Result<()> {
         self.confirm_snapshot().await?;
-        if timestamp > self.snapshot {
+        if timestamp > self.snapshot() {
             self.move_snapshot(self.coordinator.timestamp().await?).await?;
         }
         Ok(())
@@ -310,11 +301,11 @@ impl Transaction {
     async fn ready_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
         self.confirm_snapshot().await?;
         self.prepare_snapshot_for(tables).await?;
-        if self.snapshot_is_behind {
+        if self.snapshot.is_behind {
             self.refresh_snapshot().await?;
         }
-        if tables.iter().any(|table| self.written.contains(table))
-            && !self.coordinator.host().planted(Bug::ReadUnrecordedWrites)
+        if tables.iter().any(|&table| self.writes.touch(table))
+            && !self.planted(Bug::ReadUnrecordedWrites)
         {
             Box::pin(self.record_writes()).await?;
         }
@@ -324,15 +315,15 @@ impl Transaction {
     /// A view of one slice, or of all. It must be taken after the reads are declared, which may
     /// bring news of a backdated commit.
     fn view_before(&self, statement: Statement, slice: Option<SliceId>) -> ReadView {
-        let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
-        let outcomes = self.coordinator.council().outcomes(slice, self.snapshot);
-        ReadView { snapshot: self.snapshot, own, outcomes }
+        let own = self.id.filter(|_| self.participants.has_sent_rows()).map(|id| (id, statement));
+        let outcomes = self.council().outcomes(slice, self.snapshot());
+        ReadView { snapshot: self.snapshot(), own, outcomes }
     }
 
     pub(super) fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
         // A lock keeps rows as they were when it was taken, which may be after a pinned snapshot.
-        let is_safe = match self.backdating.is_pinned {
-            true => self.private.contains(&table.id),
+        let is_safe = match self.snapshot.is_pinned() {
+            true => self.definitions.is_private(table.id),
             false => self.is_guarded(table.id, filter, LockMode::Shared),
         };
         if table.as_of.is_none() && !is_safe {
@@ -340,51 +331,8 @@ impl Transaction {
         }
     }
 
-    /// Makes the snapshot show the newest rows of every locked range.
-    pub(super) async fn refresh_snapshot(&mut self) -> Result<()> {
-        let now = self.coordinator.timestamp().await?;
-        if Box::pin(self.check_listings(Extent::Entries, now)).await.is_ok() {
-            self.move_snapshot_or_pin(now).await?;
-        } else {
-            // DDL that changes what the transaction has listed pins its snapshot. The old snapshot
-            // will do, if the locked rows are no newer than it.
-            probe!("transaction: a snapshot stays where the catalog was listed");
-            let mut locked = Reads::default();
-            self.ranges.iter().for_each(|(table, filter, _)| locked.add(table, filter.clone()));
-            self.check_unchanged(&locked, now).await?;
-        }
-        self.snapshot_is_behind = false;
-        Ok(())
-    }
-
-    /// Moves the snapshot of both the rows and the catalog forward, if all that the transaction has
-    /// read of either is the same at `to`. Otherwise it fails, and the snapshot stays.
-    pub(super) async fn move_snapshot(&mut self, to: Timestamp) -> Result<()> {
-        assert!(to > self.snapshot, "a snapshot only moves forward");
-        probe!("transaction: a snapshot moves");
-        self.declare_move(to).await?;
-        if !self.reads.is_empty() {
-            self.check_reads(to).await?;
-        }
-        // This also leaves the gateway with a map and a catalog that are at least as new as `to`.
-        self.confirm_locks(to).await?;
-        if self.catalog.was_listed() {
-            Box::pin(self.check_listings(Extent::Entries, to)).await?;
-        }
-        let old_catalog = self
-            .coordinator
-            .host()
-            .planted(Bug::KeepOldCatalog)
-            .then(|| self.catalog.committed.clone());
-        self.catalog.advance(self.coordinator.council(), to, self.listings.held_at.take())?;
-        old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
-        (self.snapshot, self.backdating.snapshot_is_shared) = (to, false);
-        if let Some(id) = self.id.filter(|_| self.granted_bulk) {
-            self.coordinator.registry().update(id, |active| {
-                active.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to);
-            });
-        }
-        Ok(())
+    pub(super) fn by_slice(&self, reads: &Reads) -> BTreeMap<SliceId, Vec<TableReads>> {
+        reads.by_slice(&self.council().map().layout, self.coordinator.max_search_bytes())
     }
 
     pub(super) async fn check_reads(&self, upto: Timestamp) -> Result<()> {
@@ -393,18 +341,16 @@ impl Transaction {
 
     pub(super) async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
         let check = |(slice, reads)| {
-            let outcomes = self.coordinator.council().outcomes(Some(slice), upto);
-            let (checker, after) = (self.id, self.snapshot);
+            let outcomes = self.council().outcomes(Some(slice), upto);
+            let (checker, after) = (self.id, self.snapshot());
             (slice, Request::Check { checker, after, upto, outcomes, reads })
         };
-        let (map, max_bytes) =
-            (self.coordinator.council().map(), self.coordinator.max_search_bytes());
-        let reads = reads.by_slice(&map.layout, max_bytes);
+        let reads = self.by_slice(reads);
         self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)
     }
 
     /// Fails if a catalog entry that the transaction relies on has changed by `upto`.
     pub(super) fn check_catalog(&self, upto: Timestamp) -> Result<()> {
-        Ok(self.catalog.check_used(self.coordinator.council(), upto)?)
+        Ok(self.catalog.check_used(self.council(), upto)?)
     }
 }

@@ -68,7 +68,7 @@ impl Transaction {
     /// Tells its gateway what listers are to expect of it. It cannot be backdated if one has been
     /// told something else, and would have noticed the difference.
     pub(super) async fn publish_changes(&mut self) {
-        let mut changes = self.catalog.changes(&self.backdating.listed_changes);
+        let mut changes = self.catalog_changes();
         changes.retain(|change| change.is_listed);
         if changes.is_empty() && self.id.is_none() {
             return;

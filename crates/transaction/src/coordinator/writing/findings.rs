@@ -10,6 +10,7 @@
 //!   the range of their keys becomes a plain read.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use understudy_placement::Statement;
 use understudy_rows::{Filter, TableId, TableShape, Test, Value};
@@ -18,13 +19,23 @@ use crate::Result;
 use crate::coordinator::Transaction;
 use crate::protocol::Finding;
 
+#[derive(Default)]
+pub struct Findings {
+    /// The ranges of keys that bulk inserts found vacant, and that only their rows keep so.
+    vacancies: Vec<(Statement, Arc<TableShape>, Filter)>,
+    /// See [`watch_writes`](Transaction::watch_writes).
+    watched: Option<(TableId, Statement)>,
+}
+
 impl Transaction {
     /// Call this before telling the client the outcome of a bulk insert, even if that is an error.
     pub async fn confirm_bulk_inserts(&mut self) -> Result<()> {
         let (mut taken, mut is_behind) = (Vec::new(), false);
         for (statement, finding) in self.take_findings() {
             match finding {
-                Finding::Vacant(table, filter) => self.vacancies.push((statement, table, filter)),
+                Finding::Vacant(table, filter) => {
+                    self.findings.vacancies.push((statement, table, filter))
+                }
                 Finding::AfterSnapshot => is_behind = true,
                 Finding::Taken { table, key, changed_by } => {
                     taken.push((changed_by, statement, table, key))
@@ -38,11 +49,10 @@ impl Transaction {
         taken.sort_by_key(|(changed_by, ..)| *changed_by);
         for (changed_by, failed, table, key) in taken {
             // A statement that fails says nothing of its other keys.
-            self.vacancies.retain(|(statement, ..)| *statement != failed);
+            self.findings.vacancies.retain(|(statement, ..)| *statement != failed);
             // At any later timestamp the key might be vacant again.
-            if let Some(changed_by) = changed_by.filter(|&it| it > self.snapshot) {
-                Box::pin(self.move_snapshot(changed_by)).await?;
-                self.backdating.snapshot_is_shared = true;
+            if let Some(changed_by) = changed_by.filter(|&it| it > self.snapshot()) {
+                Box::pin(self.share_snapshot(changed_by)).await?;
             }
             self.note_read(&table, &Filter::for_key(&table, &key));
         }
@@ -52,21 +62,23 @@ impl Transaction {
     /// Has the bulk writes to a table report their keys, from now until they are
     /// [taken](Self::take_written_values).
     pub fn watch_writes(&mut self, table: TableId) {
-        self.watched = Some((table, self.statement));
+        self.findings.watched = Some((table, self.writes.statement));
     }
 
     /// Whether the table is being [watched](Self::watch_writes).
     pub fn watches_writes(&self, table: TableId) -> bool {
-        self.watched.is_some_and(|(watched, _)| watched == table)
+        self.findings.watched.is_some_and(|(watched, _)| watched == table)
     }
 
     /// The position of each distribution column in which the watched writes had few values, with
     /// those values. Call `next_statement` first.
     pub fn take_written_values(&mut self, table: &TableShape) -> Vec<(usize, Vec<Value>)> {
-        let Some((_, from)) = self.watched.take_if(|(watched, _)| *watched == table.id) else {
+        let Some((_, from)) = self.findings.watched.take_if(|(watched, _)| *watched == table.id)
+        else {
             return Vec::new();
         };
-        let reports = self.vacancies.iter().filter(|(at, it, _)| *at >= from && it.id == table.id);
+        let reports =
+            self.findings.vacancies.iter().filter(|(at, it, _)| *at >= from && it.id == table.id);
         let listed = |&position: &usize| {
             let mut all = BTreeSet::new();
             for (.., filter) in reports.clone() {
@@ -82,25 +94,26 @@ impl Transaction {
     }
 
     /// Turns into reads what was learned by the statements that are about to be rolled back.
-    pub(crate) fn remember_findings(&mut self, from: Statement) {
+    pub(super) fn remember_findings(&mut self, from: Statement) {
+        self.findings.watched = None;
         for (statement, finding) in self.take_findings() {
             match finding {
-                Finding::Vacant(table, filter) => self.vacancies.push((statement, table, filter)),
+                Finding::Vacant(table, filter) => {
+                    self.findings.vacancies.push((statement, table, filter))
+                }
                 Finding::Taken { table, key, .. } => {
                     self.note_read(&table, &Filter::for_key(&table, &key))
                 }
                 Finding::AfterSnapshot => {}
             }
         }
-        let undone = self.vacancies.extract_if(.., |(statement, ..)| *statement >= from);
+        let undone = self.findings.vacancies.extract_if(.., |(statement, ..)| *statement >= from);
         for (_, table, filter) in Vec::from_iter(undone) {
             self.note_read(&table, &filter);
         }
     }
 
     fn take_findings(&mut self) -> Vec<(Statement, Finding)> {
-        let take =
-            |id| self.coordinator.registry().update(id, |it| std::mem::take(&mut it.findings));
-        self.id.filter(|_| self.backdating.wrote_in_bulk).and_then(take).unwrap_or_default()
+        self.update_bulk(|it| std::mem::take(&mut it.findings)).unwrap_or_default()
     }
 }

@@ -5,12 +5,12 @@
 //! those which the slices have acknowledged. A flush that was cut short can therefore be undone by
 //! number and made again, like any other statement.
 
-pub mod buffer;
+mod buffer;
 mod findings;
-pub mod operations;
-pub mod read_points;
+mod operations;
+mod read_points;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use understudy_council::Positions;
@@ -18,14 +18,71 @@ use understudy_placement::{SliceId, Statement};
 use understudy_rows::{Key, Row, TableId, TableShape};
 
 use self::buffer::Buffer;
+pub use self::findings::Findings;
+pub use self::operations::ReadBack;
+use self::operations::Sent;
 use self::read_points::LastChanges;
+pub use self::read_points::ReadPoint;
 use super::Transaction;
 use super::catalog::OwnChanges;
-use super::registry::BulkStatement;
+use super::registry::{ActiveTransaction, BulkStatement};
 use crate::protocol::{
     Prepared, ReadSet, ReadView, Request, RequestNumber, TableEdits, TableReads, WriteRequest,
 };
 use crate::{BulkGrant, Result, TransactionError, sizes};
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// The statement number that the next write carries. It may advance several times within one
+    /// SQL statement.
+    statement: Statement,
+    /// Queries see the writes from before this.
+    statement_began: Statement,
+    has_savepoint: bool,
+    pub buffer: Buffer,
+    pub sent: Sent,
+    /// A flush or an undo was cut short, so the slices' statements from this one on are in doubt.
+    doubtful_from: Option<Statement>,
+    has_open_grant: bool,
+    had_grant: bool,
+    tables: BTreeSet<TableId>,
+    are_shared: bool,
+    /// Shared with the savepoints, which restore it.
+    last_changes: Arc<LastChanges>,
+}
+
+impl Writes {
+    pub fn statement(&self) -> Statement {
+        self.statement
+    }
+
+    pub fn statement_began(&self) -> Statement {
+        self.statement_began
+    }
+
+    pub fn begin_statement(&mut self) {
+        self.statement_began = self.advance_statement();
+    }
+
+    fn advance_statement(&mut self) -> Statement {
+        self.statement = self.statement.next();
+        self.statement
+    }
+
+    /// Those that it has begun to write, even if that has been rolled back.
+    pub fn tables(&self) -> Vec<TableId> {
+        self.tables.iter().copied().collect()
+    }
+
+    pub fn touch(&self, table: TableId) -> bool {
+        self.tables.contains(&table)
+    }
+
+    /// Whether one of those tables is not private.
+    pub fn are_shared(&self) -> bool {
+        self.are_shared
+    }
+}
 
 /// A place in a transaction to roll back to. It can be used many times.
 #[derive(Clone, Debug)]
@@ -48,13 +105,13 @@ impl Transaction {
     /// buffered.
     pub fn put(&mut self, table: &Arc<TableShape>, row: Row) {
         self.note_write(table.id);
-        self.buffer.set(table, self.statement, table.key_of(&row), Some(row));
+        self.writes.buffer.set(table, self.writes.statement, table.key_of(&row), Some(row));
     }
 
     /// Deletes the row, if any, whose key is locked. It is only buffered.
     pub fn delete(&mut self, table: &Arc<TableShape>, key: Key) {
         self.note_write(table.id);
-        self.buffer.set(table, self.statement, key, None);
+        self.writes.buffer.set(table, self.writes.statement, key, None);
     }
 
     /// Lets any node write to `table` in bulk, until the next statement. Call it *before*
@@ -67,27 +124,31 @@ impl Transaction {
         self.declare_reads(&[table.id]).await?;
         self.flush().await?;
         self.note_write(table.id);
-        self.reads_lock |= self.wrote_shared;
-        self.backdating.wrote_in_bulk = true;
-        if self.snapshot_is_behind || self.backdating.is_pinned {
+        self.locks.cover_reads |= self.wrote_shared();
+        self.writes.had_grant = true;
+        if self.snapshot.is_behind || self.snapshot.is_pinned() {
             self.refresh_snapshot().await?;
         }
-        let tracks_keys = self.has_savepoint && !self.private.contains(&table.id);
+        let tracks_keys = self.writes.has_savepoint && !self.definitions.is_private(table.id);
         self.open_grant(table.clone(), false, tracks_keys).await
     }
 
     /// About how many rows bulk writers have inserted in each slice of each table, since this was
     /// last called. Rows that had to be sent again count again.
     pub fn take_bulk_inserts(&mut self) -> BTreeMap<TableId, BTreeMap<SliceId, u64>> {
-        let take =
-            |id| self.coordinator.registry().update(id, |it| std::mem::take(&mut it.bulk_inserts));
-        self.id.filter(|_| self.backdating.wrote_in_bulk).and_then(take).unwrap_or_default()
+        self.update_bulk(|it| std::mem::take(&mut it.bulk_inserts)).unwrap_or_default()
+    }
+
+    /// Reaches what the registry has for its bulk writers, if it has had any.
+    pub(super) fn update_bulk<T>(&self, f: impl FnOnce(&mut ActiveTransaction) -> T) -> Option<T> {
+        let id = self.id.filter(|_| self.writes.had_grant)?;
+        self.coordinator.registry().update(id, f)
     }
 
     pub(super) fn note_write(&mut self, table: TableId) {
-        self.wrote_shared |= !self.private.contains(&table);
-        self.written.insert(table);
-        Arc::make_mut(&mut self.last_changes).writes.insert(table, self.statement);
+        self.writes.are_shared |= !self.definitions.is_private(table);
+        self.writes.tables.insert(table);
+        Arc::make_mut(&mut self.writes.last_changes).writes.insert(table, self.writes.statement);
     }
 
     async fn open_grant(
@@ -99,22 +160,22 @@ impl Transaction {
         // Batches are not numbered, so a slice that had lost an earlier write or undo would judge
         // them by the wrong rows.
         self.record_writes().await?;
-        let (transaction, statement) = (self.ensure_id(), self.advance_statement());
-        self.advance_statement();
-        self.granted_bulk = true;
+        let (transaction, statement) = (self.ensure_id(), self.writes.advance_statement());
+        self.writes.advance_statement();
+        self.writes.has_open_grant = true;
         self.coordinator.registry().update(transaction, |active| {
             active.heavy = true;
             let enlisted = BTreeMap::new();
             active.bulk.get_or_insert(BulkStatement {
                 first: statement,
-                snapshot: self.snapshot,
+                snapshot: self.snapshot(),
                 enlisted,
                 positions: Positions::default(),
                 rows: 0,
             });
         });
-        let map_version = self.coordinator.council().map().version;
-        let Transaction { start_order, lock_timeout, .. } = *self;
+        let map_version = self.council().map().version;
+        let (start_order, lock_timeout) = (self.start_order, self.locks.timeout);
         Ok(BulkGrant {
             lists_values: self.watches_writes(table.id),
             table,
@@ -131,28 +192,18 @@ impl Transaction {
 
     /// Refuses further bulk writers, and learns where those so far have sent rows.
     pub(super) fn close_grants(&mut self) {
-        let Some(id) = self.id.filter(|_| std::mem::take(&mut self.granted_bulk)) else { return };
-        let bulk = self.coordinator.registry().update(id, |active| {
+        if !std::mem::take(&mut self.writes.has_open_grant) {
+            return;
+        }
+        let bulk = self.update_bulk(|active| {
             active.waits.clear();
             active.bulk.take()
         });
         let Some(BulkStatement { enlisted, positions, .. }) = bulk.flatten() else { return };
         for (slice, statement) in enlisted {
-            self.note_rows_sent(slice, statement);
+            self.participants.note_rows_sent(slice, statement);
         }
-        self.has_unrecorded_batches |= !positions.is_empty();
-        self.unrecorded.merge(&positions);
-    }
-
-    /// Has the council record the positions of the writes so far, so that no copy which lacks one
-    /// can serve the transaction. That also brings a map in which no such copy is current.
-    pub(super) async fn record_writes(&mut self) -> Result<()> {
-        if !self.unrecorded.is_empty() {
-            self.coordinator.council().record(self.unrecorded.clone()).await?;
-            self.recorded.merge(&self.unrecorded);
-            (self.unrecorded, self.has_unrecorded_batches) = Default::default();
-        }
-        Ok(())
+        self.participants.note_batches(&positions);
     }
 
     /// Undoes what the current statement has written in bulk, so that it can run again from the
@@ -175,29 +226,23 @@ impl Transaction {
         grant: &BulkGrant,
         slices: &[SliceId],
     ) -> Result<BulkGrant> {
-        let (from, next) = (grant.statement, self.advance_statement());
+        let (from, next) = (grant.statement, self.writes.advance_statement());
         // If this is cut short, the rollback must go there too, and so make a late copy of this
         // request stale.
-        slices.iter().for_each(|&slice| self.note_rows_sent(slice, from));
-        let slices = slices.iter().map(|&slice| (slice, ()));
-        let requests = self.make_requests(slices, |caller, ()| Request::Undo {
-            caller,
-            from,
-            next,
-            withdraws: None,
-        });
-        self.send_until_granted(requests).await?;
+        slices.iter().for_each(|&slice| self.participants.note_rows_sent(slice, from));
+        self.tell_each(slices, |caller| Request::Undo { caller, from, next, withdraws: None })
+            .await?;
         self.open_grant(grant.table.clone(), grant.once_only, grant.tracks_keys).await
     }
 
     /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.
     pub fn savepoint(&mut self) -> Savepoint {
         self.close_grants();
-        self.has_savepoint = true;
+        self.writes.has_savepoint = true;
         Savepoint {
-            statement: self.advance_statement(),
+            statement: self.writes.advance_statement(),
             catalog: self.catalog.own.clone(),
-            last_changes: self.last_changes.clone(),
+            last_changes: self.writes.last_changes.clone(),
         }
     }
 
@@ -206,16 +251,15 @@ impl Transaction {
     pub async fn rollback_to(&mut self, savepoint: &Savepoint) -> Result<()> {
         self.close_grants();
         self.remember_findings(savepoint.statement);
-        self.watched = None;
         self.retry_from(savepoint).await
     }
 
     /// Like [`rollback_to`](Self::rollback_to), for changes that the client has not heard of and
     /// that are about to be made again.
     pub async fn retry_from(&mut self, savepoint: &Savepoint) -> Result<()> {
-        self.catalog_changed |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
+        self.definitions.are_fresh |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
         self.catalog.own = savepoint.catalog.clone();
-        self.last_changes = savepoint.last_changes.clone();
+        self.writes.last_changes = savepoint.last_changes.clone();
         self.undo(savepoint.statement, None).await
     }
 
@@ -225,44 +269,24 @@ impl Transaction {
         withdraws: Option<RequestNumber>,
     ) -> Result<()> {
         self.close_grants();
-        self.buffer.undo(from);
-        let from = self.doubtful_from.map_or(from, |doubtful| doubtful.min(from));
-        self.doubtful_from = Some(from);
-        let next = self.advance_statement();
-        let written =
-            self.slices.iter().filter(|(_, progress)| progress.written_upto >= Some(from));
-        let written: Vec<_> = written.map(|(&slice, _)| (slice, ())).collect();
-        if !written.is_empty() {
-            let requests = self.make_requests(written, |caller, ()| Request::Undo {
-                caller,
-                from,
-                next,
-                withdraws,
-            });
-            self.send_until_granted(requests).await?;
-        }
-        self.doubtful_from = None;
+        self.writes.buffer.undo(from);
+        let from = self.writes.doubtful_from.map_or(from, |doubtful| doubtful.min(from));
+        self.writes.doubtful_from = Some(from);
+        let next = self.writes.advance_statement();
+        let written = self.participants.such_that(|it| it.written_upto >= Some(from));
+        self.tell_each(&written, |caller| Request::Undo { caller, from, next, withdraws }).await?;
+        self.writes.doubtful_from = None;
         self.release_open_call().await
     }
 
     /// Whether it has begun to write any rows, or has changed the catalog.
     pub fn has_written(&self) -> bool {
-        !self.written.is_empty() || !self.catalog.own.is_empty()
+        !self.writes.tables.is_empty() || !self.catalog.own.is_empty()
     }
 
     /// Whether it has asked for a [grant](Self::bulk_grant).
     pub fn has_written_in_bulk(&self) -> bool {
-        self.backdating.wrote_in_bulk
-    }
-
-    pub(super) fn has_sent_rows(&self) -> bool {
-        self.slices.values().any(|progress| progress.written_upto.is_some())
-    }
-
-    pub(super) fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
-        let progress = self.slices.entry(slice).or_default();
-        progress.written_upto = progress.written_upto.max(Some(statement));
-        progress.is_prepared = false;
+        self.writes.had_grant
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
@@ -275,11 +299,12 @@ impl Transaction {
 
     /// The buffer's edits, by slice. They stay in the buffer until they are acknowledged.
     pub(super) fn buffered_edits(&mut self) -> Result<BTreeMap<SliceId, Vec<TableEdits>>> {
-        if self.doubtful_from.is_some() {
+        if self.writes.doubtful_from.is_some() {
             return Err(TransactionError::Misuse("a failed statement was not rolled back".into()));
         }
-        let edits = self.buffer.by_slice(&self.coordinator.council().map().layout);
-        edits.keys().for_each(|&slice| self.note_rows_sent(slice, self.statement));
+        let edits = self.writes.buffer.by_slice(&self.council().map().layout);
+        let statement = self.writes.statement;
+        edits.keys().for_each(|&slice| self.participants.note_rows_sent(slice, statement));
         Ok(edits)
     }
 
@@ -293,7 +318,7 @@ impl Transaction {
             prepare.is_some() || read_sets.is_empty(),
             "a read set leaves only with the prepare"
         );
-        self.doubtful_from = self.buffer.first_statement();
+        self.writes.doubtful_from = self.writes.buffer.first_statement();
         loop {
             let excess =
                 edits.iter_mut().filter_map(|(&slice, it)| Some((slice, take_excess(it)?)));
@@ -306,7 +331,7 @@ impl Transaction {
             });
             Box::pin(self.send_until_granted(requests)).await?;
         }
-        let snapshot = self.snapshot;
+        let snapshot = self.snapshot();
         let parts = edits.into_iter().map(|(slice, edits)| {
             (slice, (edits, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })))
         });
@@ -314,8 +339,8 @@ impl Transaction {
             Request::Write(WriteRequest { caller, edits, prepare, read_set })
         });
         self.send_until_granted(requests).await?;
-        (self.buffer, self.doubtful_from) = (Buffer::default(), None);
-        self.advance_statement();
+        (self.writes.buffer, self.writes.doubtful_from) = (Buffer::default(), None);
+        self.writes.advance_statement();
         Ok(())
     }
 }

@@ -131,11 +131,11 @@ impl Transaction {
             answer = Box::pin(self.send_in_turn(operations)).await?;
         }
         let Ok(applied) = answer else { return Ok(None) };
-        self.sent.statements += 1;
-        self.sent.rows += operations.rows.len();
-        self.sent.unindexed.push((operations.clone(), read_back.clone()));
+        self.writes.sent.statements += 1;
+        self.writes.sent.rows += operations.rows.len();
+        self.writes.sent.unindexed.push((operations.clone(), read_back.clone()));
         if let Some(newest) = applied.changed_by
-            && !self.coordinator.host().planted(Bug::KeepSnapshotOnAdding)
+            && !self.planted(Bug::KeepSnapshotOnAdding)
         {
             Box::pin(self.move_snapshot_past(newest)).await?;
         }
@@ -149,7 +149,7 @@ impl Transaction {
         table: &Arc<TableShape>,
         filter: &Filter,
     ) -> Result<()> {
-        let rows = self.sent.rows_of(table.id).into_iter().flatten();
+        let rows = self.writes.sent.rows_of(table.id).into_iter().flatten();
         let rows = rows.filter(|(key, row)| row.is_shared && filter.may_pass_key(table, key));
         let keys = Vec::from_iter(rows.map(|(key, row)| {
             row.note_read_back();
@@ -159,22 +159,22 @@ impl Transaction {
         if keys.is_empty() {
             return Ok(());
         }
-        self.sent.unfinished_locks.push((table.clone(), keys));
+        self.writes.sent.unfinished_locks.push((table.clone(), keys));
         Box::pin(self.finish_locks()).await
     }
 
     /// Takes the locks that the transaction still needs on rows that it has added to.
     pub(crate) async fn finish_locks(&mut self) -> Result<()> {
-        while let Some((table, mut keys)) = self.sent.unfinished_locks.last().cloned() {
+        while let Some((table, mut keys)) = self.writes.sent.unfinished_locks.last().cloned() {
             let locked = self.take_locks(&table, &keys).await;
             let is_too_large = locked == Err(TransactionError::FetchTooLarge) && keys.len() > 1;
             if !is_too_large {
                 locked?;
             }
-            self.sent.unfinished_locks.pop();
+            self.writes.sent.unfinished_locks.pop();
             if is_too_large {
                 let half = keys.split_off(keys.len() / 2);
-                self.sent.unfinished_locks.extend([(table.clone(), half), (table, keys)]);
+                self.writes.sent.unfinished_locks.extend([(table.clone(), half), (table, keys)]);
             }
         }
         Ok(())
@@ -182,27 +182,28 @@ impl Transaction {
 
     /// A prepare that will do for the commit, unless that has reads to validate.
     fn early_prepare(&self) -> Prepared {
-        Prepared { takes_early_stamp: false, statement: self.statement }
+        Prepared { takes_early_stamp: false, statement: self.writes.statement }
     }
 
     fn may_send(&self, Operations { table, columns, rows }: &Operations) -> bool {
         let is_worthwhile = if columns.is_empty() {
             // With reads to validate it will be prepared again, which an insert may as well join.
-            self.sent.statements < MAX_STATEMENTS_BEFORE_INSERT && self.reads.is_empty()
+            self.writes.sent.statements < MAX_STATEMENTS_BEFORE_INSERT && self.reads.is_empty()
         } else {
-            self.sent.statements < MAX_STATEMENTS_BEFORE_ADDITION
+            self.writes.sent.statements < MAX_STATEMENTS_BEFORE_ADDITION
         };
         // Once a new row is rolled back to a savepoint, only a lock keeps its key vacant.
-        let needs_locks = self.has_savepoint && rows.iter().any(|row| row.new_row().is_some());
+        let needs_locks =
+            self.writes.has_savepoint && rows.iter().any(|row| row.new_row().is_some());
         is_worthwhile
             && !needs_locks
-            && (1..=MAX_ROWS - self.sent.rows).contains(&rows.len())
+            && (1..=MAX_ROWS - self.writes.sent.rows).contains(&rows.len())
             && rows.iter().map(sizes::of_operation).sum::<usize>() <= sizes::MAX_WRITE_BYTES
             && self.catalog.own.is_empty()
-            && !self.private.contains(&table.id)
-            && !self.escalated.contains(&table.id)
-            && !self.backdating.wrote_in_bulk
-            && self.doubtful_from.is_none()
+            && !self.definitions.is_private(table.id)
+            && !self.locks.is_escalated(table.id)
+            && !self.writes.had_grant
+            && self.writes.doubtful_from.is_none()
     }
 
     /// Gives what was applied on all the slices together, or else withdraws the statement and
@@ -211,7 +212,7 @@ impl Transaction {
         &mut self,
         operations: &Operations,
     ) -> Result<Result<Applied, Answer>> {
-        let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
+        let (table, layout) = (&operations.table, &self.council().map().layout);
         let mut shares = BTreeMap::<SliceId, Vec<Operation>>::new();
         for operation in &operations.rows {
             let slice = layout.slice_for_key(table, &operation.key(table));
@@ -220,22 +221,23 @@ impl Transaction {
         self.note_write(table.id);
         // The rest of the transaction is prepared meanwhile, so that the commit has nothing to do.
         let mut edits = self.buffered_edits()?;
-        for (table, key) in self.buffer.keys() {
-            self.sent.by_key.entry(table).or_default().entry(key.clone()).or_default();
+        for (table, key) in self.writes.buffer.keys() {
+            self.writes.sent.by_key.entry(table).or_default().entry(key.clone()).or_default();
         }
-        for (slice, _) in self.slices.iter().filter(|(_, progress)| !progress.is_prepared) {
-            if !shares.contains_key(slice) {
-                edits.entry(*slice).or_default();
+        for slice in self.participants.such_that(|it| !it.is_prepared) {
+            if !shares.contains_key(&slice) {
+                edits.entry(slice).or_default();
             }
         }
         if edits.keys().any(|slice| shares.contains_key(slice)) {
             let prepare = Some(self.early_prepare());
             Box::pin(self.send_edits(std::mem::take(&mut edits), prepare, BTreeMap::new())).await?;
         }
-        let (statement, prepare) = (self.advance_statement(), self.early_prepare());
-        shares.keys().for_each(|&slice| self.note_rows_sent(slice, statement));
-        self.doubtful_from = self.buffer.first_statement().or(Some(statement));
-        let (snapshot, queued_as) = (self.snapshot, self.open_call.as_ref().map(|(call, _)| *call));
+        let (statement, prepare) = (self.writes.advance_statement(), self.early_prepare());
+        shares.keys().for_each(|&slice| self.participants.note_rows_sent(slice, statement));
+        self.writes.doubtful_from = self.writes.buffer.first_statement().or(Some(statement));
+        let (snapshot, queued_as) =
+            (self.snapshot(), self.locks.open_call.as_ref().map(|(call, _)| *call));
         let mut requests = self.make_requests(edits, |caller, edits| {
             Request::Write(WriteRequest { caller, edits, prepare: Some(prepare), read_set: None })
         });
@@ -244,7 +246,7 @@ impl Transaction {
             let operations = Operations { table, columns, rows };
             Request::Operate(OperationsRequest { caller, snapshot, operations, prepare, queued_as })
         }));
-        let (call, mut total) = (self.last_request, Applied::default());
+        let (call, mut total) = (self.participants.last_request(), Applied::default());
         let answers = match self.send_until_granted(requests).await {
             Err(TransactionError::FetchTooLarge) => vec![(SliceId(0), Answer::Refused)],
             answers => answers?,
@@ -261,15 +263,15 @@ impl Transaction {
                 other => return Err(unexpected(other)),
             }
         }
-        (self.buffer, self.doubtful_from, self.open_call) = Default::default();
-        self.advance_statement();
+        (self.writes.buffer, self.writes.doubtful_from, self.locks.open_call) = Default::default();
+        self.writes.advance_statement();
         Ok(Ok(total))
     }
 
     /// Waits in the keys' queues, and then sends the operations again.
     async fn send_in_turn(&mut self, operations: &Operations) -> Result<Result<Applied, Answer>> {
         probe!("transaction: additions wait for their turn");
-        let (table, layout) = (&operations.table, &self.coordinator.council().map().layout);
+        let (table, layout) = (&operations.table, &self.council().map().layout);
         let keys = Vec::from_iter(operations.rows.iter().map(|operation| operation.key(table)));
         match self.queue_for(table, &KeysBySlice::new(layout, table, &keys), true, None).await {
             Ok(_) => self.send_operations(operations).await,

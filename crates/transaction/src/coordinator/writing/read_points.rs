@@ -9,6 +9,7 @@ use std::sync::Arc;
 use understudy_placement::Statement;
 use understudy_rows::TableId;
 
+use super::Writes;
 use crate::coordinator::catalog::OwnChanges;
 use crate::coordinator::{Catalog, Transaction};
 
@@ -23,7 +24,7 @@ pub struct ReadPoint {
 
 /// For each table, the last statement of each kind that has not been rolled back.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LastChanges {
+pub(super) struct LastChanges {
     pub writes: BTreeMap<TableId, Statement>,
     /// Those that updated or deleted rows.
     overwrites: BTreeMap<TableId, Statement>,
@@ -33,36 +34,37 @@ impl Transaction {
     /// The present point. Call it between statements.
     pub fn read_point(&self) -> ReadPoint {
         // A transaction that has written nothing may yet be replaced by one that counts afresh.
-        let has_rows = !self.last_changes.writes.is_empty();
-        let statement = if has_rows { self.statement.next() } else { Statement::default() };
+        let has_rows = !self.writes.last_changes.writes.is_empty();
+        let statement = if has_rows { self.writes.statement.next() } else { Statement::default() };
         ReadPoint { statement, catalog: self.catalog.own.clone() }
     }
 
     /// Notes that the running statement has updated or deleted rows, which a write does not tell.
     pub fn note_overwrite(&mut self, table: TableId) {
-        Arc::make_mut(&mut self.last_changes).overwrites.insert(table, self.statement);
+        let Writes { last_changes, statement, .. } = &mut self.writes;
+        Arc::make_mut(last_changes).overwrites.insert(table, *statement);
     }
 
     /// Whether it may have changed any row or catalog entry since then.
     pub fn has_changed_since(&self, point: &ReadPoint) -> bool {
-        self.last_changes.writes.values().any(|&last| last >= point.statement)
+        self.writes.last_changes.writes.values().any(|&last| last >= point.statement)
             || self.catalog.own != point.catalog
     }
 
     /// Whether it may have changed rows of the table since then.
     pub fn has_written_since(&self, point: &ReadPoint, table: TableId) -> bool {
-        self.last_changes.writes.get(&table).is_some_and(|&last| last >= point.statement)
+        self.writes.last_changes.writes.get(&table).is_some_and(|&last| last >= point.statement)
     }
 
     /// Whether an overwrite of the table has been [noted](Self::note_overwrite) since then.
     pub fn has_overwritten_since(&self, point: &ReadPoint, table: TableId) -> bool {
-        self.last_changes.overwrites.get(&table).is_some_and(|&last| last >= point.statement)
+        self.writes.last_changes.overwrites.get(&table).is_some_and(|&last| last >= point.statement)
     }
 
     /// Makes the running statement's [views](Self::view) show only the changes from before `point`,
     /// and gives the catalog to plan them with. Reads by key still show all changes.
     pub fn look_back_to(&mut self, point: &ReadPoint) -> Catalog {
-        self.statement_began = point.statement;
+        self.writes.statement_began = point.statement;
         let mut catalog = self.catalog.clone();
         catalog.own = point.catalog.clone();
         catalog

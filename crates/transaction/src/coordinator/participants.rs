@@ -1,0 +1,216 @@
+//! The slices that a transaction has touched, and its numbered requests to them.
+//!
+//! Any future here may be dropped at any `await`. So whatever a request might do to a slice is
+//! noted before the request is sent, and a rollback then reaches every slice that could have been
+//! affected.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use tokio::time::Instant;
+use understudy_council::Positions;
+use understudy_placement::{SliceId, Statement, TransactionId};
+
+use super::{Coordinator, Transaction};
+use crate::protocol::{Advice, Answer, Caller, LockOrder, Request, RequestNumber};
+use crate::{Result, TransactionError};
+
+/// A request that is kept waiting reports back, which starts a search for deadlock. It does so less
+/// and less often, or a long queue would spend more on reporting than on moving.
+const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Participants {
+    slices: BTreeMap<SliceId, SliceProgress>,
+    last_request: RequestNumber,
+    /// The positions of the writes that slices have acknowledged, and the council has not recorded.
+    unrecorded: Positions,
+    /// Some of those are bulk writes. They are not numbered, so a slice that had lost one could not
+    /// tell that from the transaction's next request.
+    pub has_unrecorded_batches: bool,
+    /// The positions of its other writes, which only a salvage can lose.
+    recorded: Positions,
+}
+
+/// A slice that may hold the transaction's locks or rows.
+#[derive(Default)]
+pub(super) struct SliceProgress {
+    pub acknowledged: RequestNumber,
+    /// No rows of a later statement were sent to it.
+    pub written_upto: Option<Statement>,
+    /// The last thing that it was sent was a prepare, and it has acknowledged that.
+    pub is_prepared: bool,
+}
+
+impl Participants {
+    pub fn such_that(&self, test: impl Fn(&SliceProgress) -> bool) -> Vec<SliceId> {
+        self.slices.iter().filter(|(_, it)| test(it)).map(|(&slice, _)| slice).collect()
+    }
+
+    pub fn last_request(&self) -> RequestNumber {
+        self.last_request
+    }
+
+    pub fn next_request(&mut self) -> RequestNumber {
+        self.last_request.0 += 1;
+        self.last_request
+    }
+
+    pub fn has_sent_rows(&self) -> bool {
+        self.slices.values().any(|progress| progress.written_upto.is_some())
+    }
+
+    pub fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
+        let progress = self.slices.entry(slice).or_default();
+        progress.written_upto = progress.written_upto.max(Some(statement));
+        progress.is_prepared = false;
+    }
+
+    pub fn note_batches(&mut self, positions: &Positions) {
+        self.has_unrecorded_batches |= !positions.is_empty();
+        self.unrecorded.merge(positions);
+    }
+
+    /// The unrecorded and the recorded positions, for a proposal. An early stamp records them all.
+    pub fn positions(&mut self, is_early: bool) -> (Positions, Positions) {
+        let both = (self.unrecorded.clone(), self.recorded.clone());
+        if is_early {
+            self.recorded.merge(&std::mem::take(&mut self.unrecorded));
+        }
+        both
+    }
+}
+
+impl Transaction {
+    /// Has the council record the positions of the writes so far, so that no copy which lacks one
+    /// can serve the transaction. That also brings a map in which no such copy is current.
+    pub(super) async fn record_writes(&mut self) -> Result<()> {
+        let Participants { unrecorded, recorded, has_unrecorded_batches, .. } =
+            &mut self.participants;
+        if !unrecorded.is_empty() {
+            self.coordinator.council().record(unrecorded.clone()).await?;
+            recorded.merge(&std::mem::take(unrecorded));
+            *has_unrecorded_batches = false;
+        }
+        Ok(())
+    }
+
+    /// Sends the same request to each of these slices, if there are any.
+    pub(super) async fn tell_each(
+        &mut self,
+        slices: &[SliceId],
+        request: impl Fn(Caller) -> Request,
+    ) -> Result<()> {
+        if !slices.is_empty() {
+            let parts = slices.iter().map(|&slice| (slice, ()));
+            let requests = self.make_requests(parts, |caller, ()| request(caller));
+            self.send_until_granted(requests).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a request for each slice, all with one new number.
+    pub(super) fn make_requests<T>(
+        &mut self,
+        parts: impl IntoIterator<Item = (SliceId, T)>,
+        request: impl Fn(Caller, T) -> Request,
+    ) -> BTreeMap<SliceId, Request> {
+        let (transaction, number) = (self.ensure_id(), self.participants.next_request());
+        let (start_order, max_wait) = (self.start_order, MIN_WAIT_TIMEOUT);
+        let addressed = |(slice, part)| {
+            let progress = self.participants.slices.entry(slice).or_default();
+            let after = progress.acknowledged;
+            progress.is_prepared = false;
+            (slice, request(Caller { transaction, number, after, start_order, max_wait }, part))
+        };
+        parts.into_iter().map(addressed).collect()
+    }
+
+    /// Sends the requests until none is still waiting for another transaction, and gives the
+    /// answers. An answer that tells a lock call to give way ends it early, and comes last.
+    pub(super) async fn send_until_granted(
+        &mut self,
+        requests: BTreeMap<SliceId, Request>,
+    ) -> Result<Vec<(SliceId, Answer)>> {
+        let outdated = OptionFuture::from(self.until_outdated());
+        tokio::select! {
+            biased;
+            answers = self.send_and_wait(requests) => answers,
+            Some(error) = outdated => Err(error),
+        }
+    }
+
+    async fn send_and_wait(
+        &mut self,
+        mut requests: BTreeMap<SliceId, Request>,
+    ) -> Result<Vec<(SliceId, Answer)>> {
+        let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
+        let mut answered = Vec::with_capacity(requests.len());
+        let (mut waiting, mut max_wait) = (None, MIN_WAIT_TIMEOUT);
+        let began = Instant::now();
+        loop {
+            let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
+            let mut answers = coordinator.router().ask_all(&requests);
+            while !gives_way && let Some((slice, answer)) = answers.next().await {
+                match answer? {
+                    Answer::Waiting(more) => blockers.extend(more),
+                    answer => {
+                        if let Answer::Durable(position) | Answer::Applied(_, position) = answer {
+                            self.participants.unrecorded.note(slice, position);
+                        }
+                        gives_way = answer.gives_way();
+                        answered.push((slice, answer));
+                    }
+                }
+            }
+            drop(answers);
+            if gives_way {
+                return Ok(answered);
+            }
+            for (slice, _) in &answered[round_began..] {
+                self.acknowledge(*slice, requests.remove(slice));
+            }
+            if requests.is_empty() {
+                return Ok(answered);
+            }
+            let time_left =
+                self.locks.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+            if time_left == Some(Duration::ZERO) && !blockers.is_empty() {
+                return Err(TransactionError::LockTimeout);
+            }
+            waiting.get_or_insert_with(|| Waiting(&coordinator, id));
+            match coordinator.advise(id, None, blockers, began.elapsed()).await? {
+                Advice::Wait => max_wait = MAX_WAIT_TIMEOUT.min(2 * max_wait),
+                Advice::AskAgainSoon => max_wait = MIN_WAIT_TIMEOUT,
+                Advice::GiveUp => return Err(TransactionError::Deadlock),
+                Advice::PassBarriers => self.start_order = LockOrder::default(),
+            }
+            max_wait = time_left.map_or(max_wait, |left| left.clamp(MIN_WAIT_TIMEOUT, max_wait));
+            for caller in requests.values_mut().filter_map(Request::caller) {
+                (caller.start_order, caller.max_wait) = (self.start_order, max_wait);
+            }
+        }
+    }
+
+    pub(super) fn acknowledge(&mut self, slice: SliceId, request: Option<Request>) {
+        let mut logged = request.filter(|request| !request.only_waits());
+        let is_prepared = logged.as_ref().is_some_and(Request::prepares);
+        if let Some(caller) = logged.as_mut().and_then(Request::caller) {
+            let progress = self.participants.slices.entry(slice).or_default();
+            (progress.acknowledged, progress.is_prepared) = (caller.number, is_prepared);
+        }
+    }
+}
+
+/// Takes a wait off the record however it ends, so that it cannot be mistaken for part of a
+/// deadlock.
+struct Waiting<'c>(&'c Coordinator, TransactionId);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.stop_waiting(self.1, None);
+    }
+}

@@ -1,0 +1,150 @@
+//! A transaction's snapshot, and how it moves.
+//!
+//! [Validation](super::reading) lets the snapshot move forward when the transaction locks a row
+//! that is newer than it. The invariants are these:
+//!
+//! 1. The snapshot only moves forward.
+//! 2. It moves only if everything read so far is the same at the new timestamp, so the client never
+//!    sees a mixture of two states.
+//! 3. The rows and the catalog move together, in [`Transaction::move_snapshot`].
+
+use understudy_council::Hold;
+use understudy_host::{Bug, probe};
+use understudy_placement::Timestamp;
+
+use super::Transaction;
+use super::backdating::as_target_used;
+use super::catalog::Extent;
+use crate::protocol::LockMode;
+use crate::{Result, TransactionError};
+
+#[derive(Default)]
+pub(super) struct Snapshot {
+    at: Timestamp,
+    /// Keeps the first snapshot readable, since a cursor may still be using it after the snapshot
+    /// has moved.
+    hold: Option<Hold>,
+    /// It has locked a range whose rows may be newer than the snapshot, which must then move before
+    /// the next read.
+    pub is_behind: bool,
+    /// Its reads seemed overwritten, so its snapshot no longer follows the ranges that it locks.
+    /// That may prove untrue once pending additions are folded, and it may then commit at a later
+    /// timestamp. So its reads under those ranges are validated like plain ones.
+    is_pinned: bool,
+    /// Its snapshot is another's commit timestamp, which its own commit must not share.
+    is_shared: bool,
+}
+
+impl Snapshot {
+    pub fn is_taken(&self) -> bool {
+        self.hold.is_some()
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.is_pinned
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+}
+
+impl Transaction {
+    /// The timestamp at which it reads. It may yet move forward.
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot.at
+    }
+
+    /// Takes the first snapshot.
+    pub(super) fn start_at(&mut self, at: Timestamp) -> Result<()> {
+        let hold = self.council().hold(at);
+        self.catalog.advance(self.coordinator.council(), at, None)?;
+        (self.snapshot.at, self.snapshot.hold) = (at, Some(hold));
+        Ok(())
+    }
+
+    /// Fails unless there is a snapshot, and all that has been read of the catalog agrees with it.
+    pub(super) fn require_snapshot(&self) -> Result<()> {
+        let misuse =
+            || TransactionError::Misuse("a transaction was used before its first statement".into());
+        self.snapshot.hold.as_ref().ok_or_else(misuse)?;
+        self.check_catalog(self.snapshot.at)
+    }
+
+    /// The horizon stays at or below this for as long as the transaction runs.
+    pub(super) fn first_snapshot(&self) -> Timestamp {
+        self.snapshot.hold.as_ref().map_or(self.snapshot.at, Hold::snapshot)
+    }
+
+    /// Makes the snapshot show the newest rows of every locked range.
+    pub(super) async fn refresh_snapshot(&mut self) -> Result<()> {
+        let now = self.coordinator.timestamp().await?;
+        if Box::pin(self.check_listings(Extent::Entries, now)).await.is_ok() {
+            self.move_snapshot_or_pin(now).await?;
+        } else {
+            // DDL that changes what the transaction has listed pins its snapshot. The old snapshot
+            // will do, if the locked rows are no newer than it.
+            probe!("transaction: a snapshot stays where the catalog was listed");
+            self.check_unchanged(&self.locks.ranges(|_, _| true), now).await?;
+        }
+        self.snapshot.is_behind = false;
+        Ok(())
+    }
+
+    /// Moves the snapshot of both the rows and the catalog forward, if all that the transaction has
+    /// read of either is the same at `to`. Otherwise it fails, and the snapshot stays.
+    pub(super) async fn move_snapshot(&mut self, to: Timestamp) -> Result<()> {
+        assert!(to > self.snapshot.at, "a snapshot only moves forward");
+        probe!("transaction: a snapshot moves");
+        self.declare_move(to).await?;
+        if !self.reads.is_empty() {
+            self.check_reads(to).await?;
+        }
+        // This also leaves the gateway with a map and a catalog that are at least as new as `to`.
+        self.confirm_locks(to).await?;
+        if self.catalog.was_listed() {
+            Box::pin(self.check_listings(Extent::Entries, to)).await?;
+        }
+        let old_catalog = self.planted(Bug::KeepOldCatalog).then(|| self.catalog.committed.clone());
+        self.catalog.advance(self.coordinator.council(), to, self.listings.held_at.take())?;
+        old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
+        (self.snapshot.at, self.snapshot.is_shared) = (to, false);
+        self.update_bulk(|active| active.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to));
+        Ok(())
+    }
+
+    /// Moves the snapshot to `now` or, if its reads have been overwritten and it may still be
+    /// backdated, leaves it where it is. The ranges that it has locked are then read as they were.
+    pub(super) async fn move_snapshot_or_pin(&mut self, now: Timestamp) -> Result<()> {
+        if !self.snapshot.is_pinned {
+            match self.move_snapshot(now).await {
+                Err(TransactionError::Conflict { .. }) if self.may_backdate() => {}
+                moved => return moved,
+            }
+            probe!("transaction: a snapshot is pinned by overwritten reads");
+            self.snapshot.is_pinned = true;
+        }
+        // Its own changes can only be shown on top of the rows that they replaced, and rows that it
+        // has asked to lock for update must be the newest.
+        let current =
+            self.locks.ranges(|it, mode| mode == LockMode::Exclusive || self.writes.touch(it));
+        self.check_unchanged(&current, now).await.map_err(as_target_used)
+    }
+
+    /// Rows that were committed at `newest` must not be seen beside older rows, or an older
+    /// catalog.
+    pub(super) async fn move_snapshot_past(&mut self, newest: Timestamp) -> Result<()> {
+        if !self.reads.is_empty() {
+            return self.move_snapshot(self.coordinator.timestamp().await?).await;
+        }
+        // With no reads to check, this seldom needs a message.
+        self.share_snapshot(newest).await
+    }
+
+    /// Moves the snapshot to another transaction's commit.
+    pub(super) async fn share_snapshot(&mut self, commit: Timestamp) -> Result<()> {
+        self.move_snapshot(commit).await?;
+        self.snapshot.is_shared = true;
+        Ok(())
+    }
+}
