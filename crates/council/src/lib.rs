@@ -33,6 +33,7 @@ mod fair_cuts;
 mod indirect;
 mod limits;
 mod member;
+mod old_formats;
 mod protocol;
 mod quarantine;
 mod raft;

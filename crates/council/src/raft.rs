@@ -13,6 +13,7 @@ use openraft::{AsyncRuntime, EmptyNode, TokioRuntime};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use understudy_formats::Encoded;
 use understudy_host::Host;
 
 use crate::state::Command;
@@ -30,7 +31,7 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Encoded>;
 
 /// One entry of the log: all the commands that were waiting.
 #[derive(Clone, Debug, Serialize, Deserialize)]

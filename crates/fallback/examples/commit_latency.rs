@@ -12,15 +12,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use tokio::runtime::{Builder, Runtime};
 use understudy_council::{Client, Config};
 use understudy_fallback::{Fallback, FilePath, Machine, MachineError, Role, Settings, SliceCopy};
+use understudy_formats::Encoded;
 use understudy_host::real::{self, Peers};
 use understudy_placement::{CouncilId, Epoch, Layout, NodeId, SliceId, WorkerId};
 
-const ENTRY: &[u8] = &[7; 400];
+const ENTRY_BYTES: usize = 400;
 const PHASE: Duration = Duration::from_secs(2);
 
 /// Keeps nothing, so that only replication is measured.
@@ -28,14 +28,14 @@ struct Sink;
 
 impl Machine for Sink {
     type Context = ();
-    type Entry = Bytes;
+    type Entry = String;
     type Snapshot = ();
 
     fn new((): &(), _: SliceId) -> Sink {
         Sink
     }
-    fn apply(&mut self, _: Bytes) {}
-    fn files_of_entry(_: &Bytes) -> Vec<FilePath> {
+    fn apply(&mut self, _: String) {}
+    fn files_of_entry(_: &String) -> Vec<FilePath> {
         Vec::new()
     }
     fn files_in_use(&self) -> Vec<FilePath> {
@@ -45,10 +45,10 @@ impl Machine for Sink {
     fn files_of_snapshot((): &()) -> Vec<FilePath> {
         Vec::new()
     }
-    fn encode((): ()) -> Bytes {
-        Bytes::new()
+    fn encode((): ()) -> Encoded {
+        Encoded::default()
     }
-    fn restore((): &(), _: SliceId, _: Bytes) -> Result<Sink, MachineError> {
+    fn restore((): &(), _: SliceId, _: Encoded) -> Result<Sink, MachineError> {
         Ok(Sink)
     }
     fn digest((): &(), (): ()) -> Result<u64, MachineError> {
@@ -100,7 +100,7 @@ async fn write(copy: Arc<SliceCopy<Sink>>, durably: bool) -> Result<Vec<Duration
     copy.role().wait_for(|role| *role == Role::Acting).await?;
     let (began, mut waits) = (Instant::now(), Vec::new());
     while began.elapsed() < PHASE {
-        let (asked, entry) = (Instant::now(), Bytes::from_static(ENTRY));
+        let (asked, entry) = (Instant::now(), "7".repeat(ENTRY_BYTES));
         if durably {
             let ticket = copy.primary(Epoch::default())?.append(entry);
             copy.committed(ticket).await?;

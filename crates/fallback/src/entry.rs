@@ -5,9 +5,8 @@
 //! takes only an entry that follows its last one. It can therefore be given entries from anywhere
 //! (a peer, a third worker, a damaged log) without ever holding a mixture of two histories.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_host::codec;
+use understudy_formats::{DecodeError, Encoded};
 use understudy_placement::{Epoch, Position};
 
 use crate::machine::{FilePath, Machine};
@@ -25,7 +24,7 @@ pub enum Body {
     Noop,
     /// Each copy keeps its state at this entry, for the two to be compared.
     Compare,
-    Machine(Bytes),
+    Machine(Encoded),
 }
 
 /// About what an entry costs beyond its body, in memory or on disk.
@@ -44,14 +43,29 @@ impl Entry {
         self.position.index == last.index + 1 && self.previous_epoch == last.epoch
     }
 
-    pub fn files<M: Machine>(&self) -> Vec<FilePath> {
-        let Body::Machine(encoded) = &self.body else { return Vec::new() };
-        codec::decode(encoded).map(|entry| M::files_of_entry(&entry)).unwrap_or_default()
+    /// The files that the entries add to the state.
+    pub fn files<'e, M: Machine>(
+        entries: impl IntoIterator<Item = &'e Entry>,
+    ) -> Result<Vec<FilePath>, DecodeError> {
+        let mut files = Vec::new();
+        for entry in entries {
+            if let Body::Machine(encoded) = &entry.body {
+                files.extend(M::files_of_entry(&encoded.decode()?));
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn apply_to<M: Machine>(&self, machine: &mut M) -> Result<(), DecodeError> {
+        if let Body::Machine(encoded) = &self.body {
+            machine.apply(encoded.decode()?);
+        }
+        Ok(())
     }
 
     pub fn bytes(&self) -> u64 {
         match &self.body {
-            Body::Machine(encoded) => OVERHEAD_BYTES + encoded.len() as u64,
+            Body::Machine(encoded) => OVERHEAD_BYTES + encoded.bytes().len() as u64,
             Body::Noop | Body::Compare => OVERHEAD_BYTES,
         }
     }

@@ -1,5 +1,6 @@
 //! This crate's decoders, for the fuzzer.
 
+use understudy_formats::{Format, unseal};
 use understudy_host::codec::{self, exercise};
 use understudy_placement::SliceId;
 
@@ -10,7 +11,7 @@ use crate::messages::{
     Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, RecordSnapshot,
     ReplicationRequest, Reply, Request, Retained,
 };
-use crate::recovery::checkpoint::Checkpoint;
+use crate::recovery::checkpoint::{Checkpoint, CheckpointFile};
 use crate::third_copy::Span;
 
 /// Decodes the bytes as every kind of message that a worker accepts.
@@ -35,24 +36,24 @@ pub fn log<M: Machine>(bytes: &[u8]) {
     let Some(marker) = bytes.first_chunk().filter(|_| bytes.len() >= log::HEADER_BYTES) else {
         return;
     };
-    let file = FileName { number: 0, marker: u64::from_le_bytes(*marker) };
+    let format = Format::CURRENT;
+    let file = FileName { number: 0, marker: u64::from_le_bytes(*marker), format };
     for batch in log::batches(bytes, file).chain([Batch {
         offset: 0,
         first: Default::default(),
+        format,
         framed: bytes,
     }]) {
-        for (_, record) in batch.records() {
-            for entry in record.entries().map_or(&[][..], |(_, entries)| entries) {
-                entry.files::<M>();
-            }
+        for (_, record) in batch.records().unwrap_or_default() {
+            _ = Entry::files::<M>(record.entries().map_or(&[][..], |(_, entries)| entries));
         }
     }
 }
 
 /// A checkpoint whose checksum is taken to match.
 pub fn checkpoint<M: Machine>(context: &M::Context, bytes: &[u8]) {
-    _ = codec::unseal::<Checkpoint>(bytes);
-    let body = bytes.get(size_of_val(&codec::FORMAT_VERSION)..).unwrap_or_default();
+    _ = unseal::<CheckpointFile>(bytes);
+    let body = bytes.get(size_of::<Format>()..).unwrap_or_default();
     if let Ok(Checkpoint { slice, snapshot, .. }) = codec::decode(body)
         && let Ok(machine) = M::restore(context, slice, snapshot)
     {

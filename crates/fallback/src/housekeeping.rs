@@ -138,7 +138,8 @@ async fn carry_forward(node: &Node, file: &LogFile) -> bool {
         let contents = disk.read(&name.path()).ok()??;
         let mut stored = BTreeMap::<_, BTreeMap<_, _>>::new();
         let batches: Vec<_> = log::batches(&contents, name).collect();
-        for (_, record) in batches.iter().flat_map(|batch| batch.records()) {
+        let records: Vec<_> = batches.iter().map(|it| it.records().ok()).collect::<Option<_>>()?;
+        for (_, record) in records.into_iter().flatten() {
             if let Record::ThirdCopyEntries { slice, entries } = record {
                 stored
                     .entry(slice)

@@ -62,6 +62,7 @@ mod machine;
 mod messages;
 mod missed_changes;
 mod node;
+mod old_formats;
 mod recovery;
 mod replication;
 mod scrub;

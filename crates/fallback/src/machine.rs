@@ -4,9 +4,7 @@
 //! and give the same digest. A machine may also keep state that is not replicated, such as queues
 //! of waiting requests.
 
-use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use understudy_formats::{Encoded, Stored};
 use understudy_placement::SliceId;
 
 /// The path of an immutable file, in [`directory_of`] its slice. A path is never used for other
@@ -43,7 +41,7 @@ pub trait Machine: Sized + Send + 'static {
     /// What all the machines of one worker share, such as a cache.
     type Context: Send + Sync + 'static;
     /// One change to the state. It is logged and sent in its serialized form.
-    type Entry: Serialize + DeserializeOwned + Send + 'static;
+    type Entry: Stored + Send + 'static;
     /// The replicated state at one moment.
     type Snapshot: Send + 'static;
 
@@ -69,13 +67,13 @@ pub trait Machine: Sized + Send + 'static {
 
     /// Serializes a snapshot, for a checkpoint or for the other copy. It runs without the lock, and
     /// may be slow.
-    fn encode(snapshot: Self::Snapshot) -> Bytes;
+    fn encode(snapshot: Self::Snapshot) -> Encoded;
 
     /// The inverse of [`encode`](Self::encode). Like [`apply`](Self::apply), it opens no file.
     fn restore(
         context: &Self::Context,
         slice: SliceId,
-        encoded: Bytes,
+        encoded: Encoded,
     ) -> Result<Self, MachineError>;
 
     /// A hash of everything in the snapshot, the contents of its files included. Runs off the lock.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId};
 
 use crate::entry::Entry;
@@ -210,14 +211,14 @@ pub struct Admission {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Backlog {
     MissedChanges { bytes: u64 },
-    Snapshot(Bytes),
+    Snapshot(Encoded),
 }
 
 /// The survivor's machine at a position that is replicated, for a third worker to store.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RecordSnapshot {
     pub position: Position,
-    pub encoded: Bytes,
+    pub encoded: Encoded,
     /// The last position that both copies are known to have synced.
     pub base: Position,
     /// The files that it names, less those that the evicted copy is known to have.

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_host::{codec, probe};
+use understudy_formats::unseal;
+use understudy_host::probe;
 
 use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
@@ -18,7 +19,7 @@ use crate::files::{repair, transfer};
 use crate::log::{self, LogFile, Lsn};
 use crate::machine::{FilePath, Machine, Role};
 use crate::node::Node;
-use crate::recovery::checkpoint::{self, Checkpoint};
+use crate::recovery::checkpoint::{self, CheckpointFile};
 use crate::third_copy::stored_path;
 use crate::third_worker;
 
@@ -138,7 +139,7 @@ async fn is_checkpoint_intact<M: Machine>(copy: &SliceCopy<M>) -> bool {
     let (disk, path) = (copy.node.host.disk.clone(), checkpoint::path_of(copy.slice()));
     let read = move || {
         let sealed = disk.read(&path).ok()??;
-        let found: Checkpoint = codec::unseal(&sealed).ok()?;
+        let found = unseal::<CheckpointFile>(&sealed).ok()?.checkpoint;
         Some((found.slice, found.replay_from))
     };
     copy.node.host.compute(read).await == Some((copy.slice(), *checkpointed))

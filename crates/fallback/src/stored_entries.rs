@@ -58,7 +58,8 @@ fn entries_in(
 ) -> Vec<Entry> {
     let contents = read_around_bad_sectors(disk, &file.path()).ok().flatten().unwrap_or_default();
     let mut entries = Vec::new();
-    for (_, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+    // Entries after a batch that cannot be read would not follow on, so the caller sees a gap.
+    for (_, record) in log::batches(&contents, file).map_while(|it| it.records().ok()).flatten() {
         let Some((_, found)) = record.entries().filter(|(slice, _)| *slice == wanted) else {
             continue;
         };

@@ -18,6 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::{Epoch, Position, SliceId};
 
 use crate::entry::Entry;
@@ -35,6 +36,16 @@ pub fn stored_path(file: &str) -> String {
 /// short.
 pub fn file_stored_as(name: &str) -> Option<FilePath> {
     (!name.ends_with(".partial")).then(|| name.replacen('.', "/", 1))
+}
+
+/// The contents of a snapshot's file.
+#[derive(Serialize, Deserialize)]
+pub struct StoredSnapshot {
+    pub position: Position,
+    /// The machine.
+    pub encoded: Encoded,
+    /// Those of the machine's files that the record must hold.
+    pub files: Vec<FilePath>,
 }
 
 /// The name under which a record's snapshot is stored, as if it were one of the slice's files.

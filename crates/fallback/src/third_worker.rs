@@ -25,7 +25,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
-use understudy_host::{Bug, codec, probe};
+use understudy_formats::{seal, unseal};
+use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, Member, Position, SliceId};
 
 use crate::copy::local::LocalCopies;
@@ -38,7 +39,7 @@ use crate::messages::{BadSectors, Missed, RecordSnapshot, Refusal, Request, Reta
 use crate::node::Node;
 use crate::stored_entries::entries_after;
 use crate::third_copy::{
-    Doubt, StoredRecord, ThirdCopies, is_snapshot_file, snapshot_file, stored_path,
+    Doubt, StoredRecord, StoredSnapshot, ThirdCopies, is_snapshot_file, snapshot_file, stored_path,
 };
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
@@ -53,10 +54,6 @@ struct Source {
     survivor: Member,
     epoch: Epoch,
 }
-
-/// The contents of a snapshot's file: its position, the machine, and those of the machine's files
-/// that the record must hold. An earlier release wrote only the first two.
-type StoredSnapshot = (Position, Bytes, Vec<FilePath>);
 
 /// Why a record could not be filled.
 enum Failure {
@@ -108,8 +105,9 @@ pub(crate) fn store_missed_changes<M: Machine>(
     let last = record.span.last();
     let new =
         &missed.entries[missed.entries.iter().take_while(|entry| !entry.follows(last)).count()..];
-    let is_whole = !copies.doubts.contains_key(&slice)
-        && new.iter().flat_map(Entry::files::<M>).all(|file| copies.has_good_file(&file));
+    let files = Entry::files::<M>(new).map_err(|_| Refusal::Unwilling)?;
+    let is_whole =
+        !copies.doubts.contains_key(&slice) && files.iter().all(|file| copies.has_good_file(file));
     if is_whole && (!new.is_empty() || reaches(copies, slice, missed.upto)) {
         copies.extend(slice, new);
         copies.without_room.remove(&slice);
@@ -225,11 +223,11 @@ async fn is_intact<M: Machine>(local: &LocalCopies<M>, file: &str, path: &str) -
     transfer::is_intact_at(copy, file, path).await
 }
 
-/// Returns `None` if the snapshot cannot be read, or does not list its files.
+/// Returns `None` if the snapshot cannot be read.
 async fn files_of_stored_snapshot(node: &Node, file: &str) -> Option<Vec<FilePath>> {
     let (disk, path) = (node.host.disk.clone(), stored_path(file));
-    let unseal = move || codec::unseal::<StoredSnapshot>(&disk.read(&path).ok()??).ok();
-    node.host.compute(unseal).await.map(|(.., files)| files)
+    let read = move || unseal::<StoredSnapshot>(&disk.read(&path).ok()??).ok();
+    node.host.compute(read).await.map(|snapshot| snapshot.files)
 }
 
 /// Puts a record in which damage has been seen in doubt, and tries to make it whole. Returns false
@@ -298,7 +296,7 @@ async fn files_of_record<M: Machine>(node: &Node, slice: SliceId) -> Option<Vec<
     while last != end {
         let entries = entries_after(node, slice, last, end.index).await;
         last = entries.last()?.position;
-        files.extend(entries.iter().flat_map(Entry::files::<M>));
+        files.extend(Entry::files::<M>(&entries).ok()?);
         node.third_copies.lock().fetched_bytes += entries.iter().map(Entry::bytes).sum::<u64>();
     }
     Some(files)
@@ -355,7 +353,7 @@ async fn backfill<M: Machine>(
             restart_from_snapshot(local, source).await?;
             continue;
         }
-        let files: Vec<_> = entries.iter().flat_map(Entry::files::<M>).collect();
+        let files = Entry::files::<M>(&entries).map_err(|_| Failure::Transient)?;
         if !files.is_empty() {
             fetch_for_record(local, source, files).await?;
         }
@@ -378,7 +376,7 @@ async fn restart_from_snapshot<M: Machine>(
     let node = &local.node;
     let snapshot = ask_snapshot(node, source).await?;
     let RecordSnapshot { position, base, .. } = snapshot;
-    node.third_copies.lock().fetched_bytes += snapshot.encoded.len() as u64;
+    node.third_copies.lock().fetched_bytes += snapshot.encoded.bytes().len() as u64;
     fetch_for_record(local, source, snapshot.missed_files.clone()).await?;
     let restarted = |_: &_| Some(StoredRecord::of_snapshot(base, position, source.epoch));
     store_snapshot(node, source, snapshot, restarted).await?;
@@ -436,8 +434,8 @@ async fn store_snapshot(
     let file = snapshot_file(slice, position);
     // A survivor that has restarted lists files that the evicted copy has, too.
     missed_files.retain(|file| node.third_copies.lock().files.contains_key(file));
-    let stored: StoredSnapshot = (position, encoded, missed_files);
-    let sealed = node.host.compute(move || codec::seal(&stored)).await;
+    let stored = StoredSnapshot { position, encoded, files: missed_files };
+    let sealed = node.host.compute(move || seal(&stored)).await;
     let bytes = sealed.len() as u64;
     let write = async |partial: &str| transfer::write_whole(node, partial, sealed).await;
     store(node, &file, bytes, Existing::Replace, write).await?;

@@ -45,7 +45,7 @@ async fn has_rows_behind_its_sequence(image: Image, mut saved: Tables) -> bool {
     let everything = Default::default();
     let rows = saved.transaction.scan(&filled.shape, &everything, usize::MAX).await;
     let counter = image.entries.iter().find(|(key, _)| key.starts_with("counter/"));
-    let next: i128 = codec::decode(&counter.unwrap().1).unwrap();
+    let next: i128 = codec::decode(counter.unwrap().1.bytes()).unwrap();
     let last = rows.unwrap().unwrap().iter().map(|row| row[0].clone()).max();
     assert!(last < Some(understudy_rows::Value::Integer(next as i64)), "{last:?}, {next}");
     last.is_some()

@@ -134,6 +134,29 @@ async fn another_format_is_refused_by_name_on_disk_and_on_the_wire() {
     assert!(String::from_utf8_lossy(&answer).contains("written in format 999"));
 }
 
+/// Raising the mark has two steps, so a crash leaves one of three states.
+#[tokio::test]
+async fn an_upgrade_that_stopped_at_any_step_is_finished_and_leaves_only_the_new_mark() {
+    let new = format!("format-{}", understudy_formats::Format::CURRENT);
+    for marks in [&["format-8"][..], &["format-8", &new], &[&new]] {
+        let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+        marks.iter().for_each(|mark| std::fs::create_dir(directory.path().join(mark)).unwrap());
+        assert_eq!(real::awaits_upgrade(directory.path()), marks == ["format-8"]);
+        let host = real::open(WORKER, directory.path(), &address, peers(1, &address)).await;
+        assert_eq!(host.unwrap().disk.list("").unwrap(), [new.as_str()]);
+    }
+}
+
+#[tokio::test]
+async fn neither_a_node_of_this_release_nor_one_that_is_down_is_taken_for_another_release() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    assert_eq!(real::refusal_as_other_release(&peers(1, &address), WORKER).await, None);
+    let _worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    for system in [1, 2] {
+        assert_eq!(real::refusal_as_other_release(&peers(system, &address), WORKER).await, None);
+    }
+}
+
 #[tokio::test]
 async fn a_node_that_has_been_replaced_is_no_longer_heard() {
     const MOVER: NodeId = NodeId::Worker(WorkerId(1));

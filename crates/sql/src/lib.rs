@@ -34,6 +34,7 @@ mod expression;
 mod interrupt;
 mod keyed;
 mod monitor;
+mod old_formats;
 mod plan;
 mod query;
 mod results;
@@ -56,6 +57,7 @@ pub use activity::{
 pub use database::{Database, Image, Login, NamedTable, Settings, TableChoice, Tables};
 pub use interrupt::HANG_UP_GRACE;
 pub use monitor::{Signal, SystemMonitor, Viewer};
+pub use old_formats::entry_of_unnumbered_backup;
 pub use results::{Notice, Rows};
 pub use rounds::{Rounds, TaskFailure};
 pub use session::{Prepared, SavepointNumber, Session};

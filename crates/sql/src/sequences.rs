@@ -15,14 +15,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::OwnedMutexGuard;
 use understudy_council::Author;
-use understudy_host::codec;
+use understudy_formats::Encoded;
 use understudy_transaction::{Audience, CatalogEntry, CatalogVersion, Coordinator, Transaction};
 use understudy_values::{Result, SqlError, SqlState};
 
@@ -54,7 +53,7 @@ pub struct Counters {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Origin {
+pub struct Origin {
     first: i128,
     /// Counts the calls of `setval`, each of which ends all leases.
     settings: u64,
@@ -106,12 +105,12 @@ fn store(transaction: &mut Transaction, counter: Oid, origin: Origin) {
     transaction.change_catalog_for(
         Audience::OwnSession,
         key(counter),
-        Some(CatalogEntry { value: codec::encode(&origin), table: None }),
+        Some(CatalogEntry { value: Encoded::of(&origin), table: None }),
     );
 }
 
 /// Whether a `setval` came between two origins of one counter.
-pub fn was_set_between(earlier: &Bytes, later: &Bytes) -> Result<bool> {
+pub fn was_set_between(earlier: &Encoded, later: &Encoded) -> Result<bool> {
     let settings = |origin| catalog::decode::<Origin>(origin).map(|origin| origin.settings);
     Ok(settings(earlier)? != settings(later)?)
 }
@@ -308,12 +307,12 @@ impl Counters {
 
     /// For a backup: an origin from which the sequence would go on without repeating any value that
     /// has been leased so far. `None` if none ever was.
-    pub async fn saved(&self, sequence: &SequenceDefinition) -> Result<Option<(String, Bytes)>> {
+    pub async fn saved(&self, sequence: &SequenceDefinition) -> Result<Option<(String, Encoded)>> {
         let key = key(sequence.counter);
         let counter = self.coordinator.council().lease(key.clone(), 0).await.map_err(failed)?;
         let Some(counter) = counter else { return Ok(None) };
         let origin = catalog::decode::<Origin>(&counter.origin)?.after(sequence, counter.leased);
-        Ok(Some((key, codec::encode(&origin))))
+        Ok(Some((key, Encoded::of(&origin))))
     }
 
     /// `last_value` and `is_called`, as `setval` must be given them to go on without repeating any

@@ -85,7 +85,12 @@ fn main() {
 
     let started = Instant::now();
     let encoded = slice.rows.snapshot().encode();
-    println!("{:44} {:10.1?} for {} bytes", "encode a snapshot", started.elapsed(), encoded.len());
+    println!(
+        "{:44} {:10.1?} for {} bytes",
+        "encode a snapshot",
+        started.elapsed(),
+        encoded.bytes().len()
+    );
 }
 
 fn stock_row(nth: i64) -> Row {

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BinaryViewArray, Int64Array};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Column, ColumnId, ColumnType, TableId, TableShape, Value};
 
@@ -114,7 +115,7 @@ pub(crate) fn write_late(
     slice: SliceId,
     late: &Vector<Late>,
 ) -> Result<Vec<Arc<Segment>>> {
-    let encode = |(_, late): &Late| postcard::to_stdvec(&**late).expect("it has a known length");
+    let encode = |(_, late): &Late| Encoded::of(&**late).bytes().to_vec();
     let arrays: [ArrayRef; 2] = [
         Arc::new(Int64Array::from_iter_values(0..late.len() as i64)),
         Arc::new(BinaryViewArray::from_iter_values(late.iter().map(encode))),

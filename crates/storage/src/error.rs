@@ -65,7 +65,7 @@ pub enum StorageError {
     NotCached,
     /// The bytes given to [`SliceRows::restore`](crate::SliceRows::restore) are not a valid state.
     #[error("a snapshot of a slice cannot be decoded: {0}")]
-    Undecodable(#[from] postcard::Error),
+    Undecodable(#[from] understudy_formats::DecodeError),
     /// A limited [`Lookup`](crate::Lookup) found too many bytes.
     #[error(transparent)]
     FetchTooLarge(#[from] understudy_rows::FetchTooLarge),

@@ -7,6 +7,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use understudy_formats::Format;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -20,11 +21,14 @@ pub(crate) struct FileId {
     pub number: u64,
     /// Whether it belongs to a tablet index. Any other file is a segment.
     pub is_index: bool,
+    /// That of the file's contents, which stay as they were written.
+    #[serde(deserialize_with = "understudy_formats::being_read")]
+    pub format: Format,
 }
 
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let FileId { slice, worker, incarnation, number, is_index } = self;
+        let FileId { slice, worker, incarnation, number, is_index, .. } = self;
         let extension = if *is_index { "index" } else { "parquet" };
         write!(formatter, "{slice}/{}-{incarnation}-{number:06}.{extension}", worker.0)
     }

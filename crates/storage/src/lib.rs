@@ -78,6 +78,7 @@ mod journal;
 mod key;
 mod maintenance;
 mod memory_usage;
+mod old_formats;
 mod part;
 mod part_id;
 mod parts;

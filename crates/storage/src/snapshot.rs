@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 use xxhash_rust::xxh3::xxh3_64;
@@ -42,21 +43,21 @@ impl SliceRows {
     }
 
     /// The inverse of [`StateSnapshot::encode`]. Reads no segment.
-    pub fn restore(store: Arc<Store>, slice: SliceId, encoded: &[u8]) -> Result<SliceRows> {
-        Ok(SliceRows::from_state(store, slice, postcard::from_bytes(encoded)?))
+    pub fn restore(store: Arc<Store>, slice: SliceId, encoded: &Encoded) -> Result<SliceRows> {
+        Ok(SliceRows::from_state(store, slice, encoded.decode()?))
     }
 }
 
 impl StateSnapshot {
     /// The bytes from which [`SliceRows::restore`] rebuilds the state, given the same
     /// [`files`](Self::files).
-    pub fn encode(&self) -> Vec<u8> {
-        self.encode_after(Vec::new())
+    pub fn encode(&self) -> Encoded {
+        Encoded::of(&self.state)
     }
 
     /// Appends those bytes to others, which saves copying them.
-    pub fn encode_after(&self, bytes: Vec<u8>) -> Vec<u8> {
-        postcard::to_io(&self.state, bytes).expect("every list in the state has a known length")
+    pub fn encode_after(&self, others: Encoded) -> Encoded {
+        others.followed_by(&self.state)
     }
 
     /// How many segments and runs it has.

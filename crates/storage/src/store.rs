@@ -18,6 +18,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use understudy_formats::Format;
 use understudy_host::Disk;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -211,6 +212,7 @@ impl Store {
             incarnation: self.incarnation,
             number,
             is_index: false,
+            format: Format::CURRENT,
         }
     }
 

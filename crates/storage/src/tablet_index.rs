@@ -26,6 +26,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::SliceId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -86,7 +87,7 @@ pub(crate) struct Entry(u64);
 
 /// Each page, after the hash of its last entry.
 #[derive(Serialize, Deserialize)]
-struct PageTable(Vec<(u64, Piece)>);
+pub(crate) struct PageTable(Vec<(u64, Piece)>);
 
 struct Page(Vec<Entry>);
 
@@ -203,7 +204,9 @@ impl Reader<'_> {
         let (Reader { store, section, table, page }, (first, last)) = (self, hashes.into_inner());
         for file in &section.files[section.file_of(first)..=section.file_of(last)] {
             let PageTable(pages) = held(table, file.file, || {
-                store.load::<R, _>(file.file, &file.page_table, |it| Ok(postcard::from_bytes(&it)?))
+                store.load::<R, _>(file.file, &file.page_table, |it| {
+                    Ok(file.file.format.decode(&it)?)
+                })
             })?;
             for (last_in_page, piece) in &pages[pages.partition_point(|(end, _)| *end < first)..] {
                 let Page(entries) = held(page, (file.file, piece.offset), || {
@@ -250,9 +253,9 @@ impl IndexFile {
             }
             pages.push((previous, Piece::new(offset, &bytes[offset..])));
         }
-        let table = postcard::to_stdvec(&PageTable(pages)).expect("it has a known length");
-        let page_table = Piece::new(bytes.len(), &table);
-        bytes.extend(table);
+        let table = Encoded::of(&PageTable(pages));
+        let page_table = Piece::new(bytes.len(), table.bytes());
+        bytes.extend(table.bytes());
         let file = FileId { is_index: true, ..store.new_file(slice) };
         let (file_bytes, entries) = (bytes.len() as u64, entries.len());
         store.write(IndexFile { file, file_bytes, entries, page_table }, bytes)

@@ -131,7 +131,7 @@ pub enum TransactionError {
     /// The council refused the commit, or could not be reached.
     #[error(transparent)]
     Council(#[from] CouncilError),
-    /// The caller broke a rule of this crate's interface.
+    /// The caller broke a rule of this crate's interface, or a node one of its protocol.
     #[error("internal error: {0}")]
     Misuse(String),
     /// The summaries of the segments on this worker have used up their share of its memory.

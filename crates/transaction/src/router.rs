@@ -184,7 +184,11 @@ impl Router {
         );
         let count = requests.len();
         reply.map(move |reply| match reply {
-            Ok(answers) => codec::decode(&answers).unwrap_or_default(),
+            Ok(answers) => codec::decode(&answers).unwrap_or_else(|error| {
+                let complaint =
+                    format!("the answer of {} cannot be read: {error}", route.to.worker);
+                vec![Err(TransactionError::Misuse(complaint)); count]
+            }),
             Err(NetworkError::TooLarge(_)) => vec![Err(TransactionError::MessageTooLarge); count],
             Err(_) => Vec::new(),
         })

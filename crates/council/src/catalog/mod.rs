@@ -16,9 +16,9 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
@@ -37,7 +37,7 @@ pub struct CatalogVersion(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogEntry {
     /// Encoded by the SQL layer. The council never looks inside it.
-    pub value: Bytes,
+    pub value: Encoded,
     /// The stored rows that this entry keeps alive. Workers drop them once no snapshot can see any
     /// entry that owns them.
     pub table: Option<TableId>,

@@ -20,7 +20,7 @@ const OVERHEAD_BYTES: u64 = 256;
 pub type Author = Option<u64>;
 
 pub(crate) fn charge_for(key: &str, entry: Option<&CatalogEntry>) -> u64 {
-    OVERHEAD_BYTES + (key.len() + entry.map_or(0, |entry| entry.value.len())) as u64
+    OVERHEAD_BYTES + (key.len() + entry.map_or(0, |entry| entry.value.bytes().len())) as u64
 }
 
 pub(crate) fn charge_for_all(changes: &[CatalogChange]) -> u64 {
@@ -35,8 +35,8 @@ pub fn check_catalog_changes<'c>(
     let mut written = 0;
     for (key, entry) in changes {
         let Some(entry) = entry else { continue };
-        if entry.value.len() as u64 > MAX_ENTRY_BYTES {
-            return Err(CouncilError::EntryTooLarge { bytes: entry.value.len() as u64 });
+        if entry.value.bytes().len() as u64 > MAX_ENTRY_BYTES {
+            return Err(CouncilError::EntryTooLarge { bytes: entry.value.bytes().len() as u64 });
         }
         written += charge_for(key, Some(entry));
     }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use understudy_host::{File, Host, codec};
+use understudy_formats::{seal, unseal};
+use understudy_host::{File, Host};
 use understudy_placement::NodeId;
 
 use crate::state::{Mark, Witness};
@@ -143,11 +144,11 @@ impl Seen {
 }
 
 fn encode_slot(mark: Mark) -> Vec<u8> {
-    let sealed = codec::seal(&mark);
+    let sealed = seal(&mark);
     [&[sealed.len() as u8], &sealed[..]].concat()
 }
 
 fn decode_slot(bytes: &[u8]) -> Option<Mark> {
     let (&length, rest) = bytes.split_first()?;
-    codec::unseal(rest.get(..length.into())?).ok()
+    unseal(rest.get(..length.into())?).ok()
 }

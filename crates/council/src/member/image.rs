@@ -10,20 +10,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
+use understudy_formats::{DecodeError, Encoded, seal, unseal};
 use understudy_host::SystemId;
-use understudy_host::codec::{self, DecodeError};
 use understudy_placement::Layout;
 
 use crate::raft::{Commands, Entry, LogId, SnapshotMeta, Vote};
 use crate::state::{Command, Mark, State};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Image {
+pub(crate) struct Image {
     pub vote: Vote,
-    pub snapshot: Option<(SnapshotMeta, Bytes)>,
+    pub snapshot: Option<(SnapshotMeta, Encoded)>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
     /// Set once the member has seen the system's founding committed.
@@ -33,13 +33,17 @@ pub(super) struct Image {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Record {
+pub(crate) enum Record {
     Vote(Vote),
     Append(Vec<Entry>),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
     Committed(Mark),
 }
+
+/// What one sync wrote: records, which in the first frame come after an image.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Frame(Vec<Encoded>);
 
 impl Image {
     /// Every member of a new council starts from this same image, as if `council-0` had led in term
@@ -72,7 +76,7 @@ impl Image {
     /// The state that this would give if all of its entries were committed.
     pub fn replay(&self, layout: Arc<Layout>) -> Result<State, DecodeError> {
         let mut state = match &self.snapshot {
-            Some((_, snapshot)) => codec::decode(snapshot)?,
+            Some((_, snapshot)) => snapshot.decode()?,
             None => State::initial(layout),
         };
         for (_, entry) in self.entries.range(self.last_in_snapshot().map_or(0, |it| it.index + 1)..)
@@ -121,21 +125,27 @@ impl Image {
     pub fn parse(file: &[u8]) -> Result<(Image, bool), DecodeError> {
         let (first, mut end) = read_frame(file, 0)?;
         let (image, records) = first.split_first().ok_or(DecodeError::Checksum)?;
-        let (mut image, mut records): (Image, _) = (codec::decode(image)?, records.to_vec());
-        while let Ok((more, next)) = read_frame(file, end) {
-            records.extend(more);
-            end = next;
+        let (mut image, mut records): (Image, _) = (image.decode()?, records.to_vec());
+        loop {
+            match read_frame(file, end) {
+                Ok((more, next)) => {
+                    records.extend(more);
+                    end = next;
+                }
+                Err(DecodeError::Checksum) => break,
+                Err(error) => return Err(error),
+            }
         }
         for record in records {
-            image.apply(codec::decode(&record)?);
+            image.apply(record.decode()?);
         }
         Ok((image, (end..file.len()).any(|offset| read_frame(file, offset).is_ok())))
     }
 }
 
 /// The offset lets a reader find the frames that follow one whose length is damaged.
-pub(super) fn frame(offset: u64, encodings: &[&Bytes]) -> Vec<u8> {
-    let sealed = codec::seal(encodings);
+pub(super) fn frame(offset: u64, encodings: Vec<Encoded>) -> Vec<u8> {
+    let sealed = seal(&Frame(encodings));
     let mut frame = Vec::with_capacity(2 * size_of::<u64>() + sealed.len());
     frame.put_u64_le(offset);
     frame.put_u64_le(sealed.len() as u64);
@@ -144,14 +154,14 @@ pub(super) fn frame(offset: u64, encodings: &[&Bytes]) -> Vec<u8> {
 }
 
 /// The contents of the frame at `offset`, and where it ends.
-fn read_frame(file: &[u8], offset: usize) -> Result<(Vec<Bytes>, usize), DecodeError> {
+fn read_frame(file: &[u8], offset: usize) -> Result<(Vec<Encoded>, usize), DecodeError> {
     let split = || {
         let rest = file.get(offset..)?.strip_prefix(&(offset as u64).to_le_bytes())?;
         let (length, rest) = rest.split_first_chunk()?;
         rest.split_at_checked(u64::from_le_bytes(*length) as usize)
     };
     let (sealed, rest) = split().ok_or(DecodeError::Checksum)?;
-    Ok((codec::unseal(sealed)?, file.len() - rest.len()))
+    Ok((unseal::<Frame>(sealed)?.0, file.len() - rest.len()))
 }
 
 #[cfg(test)]
@@ -160,12 +170,12 @@ mod tests {
 
     #[test]
     fn a_bad_frame_is_damage_unless_it_is_the_last() {
-        let vote = |term| codec::encode(&Record::Vote(Vote::new(term, 0)));
-        let mut file = frame(0, &[&codec::encode(&Image::founding(1))]);
+        let vote = |term| Encoded::of(&Record::Vote(Vote::new(term, 0)));
+        let mut file = frame(0, vec![Encoded::of(&Image::founding(1))]);
         let middle = file.len();
-        file.extend(frame(middle as u64, &[&vote(1)]));
+        file.extend(frame(middle as u64, vec![vote(1)]));
         let last = file.len();
-        file.extend(frame(last as u64, &[&vote(2), &vote(3)]));
+        file.extend(frame(last as u64, vec![vote(2), vote(3)]));
         let end = file.len();
         file.resize(end + 100, 0);
 

@@ -11,7 +11,8 @@ use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
-use understudy_host::{codec, probe};
+use understudy_formats::Encoded;
+use understudy_host::probe;
 
 use super::store::Store;
 use crate::raft::{Commands, Entry, LogId, Snapshot, SnapshotMeta, Types};
@@ -66,7 +67,7 @@ impl StateMachine {
 }
 
 impl RaftStateMachine<Types> for StateMachine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Encoded;
     type SnapshotBuilder = StateMachine;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -96,9 +97,9 @@ impl RaftStateMachine<Types> for StateMachine {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Encoded) -> io::Result<()> {
         probe!("council: a snapshot was installed");
-        let state: State = codec::decode(&snapshot).map_err(io::Error::other)?;
+        let state: State = snapshot.decode().map_err(io::Error::other)?;
         self.store.note_committed(state.lineage.now).await?;
         self.store.save_snapshot(meta.clone(), snapshot).await?;
         *self.applied.write() = Applied { state, meta: meta.clone() };
@@ -111,12 +112,12 @@ impl RaftStateMachine<Types> for StateMachine {
 }
 
 impl RaftSnapshotBuilder<Types> for StateMachine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Encoded;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, mark, snapshot) = {
             let applied = self.applied.read();
-            (applied.meta.clone(), applied.state.lineage.now, codec::encode(&applied.state))
+            (applied.meta.clone(), applied.state.lineage.now, Encoded::of(&applied.state))
         };
         self.store.note_committed(mark).await?;
         self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;

@@ -10,7 +10,7 @@ mod detector;
 pub mod fuzzing;
 mod gateways;
 mod handover;
-mod image;
+pub(crate) mod image;
 mod leader_state;
 mod machine;
 mod peers;
@@ -133,8 +133,12 @@ async fn run(
     };
     let (image, is_damaged) = match host.disk.read(store::FILE)?.map(|file| Image::parse(&file)) {
         Some(Ok(read)) => read,
-        Some(Err(error @ DecodeError::Version(_))) => return Err(error.into()),
-        unreadable => (Image::founding(members), unreadable.is_some()),
+        absent @ (None | Some(Err(DecodeError::Checksum))) => {
+            (Image::founding(members), absent.is_some())
+        }
+        Some(Err(error)) => {
+            return Err(format!("the council's log is intact, but cannot be read: {error}").into());
+        }
     };
     if is_damaged && members == 1 {
         return Err(

@@ -15,6 +15,7 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
+use understudy_formats::Encoded;
 use understudy_host::codec::{decode, encode};
 use understudy_host::{Host, Service, SystemId};
 use understudy_placement::{CouncilId, NodeId};
@@ -37,7 +38,7 @@ pub(super) enum Message {
     Append(AppendEntriesRequest<Types>),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
-    Snapshot(Vote, SnapshotMeta, Bytes),
+    Snapshot(Vote, SnapshotMeta, Encoded),
     /// Gives whether the member has voted for nobody later than this leader.
     Confirm(Vote),
     /// Gives a `Summary`, and from then on fences the absent members.
@@ -200,7 +201,7 @@ impl Peer {
 }
 
 impl RaftNetworkV2<Types> for Peer {
-    type SnapshotData = Bytes;
+    type SnapshotData = Encoded;
 
     async fn append_entries(
         &mut self,

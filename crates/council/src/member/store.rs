@@ -11,12 +11,11 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
-use understudy_host::codec::encode;
+use understudy_formats::Encoded;
 use understudy_host::{Disk, Host};
 
 use super::image::{Image, Record, frame};
@@ -32,7 +31,7 @@ const MAX_GROWTH_BYTES: usize = 32 << 20;
 
 struct Write {
     /// The encoding of a [`Record`], or of the [`Image`] that replaces the file.
-    bytes: Bytes,
+    encoded: Encoded,
     replaces_file: bool,
     on_durable: Box<dyn FnOnce() + Send>,
 }
@@ -72,12 +71,12 @@ impl Store {
             let mut image = self.image();
             change(&mut image);
             let on_durable = Box::new(move || _ = done.send(()));
-            permit.send(Write { bytes: encode(&*image), replaces_file: true, on_durable });
+            permit.send(Write { encoded: Encoded::of(&*image), replaces_file: true, on_durable });
         }
         durable.await.map_err(io::Error::other)
     }
 
-    pub async fn save_snapshot(&self, meta: SnapshotMeta, state: Bytes) -> io::Result<()> {
+    pub async fn save_snapshot(&self, meta: SnapshotMeta, state: Encoded) -> io::Result<()> {
         self.rewrite(|image| {
             // One that was being built may finish after a newer one has come from the leader.
             if meta.last_log_id > image.last_in_snapshot() {
@@ -106,14 +105,16 @@ impl Store {
         on_durable: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
         let permit = self.writes.reserve().await.map_err(io::Error::other)?;
-        let bytes = encode(&record);
+        let encoded = Encoded::of(&record);
+        let bytes = encoded.bytes().len();
         let mut image = self.image();
         image.apply(record);
-        let growth = self.growth.fetch_add(bytes.len(), Relaxed) + bytes.len();
-        if growth > image.snapshot.as_ref().map_or(0, |it| it.1.len()).max(MAX_GROWTH_BYTES) {
+        let growth = self.growth.fetch_add(bytes, Relaxed) + bytes;
+        if growth > image.snapshot.as_ref().map_or(0, |it| it.1.bytes().len()).max(MAX_GROWTH_BYTES)
+        {
             self.too_long.notify_one();
         }
-        permit.send(Write { bytes, replaces_file: false, on_durable: Box::new(on_durable) });
+        permit.send(Write { encoded, replaces_file: false, on_durable: Box::new(on_durable) });
         Ok(())
     }
 }
@@ -122,8 +123,8 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
     let (mut batch, mut file, mut size, mut room) = (Vec::new(), None, 0, 0);
     while queue.recv_many(&mut batch, MAX_QUEUED_WRITES).await > 0 {
         let replacement = batch.iter().rposition(|write| write.replaces_file);
-        let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| &write.bytes);
-        let mut bytes = frame(replacement.map_or(size, |_| 0), &Vec::from_iter(needed));
+        let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| write.encoded.clone());
+        let mut bytes = frame(replacement.map_or(size, |_| 0), needed.collect());
         let length = bytes.len() as u64;
         if replacement.is_some() {
             disk.replace(FILE, bytes.into()).await?;

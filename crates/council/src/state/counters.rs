@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_placement::Timestamp;
 
 use crate::catalog::Catalog;
@@ -16,7 +16,7 @@ use crate::catalog::Catalog;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counter {
     /// The value of its catalog entry. An entry must never return to an earlier value.
-    pub origin: Bytes,
+    pub origin: Encoded,
     /// How many numbers had been leased from this origin, and so the first of the new lease.
     pub leased: u64,
 }

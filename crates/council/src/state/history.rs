@@ -189,7 +189,7 @@ impl History {
         }
         self.former.push_back((self.replacements, former));
         self.replacements += 1;
-        let bytes = |former: &FormerTable| former.entry.value.len() as u64;
+        let bytes = |former: &FormerTable| former.entry.value.bytes().len() as u64;
         let mut cuts = Vec::new();
         if self.former().map(bytes).sum::<u64>() > MAX_FORMER_BYTES {
             let all = self.former().map(|it| (&it.account, (it.until, &it.account.key), bytes(it)));

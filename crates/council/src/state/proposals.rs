@@ -114,8 +114,9 @@ impl When {
         else {
             return None;
         };
-        let size =
-            |it: &CatalogChange| it.key.len() + it.entry.as_ref().map_or(0, |it| it.value.len());
+        let size = |it: &CatalogChange| {
+            it.key.len() + it.entry.as_ref().map_or(0, |it| it.value.bytes().len())
+        };
         let sizes = catalog_changes.iter().map(size).chain(catalog_keys.iter().map(String::len));
         Some(sizes.sum()).filter(|&bytes| bytes > MAX_SMALL_BYTES)
     }

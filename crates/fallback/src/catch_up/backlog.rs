@@ -83,7 +83,7 @@ pub(crate) fn uncommitted_files<M: Machine>(
         return Some(files);
     }
     let entries = primary.uncommitted().take_while(|entry| entry.position.index <= upto);
-    Some(entries.flat_map(Entry::files::<M>).collect())
+    Entry::files::<M>(entries).ok()
 }
 
 /// Records the returning copy's progress. Returns false if its session has been closed.

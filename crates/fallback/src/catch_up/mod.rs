@@ -27,9 +27,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
+use understudy_formats::Encoded;
 use understudy_host::{Bug, NetworkError, probe};
 use understudy_placement::{Position, Roles};
 
@@ -226,11 +226,11 @@ async fn replay_record<M: Machine>(
 
 async fn restore<M: Machine>(
     copy: &SliceCopy<M>,
-    encoded: Bytes,
+    encoded: Encoded,
     position: Position,
 ) -> Result<(), CatchUpError> {
     probe!("a copy is replaced from a snapshot");
-    let bytes = encoded.len() as u64;
+    let bytes = encoded.bytes().len() as u64;
     copy.progress.lock().expect(bytes);
     let (context, slice, snapshot) = (copy.context.clone(), copy.slice.id, encoded.clone());
     let machine = copy.node.host.compute(move || M::restore(&context, slice, snapshot)).await;

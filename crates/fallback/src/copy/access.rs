@@ -6,7 +6,8 @@ use std::ops::{Deref, DerefMut};
 use parking_lot::MutexGuard;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use understudy_host::{Bug, codec};
+use understudy_formats::Encoded;
+use understudy_host::Bug;
 use understudy_placement::{Epoch, Position, WorkerId};
 
 use crate::copy::primary_state::{Phase, PrimaryState, Redundancy};
@@ -302,7 +303,7 @@ impl<M: Machine> Primary<'_, M> {
             self.state.primary.as_mut().expect("the acting primary has its state").files_named_at =
                 index;
         }
-        Body::Machine(codec::encode(entry))
+        Body::Machine(Encoded::of(entry))
     }
 
     /// A ticket for everything applied so far. A repeated request waits for this, because its first

@@ -33,7 +33,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use understudy_host::{Bug, codec, probe};
+use understudy_formats::Encoded;
+use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, Position, Roles, Slice, SliceId, WorkerId};
 
 use crate::copy::candidates::Candidates;
@@ -247,7 +248,7 @@ impl<M: Machine> SliceCopy<M> {
                 primary.may_be_taken_over = !self.candidates.is_empty();
                 // It takes the place of the no-op, so that no crash can leave a log that has
                 // reached this epoch without it.
-                let body = first.as_ref().map_or(Body::Noop, |it| Body::Machine(codec::encode(it)));
+                let body = first.as_ref().map_or(Body::Noop, |it| Body::Machine(Encoded::of(it)));
                 self.append(state, body);
                 first.into_iter().for_each(|entry| state.machine.apply(entry));
                 self.request_sync(state);

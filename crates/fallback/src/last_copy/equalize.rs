@@ -62,7 +62,7 @@ async fn take_next_entries<M: Machine>(
     let request = Request::Replay { after, upto: upto.index };
     let entries: Vec<Entry> = copy.node.ask(copy.peer, copy.slice.id, request).await.ok()?;
     // Files first: this copy may yet be the last, and must never name one that it lacks.
-    let files: Vec<_> = entries.iter().flat_map(Entry::files::<M>).collect();
+    let files = Entry::files::<M>(&entries).ok()?;
     for file in &files {
         // It was shipped before the entry was written, and the peer's state may have dropped it
         // since.

@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use understudy_host::{codec, probe};
+use understudy_formats::{Encoded, unseal};
+use understudy_host::probe;
 use understudy_placement::{Epoch, Position, Roles, WorkerId};
 
 use crate::copy::SliceCopy;
-use crate::entry::{Body, Entry};
+use crate::entry::Entry;
 use crate::error::FileError;
 use crate::files::transfer;
 use crate::machine::{FilePath, Machine, Role};
@@ -19,7 +20,7 @@ use crate::messages::Request;
 use crate::node::health::Fault;
 use crate::recovery::{checkpoint, truncation};
 use crate::replication::receiving;
-use crate::third_copy::Span;
+use crate::third_copy::{Span, StoredSnapshot};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 
@@ -96,8 +97,10 @@ async fn follow_third_copy<M: Machine>(
         let mut entries: Vec<Entry> = node.ask(third, slice, replay).await.ok()?;
         // Files come first, because a promotion that the survivor asked for may yet make this
         // copy current.
-        fetch_stored(copy, third, entries.iter().flat_map(Entry::files::<M>).collect()).await?;
-        let is_risky = |entry: &Entry| entry.position > recorded && lacks(copy, entry.files::<M>());
+        fetch_stored(copy, third, Entry::files::<M>(&entries).ok()?).await?;
+        let lacks_files =
+            |entry: &Entry| Entry::files::<M>([entry]).map_or(true, |it| lacks(copy, it));
+        let is_risky = |entry: &Entry| entry.position > recorded && lacks_files(entry);
         if ends_whole.is_none() && entries.iter().any(is_risky) {
             let encoded = async {
                 let snapshot = {
@@ -133,7 +136,7 @@ async fn has_files_at_end<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
     span: &Span,
-    encoded: impl Future<Output = Option<Bytes>>,
+    encoded: impl Future<Output = Option<Encoded>>,
     last: Position,
 ) -> Option<bool> {
     let files = match copy.node.takeovers.tried_files(copy.slice.id, span.last()) {
@@ -149,7 +152,7 @@ async fn try_on_spare<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
     span: &Span,
-    encoded: Bytes,
+    encoded: Encoded,
     mut last: Position,
 ) -> Option<Vec<FilePath>> {
     let (node, context, slice) = (&copy.node, copy.context.clone(), copy.slice.id);
@@ -160,11 +163,7 @@ async fn try_on_spare<M: Machine>(
         let Some(newest) = entries.last() else { break };
         last = newest.position;
         let apply = move || {
-            for entry in entries {
-                if let Body::Machine(encoded) = &entry.body {
-                    spare.apply(codec::decode(encoded).ok()?);
-                }
-            }
+            entries.iter().try_for_each(|entry| entry.apply_to(&mut spare)).ok()?;
             Some(spare)
         };
         spare = node.host.compute(apply).await?;
@@ -215,7 +214,7 @@ async fn install_snapshot<M: Machine>(
     let (context, slice, position) = (copy.context.clone(), copy.slice.id, span.after);
     let sealed: Option<Bytes> = copy.node.ask(third, slice, Request::StoredSnapshot).await.ok()?;
     let restore = move || {
-        let (at, encoded): (Position, Bytes) = codec::unseal(&sealed?).ok()?;
+        let StoredSnapshot { position: at, encoded, .. } = unseal(&sealed?).ok()?;
         let encoded = Some(encoded).filter(|_| at == position)?;
         Some((M::restore(&context, slice, encoded.clone()).ok()?, encoded))
     };

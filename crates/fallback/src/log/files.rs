@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+use understudy_formats::Format;
 use understudy_host::{File, Host, probe};
 use understudy_placement::SliceId;
 
@@ -258,7 +259,7 @@ impl LogFiles {
 
 fn new_name(host: &Host, number: u64) -> FileName {
     // Never zero, which is what a prewritten file is full of.
-    FileName { number, marker: host.random() | 1 }
+    FileName { number, marker: host.random() | 1, format: Format::CURRENT }
 }
 
 async fn prewrite(host: &Host, number: u64, bytes: u64) -> io::Result<Writable> {

@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_formats::{DecodeError, Format};
 use understudy_host::SystemId;
 use understudy_placement::{Incarnation, Member, Position, SliceId};
 
 use crate::entry::Entry;
 use crate::missed_changes::MissedChanges;
+use crate::old_formats::UNNUMBERED_LOG;
 use crate::third_copy::StoredRecord;
 
 pub const DIRECTORY: &str = "log";
@@ -72,7 +74,7 @@ impl Record {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Summary {
-    pub format_version: u32,
+    pub format: Format,
     pub writer: Member,
     /// The file that says which system a directory belongs to may be lost without the log.
     pub system: Option<SystemId>,
@@ -85,18 +87,26 @@ pub struct Summary {
 pub struct FileName {
     pub number: u64,
     pub marker: u64,
+    /// That of all its records, since a process writes only to files that it has made.
+    pub format: Format,
 }
 
 impl FileName {
     pub fn path(self) -> String {
-        format!("{DIRECTORY}/{:010}-{:016x}", self.number, self.marker)
+        let path = format!("{DIRECTORY}/{:010}-{:016x}", self.number, self.marker);
+        if self.format == UNNUMBERED_LOG { path } else { format!("{path}.{}", self.format) }
     }
 
     pub fn parse(name: &str) -> Option<FileName> {
+        let (name, format) = match name.split_once('.') {
+            Some((name, format)) => (name, Format(format.parse().ok()?)),
+            None => (name, UNNUMBERED_LOG),
+        };
         let (number, marker) = name.split_once('-')?;
         Some(FileName {
             number: number.parse().ok()?,
             marker: u64::from_str_radix(marker, 16).ok()?,
+            format,
         })
     }
 }
@@ -127,11 +137,12 @@ fn checksum_of(batch: &[u8]) -> u32 {
 pub struct Batch<'f> {
     pub offset: usize,
     pub first: Lsn,
+    pub format: Format,
     pub framed: &'f [u8],
 }
 
 impl<'f> Batch<'f> {
-    fn at(contents: &'f [u8], offset: usize) -> Option<Batch<'f>> {
+    fn at(contents: &'f [u8], offset: usize, format: Format) -> Option<Batch<'f>> {
         let header = contents.get(offset..offset + HEADER_BYTES)?;
         let half =
             |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
@@ -139,17 +150,18 @@ impl<'f> Batch<'f> {
             |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("eight bytes"));
         let framed = contents.get(offset..offset + HEADER_BYTES + half(12) as usize)?;
         let first = Lsn { incarnation: Incarnation(word(16)), number: word(24) };
-        (checksum_of(framed) == half(8)).then_some(Batch { offset, first, framed })
+        (checksum_of(framed) == half(8)).then_some(Batch { offset, first, format, framed })
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (Lsn, Record)> + use<'f> {
-        let (mut rest, mut next) = (&self.framed[HEADER_BYTES..], self.first);
-        std::iter::from_fn(move || {
-            let (record, lsn);
-            ((record, rest), lsn) = (postcard::take_from_bytes(rest).ok()?, next);
-            next.number += 1;
-            Some((lsn, record))
-        })
+    pub fn records(&self) -> Result<Vec<(Lsn, Record)>, DecodeError> {
+        let (mut rest, mut lsn, mut records) = (&self.framed[HEADER_BYTES..], self.first, vec![]);
+        while !rest.is_empty() {
+            let record;
+            (record, rest) = self.format.decode_first(rest)?;
+            records.push((lsn, record));
+            lsn.number += 1;
+        }
+        Ok(records)
     }
 }
 
@@ -160,7 +172,7 @@ pub fn batches(contents: &[u8], file: FileName) -> impl Iterator<Item = Batch<'_
     std::iter::from_fn(move || {
         loop {
             let offset = from + finder.find(&contents[from..])?;
-            let batch = Batch::at(contents, offset);
+            let batch = Batch::at(contents, offset, file.format);
             from = offset + batch.as_ref().map_or(1, |batch| batch.framed.len());
             if batch.is_some() {
                 return batch;
@@ -173,7 +185,8 @@ pub fn batches(contents: &[u8], file: FileName) -> impl Iterator<Item = Batch<'_
 mod tests {
     use super::*;
 
-    const FILE: FileName = FileName { number: 7, marker: 0x0123_4567_89ab_cdef };
+    const FILE: FileName =
+        FileName { number: 7, marker: 0x0123_4567_89ab_cdef, format: Format::CURRENT };
 
     fn three_batches(file: FileName) -> Vec<u8> {
         let batch =
@@ -194,6 +207,12 @@ mod tests {
             contents[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(numbers(&contents), [1, 3]);
         }
+    }
+
+    #[test]
+    fn an_unknown_record_is_not_taken_for_the_end_of_its_batch() {
+        let contents = three_batches(FILE);
+        assert!(batches(&contents, FILE).next().unwrap().records().is_err());
     }
 
     #[test]

@@ -19,7 +19,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, Sleep};
 use understudy_council::Client;
-use understudy_host::codec::{FORMAT_VERSION, decode};
+use understudy_formats::Format;
+use understudy_host::codec::decode;
 use understudy_host::{Host, NetworkError};
 use understudy_placement::{Member, SliceId, WorkerId};
 
@@ -103,7 +104,7 @@ impl Node {
         let record = {
             let copies = self.third_copies.lock();
             self.log.append(&Record::Summary(Summary {
-                format_version: FORMAT_VERSION,
+                format: Format::CURRENT,
                 writer: self.me,
                 system: self.council.system(),
                 first_file,

@@ -12,20 +12,19 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use understudy_host::codec::DecodeError;
-use understudy_host::{Disk, SystemId, codec, probe};
+use understudy_formats::{Encoded, seal, unseal};
+use understudy_host::{Disk, SystemId, probe};
 use understudy_placement::{Position, SliceId};
 
 use crate::copy::SliceCopy;
 use crate::durable::Durably;
-use crate::entry::{Body, Entry};
+use crate::entry::Entry;
 use crate::error::FileError;
 use crate::files::transfer;
 use crate::log::{self, FileName, Lsn, Record};
-use crate::machine::{Machine, Role};
+use crate::machine::{Machine, MachineError, Role};
 use crate::missed_changes::MissedChanges;
 
 pub const DIRECTORY: &str = "checkpoints";
@@ -44,29 +43,27 @@ pub struct Checkpoint {
     pub position: Position,
     /// Recovery replays the slice's records from this one on.
     pub replay_from: Lsn,
-    pub snapshot: Bytes,
+    pub snapshot: Encoded,
     /// The entries after the snapshot's `position` and before `replay_from`.
     pub tail: Vec<Entry>,
     /// How far the peer has the log. The entries that say so too may all have been trimmed.
     pub missed: MissedChanges,
 }
 
-impl Checkpoint {
-    /// Reads a checkpoint's file, and the identity of the system that wrote it. That comes last,
-    /// since earlier programs wrote none.
-    pub fn with_system(sealed: &[u8]) -> Result<(Checkpoint, Option<SystemId>), DecodeError> {
-        codec::unseal(sealed).or_else(|_| Ok((codec::unseal(sealed)?, None)))
-    }
+/// The contents of a checkpoint's file.
+#[derive(Serialize, Deserialize)]
+pub struct CheckpointFile {
+    pub checkpoint: Checkpoint,
+    /// The system that wrote it.
+    pub system: Option<SystemId>,
+}
 
+impl Checkpoint {
     /// The machine with the whole tail applied, and its position.
-    pub fn restore<M: Machine>(&self, context: &M::Context) -> Option<(M, Position)> {
-        let mut machine = M::restore(context, self.slice, self.snapshot.clone()).ok()?;
-        for entry in &self.tail {
-            if let Body::Machine(encoded) = &entry.body {
-                machine.apply(codec::decode(encoded).ok()?);
-            }
-        }
-        Some((machine, self.last()))
+    pub fn restore<M: Machine>(&self, context: &M::Context) -> Result<(M, Position), MachineError> {
+        let mut machine = M::restore(context, self.slice, self.snapshot.clone())?;
+        self.tail.iter().try_for_each(|entry| entry.apply_to(&mut machine))?;
+        Ok((machine, self.last()))
     }
 
     pub fn last(&self) -> Position {
@@ -83,7 +80,7 @@ impl Checkpoint {
         wanted: impl Fn(Lsn) -> bool,
     ) -> Option<Checkpoint> {
         let mut checkpoint = match disk.read(&path_of(slice)).ok()? {
-            Some(sealed) => codec::unseal(&sealed).ok()?,
+            Some(sealed) => unseal::<CheckpointFile>(&sealed).ok()?.checkpoint,
             None => {
                 let empty = M::encode(M::new(context, slice).snapshot());
                 Checkpoint::of_snapshot(slice, Position::default(), Lsn::default(), empty)
@@ -91,21 +88,28 @@ impl Checkpoint {
         };
         for &file in files {
             let contents = disk.read(&file.path()).ok()?.unwrap_or_default();
-            for (lsn, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
-                if let Record::Entry { slice: written, entry, .. } = record
-                    && written == slice
-                    && lsn >= checkpoint.replay_from
-                    && wanted(lsn)
-                    && entry.follows(checkpoint.last())
-                {
-                    checkpoint.tail.push(entry);
+            for batch in log::batches(&contents, file) {
+                for (lsn, record) in batch.records().ok()? {
+                    if let Record::Entry { slice: written, entry, .. } = record
+                        && written == slice
+                        && lsn >= checkpoint.replay_from
+                        && wanted(lsn)
+                        && entry.follows(checkpoint.last())
+                    {
+                        checkpoint.tail.push(entry);
+                    }
                 }
             }
         }
         Some(checkpoint)
     }
 
-    fn of_snapshot(slice: SliceId, position: Position, replay_from: Lsn, snapshot: Bytes) -> Self {
+    fn of_snapshot(
+        slice: SliceId,
+        position: Position,
+        replay_from: Lsn,
+        snapshot: Encoded,
+    ) -> Self {
         let missed = MissedChanges::nothing_after(position);
         Checkpoint { slice, position, replay_from, snapshot, tail: Vec::new(), missed }
     }
@@ -187,7 +191,7 @@ async fn becomes_permanent<M: Machine>(copy: &SliceCopy<M>, position: Position) 
 pub(crate) async fn install<M: Machine>(
     copy: &SliceCopy<M>,
     machine: M,
-    encoded: Bytes,
+    encoded: Encoded,
     position: Position,
 ) -> Result<(), FileError> {
     let mut checkpointed = copy.checkpointed.lock().await;
@@ -223,7 +227,7 @@ async fn write_checkpoint<M: Machine>(
     make: impl FnOnce() -> Checkpoint + Send + 'static,
 ) -> Result<(), FileError> {
     let (host, slice, system) = (&copy.node.host, copy.slice.id, copy.node.council.system());
-    let sealed = host.compute(move || codec::seal(&(make(), system))).await;
+    let sealed = host.compute(move || seal(&CheckpointFile { checkpoint: make(), system })).await;
     let path = path_of(slice);
     let partial = format!("{path}.partial");
     let written = async {
@@ -242,18 +246,5 @@ async fn write_checkpoint<M: Machine>(
     match host.disk.sync_directory(DIRECTORY).await {
         Ok(()) => Ok(()),
         Err(error) => host.halt(format!("cannot sync {path}: {error}")).await,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_checkpoint_that_names_no_system_is_still_read() {
-        let (position, snapshot) = (Position::default(), Bytes::from_static(b"rows"));
-        let old = Checkpoint::of_snapshot(SliceId(3), position, Lsn::default(), snapshot.clone());
-        let (found, system) = Checkpoint::with_system(&codec::seal(&old)).unwrap();
-        assert_eq!((found.snapshot, system), (snapshot, None));
     }
 }

@@ -7,6 +7,8 @@
 //!   that follow on from that without a gap.
 //! - Recovery never decides that a copy is current. `catch_up` and `last_copy` do that.
 //! - Damage never makes recovery fail, so nothing that it reads is asserted.
+//! - Bytes that match their checksum are not damage. If they cannot be decoded, recovery fails and
+//!   clears nothing away, since the other copy is likely to hold the same bytes.
 //!
 //! A torn last batch is normal. A gap before an intact batch is damage, and so is a bad checkpoint.
 //! The copy then comes back with a shorter log, like any other on an old disk.
@@ -15,22 +17,23 @@ pub mod checkpoint;
 pub mod truncation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use understudy_host::codec::{self, DecodeError, FORMAT_VERSION};
+use understudy_formats::{DecodeError, unseal};
 use understudy_host::{Bug, Disk, Host, SystemId, probe};
 use understudy_placement::{Member, Position, Slice, SliceId};
 
 use crate::bad_sectors::read_around_bad_sectors;
 use crate::copy::RecoveredCopy;
-use crate::entry::{Body, Entry};
+use crate::entry::Entry;
 use crate::error::StartError;
 use crate::log::{self, Batch, Contents, FileName, LogFile, Lsn, Record, Summary};
 use crate::machine::{Machine, directory_of};
 use crate::missed_changes::MissedChanges;
-use crate::recovery::checkpoint::Checkpoint;
+use crate::recovery::checkpoint::CheckpointFile;
 use crate::third_copy::{self, ThirdCopies};
 
 pub struct Recovered<M> {
@@ -85,6 +88,10 @@ pub async fn recover<M: Machine>(
     Ok(recovered)
 }
 
+fn unreadable<E: Display>(path: &str) -> impl FnOnce(E) -> StartError {
+    move |error| StartError::Foreign(format!("{path} is intact, but cannot be read: {error}"))
+}
+
 impl<M: Machine> Recovered<M> {
     fn read(
         disk: &dyn Disk,
@@ -130,24 +137,22 @@ impl<M: Machine> Recovered<M> {
         context: &M::Context,
     ) -> Result<(), StartError> {
         let path = checkpoint::path_of(slice.id);
-        let restore = |(found, _): (Checkpoint, _)| {
-            let (machine, last) = found.restore(context).filter(|_| found.slice == slice.id)?;
-            Some((machine, last, found.replay_from, found.missed))
+        let found = read_around_bad_sectors(disk, &path)?.map(|it| unseal::<CheckpointFile>(&it));
+        let restored = match found {
+            None => None,
+            Some(Ok(file)) if file.system.is_some() && file.system != self.system => {
+                return Err(StartError::Foreign(format!("{path} belongs to another system")));
+            }
+            Some(Ok(CheckpointFile { checkpoint, .. })) if checkpoint.slice == slice.id => {
+                let (machine, last) = checkpoint.restore(context).map_err(unreadable(&path))?;
+                Some((machine, last, checkpoint.replay_from, checkpoint.missed))
+            }
+            Some(Ok(_) | Err(DecodeError::Checksum)) => {
+                self.report_damage(format_args!("{path} is damaged"));
+                None
+            }
+            Some(Err(error)) => return Err(unreadable(&path)(error)),
         };
-        let restored =
-            match read_around_bad_sectors(disk, &path)?.map(|it| Checkpoint::with_system(&it)) {
-                None => None,
-                Some(Ok((_, system @ Some(_)))) if system != self.system => {
-                    return Err(StartError::Foreign(format!("{path} belongs to another system")));
-                }
-                Some(Err(error @ DecodeError::Version(_))) => {
-                    return Err(StartError::Foreign(format!("{path} was {error}")));
-                }
-                Some(found) => found.ok().and_then(restore).or_else(|| {
-                    self.report_damage(format_args!("{path} is damaged"));
-                    None
-                }),
-            };
         let (machine, last, checkpointed, missed) = restored.unwrap_or_else(|| {
             let start = Position::default();
             (M::new(context, slice.id), start, Lsn::default(), MissedChanges::nothing_after(start))
@@ -192,7 +197,7 @@ impl<M: Machine> Recovered<M> {
                 self.last_gap = (file.number, batch.offset);
             }
         }
-        for (lsn, record) in batch.records() {
+        for (lsn, record) in batch.records().map_err(unreadable(&file.path()))? {
             self.expected = Lsn { number: lsn.number + 1, ..lsn };
             contents.add(lsn, &record);
             match record {
@@ -213,8 +218,8 @@ impl<M: Machine> Recovered<M> {
     }
 
     fn read_summary(&mut self, summary: Summary) -> Result<(), StartError> {
-        let complaint = if summary.format_version != FORMAT_VERSION {
-            format!("its log was {}", DecodeError::Version(summary.format_version))
+        let complaint = if let Err(error) = summary.format.check() {
+            format!("its log was {error}")
         } else if summary.system != self.system {
             "its log belongs to another system than the council's".to_owned()
         } else if summary.writer.worker != self.me.worker {
@@ -241,10 +246,7 @@ impl<M: Machine> Recovered<M> {
         let copy =
             self.copies.get_mut(&slice).ok_or_else(|| foreign("another worker's entries"))?;
         if lsn >= copy.checkpointed && entry.follows(copy.last) {
-            if let Body::Machine(encoded) = &entry.body {
-                copy.machine
-                    .apply(codec::decode(encoded).map_err(|_| foreign("an unintelligible entry"))?);
-            }
+            entry.apply_to(&mut copy.machine).map_err(|_| foreign("an unintelligible entry"))?;
             copy.last = entry.position;
         }
         if lsn >= copy.checkpointed && entry.position == copy.last {

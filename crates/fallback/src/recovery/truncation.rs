@@ -5,7 +5,7 @@
 //! copy that can reach the acting primary takes a snapshot from it instead. Truncation is for a
 //! copy that has only a third worker's record to go by.
 
-use bytes::Bytes;
+use understudy_formats::Encoded;
 use understudy_host::{Disk, probe};
 use understudy_placement::{Position, SliceId};
 
@@ -42,13 +42,13 @@ fn rebuild<M: Machine>(
     slice: SliceId,
     files: &[FileName],
     keep: Position,
-) -> Option<(M, Bytes, Position)> {
+) -> Option<(M, Encoded, Position)> {
     let is_kept = |position: Position| position.epoch <= keep.epoch && position.index <= keep.index;
     let mut checkpoint = Checkpoint::read_with_log::<M>(disk, context, slice, files, |_| true)
         .filter(|checkpoint| is_kept(checkpoint.position))?;
     let kept = checkpoint.tail.iter().position(|entry| !is_kept(entry.position))?;
     checkpoint.tail.truncate(kept);
-    let (machine, last) = checkpoint.restore::<M>(context)?;
+    let (machine, last) = checkpoint.restore::<M>(context).ok()?;
     let encoded = M::encode(machine.snapshot());
     Some((machine, encoded, last))
 }

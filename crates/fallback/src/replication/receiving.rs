@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use understudy_host::{Bug, Service, codec, probe};
+use understudy_host::{Bug, Service, probe};
 use understudy_placement::{Epoch, SliceId};
 
 use crate::copy::local::LocalCopies;
@@ -110,8 +110,7 @@ pub(crate) fn follow<M: Machine>(
         }
         match &entry.body {
             Body::Machine(encoded) => {
-                let change =
-                    codec::decode(encoded).expect("an entry is checksummed on every journey");
+                let change = encoded.decode().expect("an entry is checksummed on every journey");
                 let named = M::files_of_entry(&change);
                 state.file_ages.note(&named, entry.position.index);
                 let lacking = if named.is_empty() { named } else { copy.files.lock().name(named) };

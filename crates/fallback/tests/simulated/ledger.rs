@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{FilePath, Machine, MachineError};
+use understudy_formats::{Encoded, Stored};
 use understudy_host::{Disk, codec};
 use understudy_placement::SliceId;
 
@@ -25,6 +26,9 @@ pub struct Line {
     pub file: Option<FilePath>,
     pub padding: Bytes,
 }
+
+impl Stored for Ledger {}
+impl Stored for Line {}
 
 pub fn contents_of(file: &str) -> Vec<u8> {
     file.repeat(100).into_bytes()
@@ -63,12 +67,12 @@ impl Machine for Ledger {
         snapshot.files.clone()
     }
 
-    fn encode(snapshot: Ledger) -> Bytes {
-        codec::encode(&snapshot)
+    fn encode(snapshot: Ledger) -> Encoded {
+        Encoded::of(&snapshot)
     }
 
-    fn restore(_: &Self::Context, _: SliceId, encoded: Bytes) -> Result<Ledger, MachineError> {
-        Ok(codec::decode(&encoded)?)
+    fn restore(_: &Self::Context, _: SliceId, encoded: Encoded) -> Result<Ledger, MachineError> {
+        Ok(encoded.decode()?)
     }
 
     fn digest(disk: &Self::Context, snapshot: Ledger) -> Result<u64, MachineError> {

@@ -11,15 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::OpenError;
 use super::disk_calls::DiskCalls;
-use crate::codec::{DecodeError, FORMAT_VERSION};
+use super::{OpenError, format_mark};
 use crate::{Disk, File};
-
-/// An empty directory is named for the format of the files beside it. It is checked before any of
-/// them is opened, because recovery would take a log of another format for a damaged one, and clear
-/// it away.
-const FORMAT_MARK: &str = "format-";
 
 /// The log is synced in place while its recent syncs have averaged less than this. Handing a sync
 /// to another thread and back costs more processor time than the sync, but a thread that waits for
@@ -51,18 +45,8 @@ impl Directory {
             }
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
-        let directory = Directory { _lock: Some(lock), ..Directory::unclaimed(root) };
-        let names = directory.list("").map_err(failed)?;
-        let mut formats =
-            names.iter().filter_map(|name| name.strip_prefix(FORMAT_MARK)?.parse().ok());
-        if let Some(other) = formats.find(|&format| format != FORMAT_VERSION) {
-            return Err(OpenError::Format {
-                path: directory.root,
-                source: DecodeError::Version(other),
-            });
-        }
-        create_durably(&root.join(format!("{FORMAT_MARK}{FORMAT_VERSION}"))).map_err(failed)?;
-        Ok(directory)
+        format_mark::raise(root)?;
+        Ok(Directory { _lock: Some(lock), ..Directory::unclaimed(root) })
     }
 
     pub fn unclaimed(root: &Path) -> Directory {
@@ -78,7 +62,7 @@ impl Directory {
     }
 }
 
-fn create_durably(directory: &Path) -> io::Result<()> {
+pub(super) fn create_durably(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     match directory.parent() {
         Some(parent) if !directory.is_dir() => {

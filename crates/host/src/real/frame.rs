@@ -12,9 +12,10 @@ use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use understudy_formats::{Format, seal_as, unseal_any};
 use understudy_placement::NodeId;
 
-use crate::codec::{self, DecodeError};
+use crate::codec::{self, MESSAGE_FORMAT};
 use crate::network::Channel;
 use crate::{Service, SystemId};
 
@@ -51,6 +52,9 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 /// into the partition, a third of one before TCP begins to count, and half of one in finding a
 /// proxy. On a local network TCP resends as often within this limit as within the other.
 const URGENT_UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(1_500);
+
+/// In every release, this begins the refusal of a greeting that could not be read.
+pub const UNREADABLE_GREETING: &str = "the caller's greeting: ";
 
 /// The first frame's body. It keeps a system from answering another that reuses its ports.
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,9 +113,28 @@ impl Frame {
 }
 
 impl Greeting {
+    /// Entries and snapshots travel as they are stored, so the disk formats must be equal too.
+    fn read(sealed: &[u8]) -> Result<Greeting, String> {
+        let (messages, body) = unseal_any(sealed).map_err(|error| error.to_string())?;
+        if messages != MESSAGE_FORMAT {
+            return Err(format!(
+                "written in format {messages}, and this program's messages have format \
+                 {MESSAGE_FORMAT}"
+            ));
+        }
+        match codec::decode(body).map_err(|error| error.to_string())? {
+            (Format::CURRENT, greeting) => Ok(greeting),
+            (disk, _) => Err(format!(
+                "its program stores format {disk}, and this one format {}",
+                Format::CURRENT
+            )),
+        }
+    }
+
     /// In place of a call's number, it says whether the receiver is asked to be a proxy.
     pub fn frame(&self, to_relay: bool) -> Frame {
-        Frame { call: to_relay.into(), status: Status::Ok, body: codec::seal(self) }
+        let body = seal_as(MESSAGE_FORMAT, &(Format::CURRENT, self));
+        Frame { call: to_relay.into(), status: Status::Ok, body }
     }
 }
 
@@ -150,9 +173,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Also gives whether it is to be relayed.
-    pub async fn greeting(&mut self) -> io::Result<(Result<Greeting, DecodeError>, bool)> {
+    pub async fn greeting(&mut self) -> io::Result<(Result<Greeting, String>, bool)> {
         let frame = self.frame_within(MAX_GREETING_BYTES).await?;
-        Ok((codec::unseal(&frame.body), frame.call != 0))
+        Ok((Greeting::read(&frame.body), frame.call != 0))
     }
 
     pub fn into_source(self) -> R {

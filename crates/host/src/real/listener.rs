@@ -18,7 +18,9 @@ use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Peers;
-use super::frame::{self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status};
+use super::frame::{
+    self, Frame, FrameReader, MAX_BODY_BYTES, NO_CALL, Status, UNREADABLE_GREETING,
+};
 use super::log_ration::LogRation;
 use super::movable::Movable;
 use super::network::TcpNetwork;
@@ -110,7 +112,7 @@ async fn admit(socket: TcpStream, network: &TcpNetwork, peers: &Peers) -> io::Re
     let (greeting, to_relay) = timeout(GREETING_LIMIT, requests.greeting()).await??;
     let greeting = match greeting {
         Ok(greeting) => greeting,
-        Err(error) => return turn_away(sink, format!("the caller's greeting: {error}")).await,
+        Err(error) => return turn_away(sink, format!("{UNREADABLE_GREETING}{error}")).await,
     };
     let frame::Greeting { from, to, .. } = greeting;
     if greeting.system != peers.system || network.is_foreign(&greeting) {

@@ -4,11 +4,13 @@ mod bulk_cpus;
 mod connection;
 mod directory;
 mod disk_calls;
+mod format_mark;
 mod frame;
 mod listener;
 mod log_ration;
 mod movable;
 mod network;
+mod other_release;
 mod outbox;
 mod pool;
 mod priority;
@@ -24,9 +26,11 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
+pub use format_mark::awaits_upgrade;
 pub use frame::exercise_frames;
 pub use log_ration::LogRation;
 pub use network::{AddressBook, Peers, Tls};
+pub use other_release::refusal_as_other_release;
 pub use pool::{ConnectionPool, Slot};
 pub use priority::Priority;
 

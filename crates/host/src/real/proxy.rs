@@ -230,7 +230,7 @@ fn is_unreachable(error: &io::Error) -> bool {
     matches!(error.kind(), HostUnreachable | NetworkUnreachable | PermissionDenied | TimedOut)
 }
 
-async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Opened> {
+pub(super) async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Opened> {
     shake_hands(connect(peers, node).await?, peers, node, greeting).await
 }
 

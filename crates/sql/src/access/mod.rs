@@ -19,7 +19,7 @@ mod roles;
 mod settings;
 mod shown;
 
-use understudy_host::codec;
+use understudy_formats::{Encoded, Stored};
 use understudy_transaction::{CatalogEntry, Transaction};
 use understudy_values::{SqlError, SqlState};
 
@@ -30,9 +30,8 @@ pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_role
 pub use settings::RoleSettings;
 pub use shown::shown_access;
 
-pub fn put(transaction: &mut Transaction, key: String, value: &impl serde::Serialize) {
-    transaction
-        .change_catalog(key, Some(CatalogEntry { value: codec::encode(value), table: None }));
+pub fn put(transaction: &mut Transaction, key: String, value: &impl Stored) {
+    transaction.change_catalog(key, Some(CatalogEntry { value: Encoded::of(value), table: None }));
 }
 
 pub fn denied(what: impl std::fmt::Display) -> SqlError {

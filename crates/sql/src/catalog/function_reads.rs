@@ -7,9 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_host::codec;
+use understudy_formats::Encoded;
 use understudy_transaction::{CatalogEntry, Transaction};
 use understudy_values::Result;
 
@@ -37,11 +36,11 @@ impl FunctionReads {
             transaction.change_catalog(stale.clone(), None);
         }
         for pointer in pointers {
-            let entry = CatalogEntry { value: Bytes::new(), table: None };
+            let entry = CatalogEntry { value: Encoded::default(), table: None };
             transaction.change_catalog(pointer, Some(entry));
         }
         if !self.0.is_empty() {
-            let entry = CatalogEntry { value: codec::encode(&self), table: None };
+            let entry = CatalogEntry { value: Encoded::of(&self), table: None };
             transaction.change_catalog(key, Some(entry));
         } else if !old.0.is_empty() {
             transaction.change_catalog(key, None);

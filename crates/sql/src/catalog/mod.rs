@@ -35,9 +35,8 @@ mod view_options;
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use understudy_council::CatalogView;
-use understudy_host::codec;
+use understudy_formats::Encoded;
 use understudy_parser::parse_name;
 use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
@@ -115,8 +114,9 @@ fn index_prefix(schema: &str, name: &str) -> String {
     format!("index/{}.{}/", quote_identifier(schema), quote_identifier(name))
 }
 
-pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    codec::decode(bytes)
+pub fn decode<T: serde::de::DeserializeOwned>(value: &Encoded) -> Result<T> {
+    value
+        .decode()
         .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
 }
 
@@ -263,7 +263,7 @@ pub fn comment_key(subject: Subject) -> String {
 pub fn comment(catalog: &Catalog, subject: Subject) -> Option<String> {
     let key = comment_key(subject);
     let (_, entry) = catalog.scan(&key).find(|(found, _)| **found == *key)?;
-    Some(String::from_utf8_lossy(&entry.value).into_owned())
+    Some(String::from_utf8_lossy(entry.value.bytes()).into_owned())
 }
 
 pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option<&str>) {
@@ -283,13 +283,13 @@ pub fn remove_comments(transaction: &mut Transaction, oid: Oid) {
 pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
     transaction.change_catalog(
         schema_key(schema),
-        Some(CatalogEntry { value: codec::encode(&oid), table: None }),
+        Some(CatalogEntry { value: Encoded::of(&oid), table: None }),
     );
 }
 
 /// Adds a relation, or changes one that keeps its name.
 pub fn store(transaction: &mut Transaction, relation: &Relation) {
-    let name = CatalogEntry { value: codec::encode(&relation.oid), table: None };
+    let name = CatalogEntry { value: Encoded::of(&relation.oid), table: None };
     set_function_name(transaction, relation, Some(name.clone()));
     transaction.change_catalog_for(
         audience(relation),
@@ -301,7 +301,7 @@ pub fn store(transaction: &mut Transaction, relation: &Relation) {
     transaction.change_catalog_for(
         audience(relation),
         relation_key(relation.oid),
-        Some(CatalogEntry { value: codec::encode(relation), table }),
+        Some(CatalogEntry { value: Encoded::of(relation), table }),
     );
 }
 
@@ -343,7 +343,7 @@ fn set_pointers(transaction: &mut Transaction, relation: &Relation, new: BTreeSe
     }
     for key in new {
         if transaction.catalog().peek(&key).is_none() {
-            let pointer = CatalogEntry { value: Bytes::new(), table: None };
+            let pointer = CatalogEntry { value: Encoded::default(), table: None };
             transaction.change_catalog_for(audience(relation), key, Some(pointer));
         }
     }
@@ -357,7 +357,7 @@ fn audience(relation: &Relation) -> Audience {
 pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
     let audience = if relation.is_temporary() { Audience::OwnSession } else { Audience::Users };
     let entry = CatalogEntry {
-        value: codec::encode(relation),
+        value: Encoded::of(relation),
         table: relation.table().map(|table| table.id),
     };
     transaction.change_catalog_for(audience, relation_key(relation.oid), Some(entry));
@@ -365,7 +365,7 @@ pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
 
 /// Somewhere to read the catalog. A `Scope` notes what it reads, and a bare [`Catalog`] does not.
 pub trait Entries {
-    fn read(&self, key: String) -> Option<Bytes>;
+    fn read(&self, key: String) -> Option<Encoded>;
 
     fn decoded<T: serde::de::DeserializeOwned>(&self, key: String) -> Result<Option<T>> {
         self.read(key).map(|value| decode(&value)).transpose()
@@ -373,13 +373,13 @@ pub trait Entries {
 }
 
 impl Entries for Catalog {
-    fn read(&self, key: String) -> Option<Bytes> {
+    fn read(&self, key: String) -> Option<Encoded> {
         self.peek(&key).map(|entry| entry.value.clone())
     }
 }
 
 impl Entries for CatalogView {
-    fn read(&self, key: String) -> Option<Bytes> {
+    fn read(&self, key: String) -> Option<Encoded> {
         self.get(&key).map(|entry| entry.value.clone())
     }
 }

@@ -8,7 +8,7 @@
 use std::ops::ControlFlow;
 
 use foldhash::HashSet;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use understudy_parser::{SqlText, ast};
 use understudy_rows::{ColumnId, Spread, TableId, Value};
 use understudy_values::{Result, SqlError, SqlState, SqlType, identifier, quote_identifier};
@@ -67,10 +67,10 @@ pub struct TableDefinition {
     /// What fills a materialized view.
     pub query: Option<ViewDefinition>,
     pub is_populated: bool,
-    #[serde(deserialize_with = "absent_from_old_backups")]
+    #[serde(deserialize_with = "crate::old_formats::spread")]
     pub spread: Option<Spread>,
     /// For the columns whose `missing` no longer says what they were added with.
-    #[serde(deserialize_with = "absent_from_old_backups")]
+    #[serde(deserialize_with = "crate::old_formats::added_with")]
     pub added_with: Vec<(ColumnId, AddedWith)>,
 }
 
@@ -81,13 +81,6 @@ pub enum AddedWith {
     Value(Value, SqlType),
     /// The default was volatile, or too long to keep.
     Unknown,
-}
-
-/// A table's entry in an old backup ends where the fields that are newer than it would begin.
-fn absent_from_old_backups<'de, D: Deserializer<'de>, Field: Deserialize<'de> + Default>(
-    from: D,
-) -> Result<Field, D::Error> {
-    Ok(Field::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The options of a view, which have a catalog entry of their own.
 
 use serde::{Deserialize, Serialize};
-use understudy_host::codec;
+use understudy_formats::Encoded;
 use understudy_transaction::{CatalogEntry, Transaction};
 use understudy_values::Result;
 
@@ -29,10 +29,8 @@ impl ViewOptions {
     pub fn store(self, transaction: &mut Transaction, view: Oid) {
         let key = ViewOptions::key(view);
         if self != ViewOptions::default() {
-            transaction.change_catalog(
-                key,
-                Some(CatalogEntry { value: codec::encode(&self), table: None }),
-            );
+            transaction
+                .change_catalog(key, Some(CatalogEntry { value: Encoded::of(&self), table: None }));
         } else if transaction.catalog().get(&key).is_some() {
             transaction.change_catalog(key, None);
         }

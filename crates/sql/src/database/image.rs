@@ -8,10 +8,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use understudy_binder::RelationColumn;
-use understudy_host::codec;
+use understudy_formats::Encoded;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 use understudy_values::{Result, SqlState};
@@ -27,7 +26,7 @@ use crate::statements::remove_within;
 const MAX_REPEATS: usize = 8;
 
 pub struct Image {
-    pub entries: Vec<(String, Bytes)>,
+    pub entries: Vec<(String, Encoded)>,
     /// Every object's number is below this.
     pub next_id: u64,
 }
@@ -104,7 +103,7 @@ impl Database {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }
-        let restored = (RESTORED.to_owned(), codec::encode(&next));
+        let restored = (RESTORED.to_owned(), Encoded::of(&next));
         for (key, value) in image.entries.into_iter().chain([restored]) {
             transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
         }

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_formats::Encoded;
 use understudy_parser::SqlText;
 use understudy_transaction::{Catalog, CatalogEntry};
 use understudy_values::{Result, SqlError, SqlState};
@@ -32,10 +32,10 @@ impl TableChoice {
     }
 }
 
-struct Saved(BTreeMap<String, Bytes>);
+struct Saved(BTreeMap<String, Encoded>);
 
 impl Entries for Saved {
-    fn read(&self, key: String) -> Option<Bytes> {
+    fn read(&self, key: String) -> Option<Encoded> {
         self.0.get(&key).cloned()
     }
 }
@@ -125,7 +125,11 @@ impl Database {
             table.columns.iter().map(|it| [old.oid, oid].map(|of| Subject::Column(of, it.id)));
         for [from, to] in columns.chain([[old.oid, oid].map(Subject::Object)]) {
             if let Some(text) = saved.read(catalog::comment_key(from)) {
-                catalog::set_comment(&mut transaction, to, Some(&String::from_utf8_lossy(&text)));
+                catalog::set_comment(
+                    &mut transaction,
+                    to,
+                    Some(&String::from_utf8_lossy(text.bytes())),
+                );
             }
         }
         let relation = Relation { oid, schema, name, body: Body::Table(table) };

@@ -23,13 +23,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use understudy_binder::{self as binder, RelationColumn};
+use understudy_formats::Encoded;
 use understudy_introspection::SystemCatalog;
 use understudy_placement::Timestamp;
 use understudy_rows::{ColumnId, TableId};
@@ -112,7 +112,7 @@ pub struct Environment {
 /// The catalog entries from which a plan was made.
 #[derive(Clone, Debug, Default)]
 pub struct Dependencies {
-    entries: HashMap<String, Option<Bytes>>,
+    entries: HashMap<String, Option<Encoded>>,
     temporary_tables: Vec<TableId>,
     /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
     /// be used again.
@@ -579,7 +579,7 @@ impl Scope {
         Ok(described)
     }
 
-    pub fn entry(&self, key: String) -> Option<Bytes> {
+    pub fn entry(&self, key: String) -> Option<Encoded> {
         let value = self.catalog.get(&key).map(|entry| entry.value.clone());
         self.notes.lock().dependencies.entries.entry(key).or_insert_with(|| value.clone());
         value
@@ -718,7 +718,7 @@ pub const CONCEALED_PLAN: &str =
     "The plan is not shown, because it reads through a view that hides rows";
 
 impl Entries for Scope {
-    fn read(&self, key: String) -> Option<Bytes> {
+    fn read(&self, key: String) -> Option<Encoded> {
         self.entry(key)
     }
 }

@@ -36,7 +36,7 @@ impl Archive {
             if query.may_match(&part) {
                 for batch in query.read(&part, Visible::AllBut(Arc::default()))? {
                     for encoded in batch.column(0).as_binary_view().iter().flatten() {
-                        found.push(postcard::from_bytes(encoded)?);
+                        found.push(file.file.format.decode(encoded)?);
                     }
                 }
             }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::error::ArrowError;
+use understudy_formats::Encoded;
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Column, TableShape};
 
@@ -222,8 +223,7 @@ impl SegmentBuilder<'_> {
 
         let filter = writer.write_piece(&self.filter().0)?;
         let directory = Directory { blocks: listed_blocks, index_pages, last_key_of_page, filter };
-        let directory =
-            writer.write_piece(&postcard::to_stdvec(&directory).expect("it has a known length"))?;
+        let directory = writer.write_piece(Encoded::of(&directory).bytes())?;
         Ok((writer.finish()?, directory, zone_maps))
     }
 

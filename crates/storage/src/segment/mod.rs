@@ -135,7 +135,9 @@ impl Segment {
     }
 
     pub fn directory<R: ReadMode>(&self, store: &Store) -> Result<Arc<Directory>, R::Failure> {
-        store.load::<R, _>(self.file, &self.directory, |bytes| Ok(postcard::from_bytes(&bytes)?))
+        store.load::<R, _>(self.file, &self.directory, |bytes| {
+            Ok(self.file.format.decode(&bytes)?)
+        })
     }
 
     pub fn open<'a>(&'a self, store: &'a Store, directory: &'a Directory) -> OpenSegment<'a> {

@@ -189,7 +189,7 @@ fn history_that_an_old_snapshot_holds_moves_from_memory_to_disk() {
     }
     // A hidden position takes at most two bytes. A commit kept in memory takes two whole sets.
     let (state_bytes, size) =
-        (sales.rows.snapshot().encode().len(), sales.rows.size(sales.shape.id));
+        (sales.rows.snapshot().encode().bytes().len(), sales.rows.size(sales.shape.id));
     assert!(
         state_bytes < 3000 * 4 && size.segments < 12,
         "{state_bytes} bytes of state for {size:?}"

@@ -9,6 +9,7 @@ mod bulk;
 mod large_writes;
 mod locking;
 mod locks;
+mod old_formats;
 mod operations;
 mod orphans;
 mod quota;

@@ -9,10 +9,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use understudy_fallback::{FilePath, Machine, MachineError, Role};
+use understudy_formats::Encoded;
 use understudy_host::codec;
 use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Key, TableId};
@@ -239,6 +239,13 @@ pub struct Snapshot {
     transactions: TransactionTable,
 }
 
+/// What comes before the rows in an encoded [`Snapshot`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct BesideRows {
+    locks: Locks,
+    transactions: TransactionTable,
+}
+
 impl Machine for SliceState {
     type Context = Arc<Store>;
     type Entry = Entry;
@@ -298,19 +305,19 @@ impl Machine for SliceState {
         snapshot.rows.files()
     }
 
-    fn encode(snapshot: Snapshot) -> Bytes {
+    fn encode(snapshot: Snapshot) -> Encoded {
         let Snapshot { rows, locks, transactions } = snapshot;
-        rows.encode_after(codec::encode(&(locks, transactions)).into()).into()
+        rows.encode_after(Encoded::of(&BesideRows { locks, transactions }))
     }
 
     fn restore(
         store: &Arc<Store>,
         slice: SliceId,
-        encoded: Bytes,
+        encoded: Encoded,
     ) -> Result<SliceState, MachineError> {
-        let ((locks, transactions), rows) = codec::decode_first(&encoded)?;
+        let (BesideRows { locks, transactions }, rows) = encoded.decode_first()?;
         Ok(SliceState {
-            rows: SliceRows::restore(store.clone(), slice, rows)?,
+            rows: SliceRows::restore(store.clone(), slice, &rows)?,
             locks,
             transactions,
             awaited: BTreeMap::new(),

@@ -7,16 +7,15 @@ use std::path::{Component, Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use sha2::{Digest, Sha256};
 use understudy_files::{Location, Readers, Source, Target};
-use understudy_host::codec;
+use understudy_formats::{Encoded, Format};
 use understudy_sql::Image;
 use understudy_values::SqlState;
 
-use super::{At, BackupError, Result};
+use super::{At, BackupError, Result, old_formats};
 
-/// Changes with the layout of a backup, and with that of any entry of the catalog.
-pub const FORMAT: u32 = 1;
 pub const NAME: &str = "manifest.json";
 /// Its name until it is whole.
 pub const TEMPORARY_NAME: &str = "manifest.json.new";
@@ -24,10 +23,10 @@ pub const TEMPORARY_NAME: &str = "manifest.json.new";
 const MAX_NEXT_ID: u64 = 1 << 44;
 
 #[derive(Serialize, Deserialize)]
-struct Sealed<T> {
-    format: u32,
+struct Sealed {
+    format: Format,
     checksum: String,
-    backup: T,
+    backup: Value,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,8 +34,8 @@ pub struct Manifest {
     taken_at: String,
     pub tables: Vec<SavedTable>,
     next_id: u64,
-    /// The values are in base 64.
-    catalog: Vec<(String, String)>,
+    /// Each entry's key, its format, and its value in base 64.
+    catalog: Vec<(String, Format, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,14 +62,17 @@ impl Manifest {
             catalog: image
                 .entries
                 .into_iter()
-                .map(|(key, value)| (key, BASE64.encode(value)))
+                .map(|(key, value)| (key, value.format(), BASE64.encode(value.bytes())))
                 .collect(),
         }
     }
 
     pub fn image(&self, directory: &Location) -> Result<Image> {
-        let entry = |(key, value): &(String, String)| {
-            Ok((key.clone(), BASE64.decode(value).at(directory)?.into()))
+        let entry = |(key, format, value): &(String, Format, String)| {
+            Ok((
+                key.clone(),
+                Encoded::in_format(*format, BASE64.decode(value).at(directory)?.into()),
+            ))
         };
         Ok(Image {
             entries: self.catalog.iter().map(entry).collect::<Result<_>>()?,
@@ -80,7 +82,8 @@ impl Manifest {
 
     /// Only its owner may read it, because the catalog holds the verifiers of passwords.
     pub fn write(&self, directory: &Location) -> Result<()> {
-        let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
+        let mut backup = serde_json::to_value(self).at(directory)?;
+        let sealed = Sealed { format: Format::CURRENT, checksum: checksum(&mut backup), backup };
         // An object in a store appears only when it is whole.
         let first = directory.join(if directory.is_local() { TEMPORARY_NAME } else { NAME });
         let mut file = first.create(Readers::Owner)?;
@@ -102,18 +105,23 @@ impl Manifest {
         };
         let unreadable = |error| damaged(&path, format!("is unreadable: {error}"));
         // It is read only as far as it makes sense, since a damaged file may have any size.
-        let sealed: Sealed<serde_json::Value> =
+        let Sealed { format, checksum: stated, mut backup } =
             match serde_json::from_reader(BufReader::with_capacity(1 << 20, file)) {
                 Err(error) if error.is_io() => return Err(error).at(&path),
                 parsed => parsed.map_err(unreadable)?,
             };
-        if sealed.format != FORMAT {
-            return Err(BackupError::Format(sealed.format));
-        }
-        let manifest: Manifest = serde_json::from_value(sealed.backup).map_err(unreadable)?;
-        if manifest.checksum() != sealed.checksum {
+        let found = match format {
+            old_formats::UNNUMBERED => {
+                old_formats::unnumbered_checksum(&backup).map_err(unreadable)?
+            }
+            _ if format > Format::CURRENT => return Err(BackupError::Format(format)),
+            _ => checksum(&mut backup),
+        };
+        if found != stated {
             return Err(damaged(&path, "does not match its checksum"));
         }
+        old_formats::convert(format, &mut backup).map_err(|flaw| damaged(&path, flaw))?;
+        let manifest: Manifest = serde_json::from_value(backup).map_err(unreadable)?;
         manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
     }
 
@@ -128,10 +136,6 @@ impl Manifest {
             }
         }
         (self.next_id > MAX_NEXT_ID).then(|| format!("claims {} objects", self.next_id))
-    }
-
-    fn checksum(&self) -> String {
-        hexadecimal(&Sha256::digest(codec::encode(self)))
     }
 }
 
@@ -170,6 +174,16 @@ pub fn within(directory: &Location, file: &Path) -> Location {
 
 pub fn damaged(path: &Location, flaw: impl Into<String>) -> BackupError {
     BackupError::Damaged { path: path.clone(), flaw: flaw.into() }
+}
+
+/// It covers the JSON as it was written, so a field can be added with `#[serde(default)]`.
+fn checksum(backup: &mut Value) -> String {
+    backup.sort_all_objects();
+    digest(backup.to_string().as_bytes())
+}
+
+pub fn digest(bytes: &[u8]) -> String {
+    hexadecimal(&Sha256::digest(bytes))
 }
 
 fn hexadecimal(bytes: &[u8]) -> String {

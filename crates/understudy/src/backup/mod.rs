@@ -13,6 +13,7 @@
 mod destination;
 mod files;
 mod manifest;
+mod old_formats;
 mod restoring;
 mod saving;
 
@@ -22,6 +23,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_files::{Location, aside};
+use understudy_formats::Format;
 use understudy_placement::WorkerId;
 use understudy_sql::{Database, TableChoice};
 use understudy_values::SqlError;
@@ -42,9 +44,9 @@ pub enum BackupError {
     Incomplete(Location),
     #[error("the backup is damaged: {path} {flaw}")]
     Damaged { path: Location, flaw: String },
-    #[error("the backup's manifest.json has format {0}, and this version reads only format \
-             {expected}", expected = manifest::FORMAT)]
-    Format(u32),
+    #[error("the backup's manifest.json has format {0}, and this program reads none after \
+             {newest}", newest = Format::CURRENT)]
+    Format(Format),
     #[error("cannot use {path}: {reason}")]
     File { path: Location, reason: String },
     #[error("{}{}", .0.message, .0.hint.as_ref().map_or(String::new(), |it| format!(". {it}")))]

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 use understudy_host::MachineId;
 use understudy_host::simulated::{Firewall, PacketLoss};
@@ -23,7 +22,7 @@ async fn fill_after(system: &System, fault: impl FnOnce()) -> Task<Result<()>> {
     on(system.gateway(0).host(), async move {
         let id = analyst.create_table().await?;
         let scratch = Arc::new(TableShape { id, ..TableShape::clone(&accounts()) });
-        let entry = CatalogEntry { value: Bytes::new(), table: Some(id) };
+        let entry = CatalogEntry { value: "".into(), table: Some(id) };
         analyst.change_catalog("scratch".into(), Some(entry));
         analyst.lock(&scratch, &[key(0)]).await?;
         analyst.put(&scratch, account(0, total));

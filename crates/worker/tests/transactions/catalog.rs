@@ -18,7 +18,7 @@ const PROMPTLY: Duration = Duration::from_millis(500);
 
 fn define(transaction: &mut Transaction, name: &str) {
     transaction
-        .change_catalog(name.to_owned(), Some(CatalogEntry { value: Bytes::new(), table: None }));
+        .change_catalog(name.to_owned(), Some(CatalogEntry { value: "".into(), table: None }));
 }
 
 /// One commit that adds 1 to account 1 and defines `table/new`.
@@ -123,7 +123,7 @@ fn listing_the_catalog_fails_nobody_who_locks_only_unchanged_rows() {
         tool.catalog().note_listing("table/");
         let mut other = system.begin(1).await;
         other.add(&[(1, 1)]).await.unwrap();
-        let entry = CatalogEntry { value: Bytes::new(), table: None };
+        let entry = CatalogEntry { value: "".into(), table: None };
         // As for `TRUNCATE`. Any other change would make the tool's commit depend on backdating.
         other.change_catalog_for(Audience::Users, "table/new".to_owned(), Some(entry));
         other.commit().await.unwrap();
@@ -249,7 +249,7 @@ fn a_writer_fails_if_what_it_listed_has_changed() {
 async fn copy_accounts(system: &System) -> Transaction {
     let mut copier = system.begin(0).await;
     let id = copier.create_table().await.unwrap();
-    let entry = CatalogEntry { value: Bytes::new(), table: Some(id) };
+    let entry = CatalogEntry { value: "".into(), table: Some(id) };
     copier.change_catalog("table/new".to_owned(), Some(entry));
     let copy = TableShape { id, ..(*accounts()).clone() }.into();
     copier.bulk_grant(&copy).await.unwrap();
@@ -322,7 +322,7 @@ fn large_changes_that_are_bound_to_be_refused_are_not_sent_to_the_council() {
                 writer.charge_catalog_to(Some(7));
                 for number in 0..17 {
                     let key = format!("comment/{}/{number}", if keys_differ { nth } else { 0 });
-                    let entry = CatalogEntry { value: value.clone(), table: None };
+                    let entry = CatalogEntry { value: value.clone().into(), table: None };
                     writer.change_catalog(key, Some(entry));
                 }
                 writers.push(writer);

@@ -1,6 +1,5 @@
 //! What transactions see of each other, and of themselves.
 
-use bytes::Bytes;
 use understudy_host::Bug;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::CatalogEntry;
@@ -124,7 +123,7 @@ fn a_new_table_is_filled_from_a_changing_one_without_conflict() {
         let scratch = std::sync::Arc::new(TableShape { id, ..TableShape::clone(&accounts()) });
         analyst.change_catalog(
             "scratch".into(),
-            Some(CatalogEntry { value: Bytes::new(), table: Some(id) }),
+            Some(CatalogEntry { value: "".into(), table: Some(id) }),
         );
         let total = analyst.total(&Filter::default()).await.unwrap();
         add_and_commit(system.begin(1).await, vec![(1, 5)]).await.unwrap();

@@ -1,0 +1,56 @@
+//! How the manifests of earlier releases are read.
+
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use understudy_formats::Format;
+use understudy_host::codec;
+use understudy_sql::entry_of_unnumbered_backup;
+
+use super::manifest::digest;
+
+/// What the programs of formats 3, 5 and 8 all wrote as a manifest's format.
+pub const UNNUMBERED: Format = Format(1);
+
+#[derive(Serialize, Deserialize)]
+struct Manifest1 {
+    taken_at: String,
+    tables: Vec<SavedTable1>,
+    next_id: u64,
+    catalog: Vec<(String, String)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedTable1 {
+    schema: String,
+    name: String,
+    files: Vec<(String, Summary1)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Summary1 {
+    rows: u64,
+    bytes: u64,
+    sha256: String,
+}
+
+/// The checksum of such a manifest covers its `postcard` form.
+pub fn unnumbered_checksum(backup: &Value) -> serde_json::Result<String> {
+    Ok(digest(&codec::encode(&Manifest1::deserialize(backup)?)))
+}
+
+/// Brings a manifest's JSON to the current format, or says what is wrong with it.
+pub fn convert(format: Format, backup: &mut Value) -> Result<(), String> {
+    if format == UNNUMBERED {
+        let numbered = |(key, text): (String, String)| {
+            let bytes = BASE64.decode(&text).ok();
+            let entry = bytes.and_then(|bytes| entry_of_unnumbered_backup(&key, bytes.into()));
+            let entry = entry.ok_or_else(|| format!("has an unreadable entry {key:?}"))?;
+            Ok(json!([key, entry.format(), text]))
+        };
+        let Manifest1 { catalog, .. } =
+            Manifest1::deserialize(&*backup).map_err(|it| it.to_string())?;
+        backup["catalog"] = catalog.into_iter().map(numbered).collect::<Result<_, String>>()?;
+    }
+    Ok(())
+}
