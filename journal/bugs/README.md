@@ -58,6 +58,7 @@ issues](../../docs/known-issues.md).
 | [A gateway's cache kept showing rows that a salvage had given up](cache-keeps-salvaged-rows.md) |
 | [A row was inserted for a parent that `WITH` deleted, and the cascade took it](cascade-takes-a-new-row.md) |
 | [A change of type checked deferred foreign keys on other columns at once](change-of-type-checks-deferred-keys.md) |
+| [A cancel request that reached another gateway was dropped](cancel-at-another-gateway.md) |
 | [DDL's searches of the catalog were not validated](ddl-searches-not-validated.md) |
 | [A deferred foreign key with `SET DEFAULT` was checked at once](deferred-set-default-checked-early.md) |
 | [A foreign key's pending check lost its constraint or its rows, and an orphan committed](foreign-key-check-loses-its-rows.md) |

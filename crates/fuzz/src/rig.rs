@@ -102,7 +102,15 @@ impl Rig {
                 .await
                 .expect("the gateway starts")
         });
-        Rig { runtime, gateway: Gateway { database, access: None, throttle: Default::default() } }
+        Rig {
+            runtime,
+            gateway: Gateway {
+                database,
+                access: None,
+                throttle: Default::default(),
+                relay: Default::default(),
+            },
+        }
     }
 
     /// Sends everything that a client has to say, and gives the answer. Only a client that

@@ -5,6 +5,7 @@
 //! statement at once.
 
 mod access;
+mod cancel;
 mod connection;
 mod failures;
 mod inbox;
@@ -26,6 +27,7 @@ use understudy_sql::Database;
 use understudy_values::{SqlError, SqlState};
 
 pub use access::Access;
+pub use cancel::CancelRelay;
 pub use failures::errors_by_class;
 pub use listener::{Arrival, LoginLimits, accept_clients};
 pub use throttle::Throttle;
@@ -54,6 +56,7 @@ pub struct Gateway {
     pub access: Option<Access>,
     /// Shared with the console, so that a guesser gains nothing by using both.
     pub throttle: Arc<Throttle>,
+    pub relay: CancelRelay,
 }
 
 /// Serves one client that has no network in between, until it leaves.

@@ -77,7 +77,8 @@ impl Newcomer<'_> {
             Message::Startup(startup) => self.negotiate(startup)?,
             Message::CancelRequest(request) => {
                 if let Some(secret) = request.secret_key.as_i32() {
-                    gateway.database.cancel(CancelKey { process_id: request.pid, secret });
+                    let key = CancelKey { process_id: request.pid, secret };
+                    gateway.relay.cancel(&gateway.database, key).await;
                 }
                 return Ok(None);
             }

@@ -46,6 +46,8 @@ pub enum Service {
     Files,
     /// The culprits of a worker's recent crashes. See [`Losses`](crate::Losses).
     Crashes,
+    /// Clients' cancel requests, from the gateway that they reached to their sessions'.
+    Cancel,
 }
 
 /// The services that share a connection, and a thread at each end of it. A heartbeat thus never
@@ -79,9 +81,11 @@ impl Service {
             Service::Raft | Service::Replication | Service::Transaction | Service::Coordinator => {
                 Channel::Commits
             }
-            Service::Query | Service::Lookup | Service::Admin | Service::Crashes => {
-                Channel::Queries
-            }
+            Service::Query
+            | Service::Lookup
+            | Service::Admin
+            | Service::Crashes
+            | Service::Cancel => Channel::Queries,
             Service::Bulk | Service::Transfer | Service::Files => Channel::Bulk,
         }
     }

@@ -7,7 +7,7 @@ use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
 use understudy_budget::MemoryLimit;
-use understudy_gateway::{Access, Gateway, LoginLimits, Throttle};
+use understudy_gateway::{Access, CancelRelay, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
 use understudy_host::real::{self, Priority};
 use understudy_placement::NodeId;
@@ -193,10 +193,12 @@ async fn start_gateway(
     monitor.database.get_or_init(|| database.clone());
     database.set_monitor(monitor);
     console.database.get_or_init(|| database.clone());
+    let gateways = system.topology.machines.iter().map(|machine| machine.gateways).sum();
+    let relay = CancelRelay::start(&database, gateways);
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
         limits(pending_sql),
-        Gateway { database: database.clone(), access, throttle },
+        Gateway { database: database.clone(), access, throttle, relay },
     ));
     Ok(database)
 }

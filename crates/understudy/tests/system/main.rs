@@ -6,6 +6,7 @@ mod backup;
 mod batch;
 mod break_in;
 mod budgets;
+mod cancelling;
 mod catalog_limits;
 mod clients;
 mod commands;
