@@ -265,6 +265,7 @@ issues](../../docs/known-issues.md).
 | [With two down, a query was refused although it named only rows on healthy workers](cached-table-needs-every-slice.md) |
 | [`check` failed on a healthy slice just after a partition had healed](check-gives-up-after-one-call.md) |
 | [A check named `t_pkey` kept its table from having a primary key](check-takes-the-name-of-the-key.md) |
+| [A gateway's health check waited for a silent worker](gateway-health-waits-for-a-worker.md) |
 | [With two workers down, a bulk insert under a foreign key was refused wherever its rows were](checked-insert-needs-every-slice.md) |
 | [A condition that hundreds of wide rows passed got `53200`](condition-gathers-wide-rows.md) |
 | [The search for a deadlock kept asking a silent gateway, and a small write took over 3 s](deadlock-search-waits-for-silent-gateway.md) |

@@ -149,6 +149,7 @@ async fn start_gateway(
         access: access.clone(),
         throttle: throttle.clone(),
         database: OnceLock::new(),
+        last_check: Default::default(),
     });
     let [max_connections, pending_sql, pending_console] =
         connection_limits(chosen.max_connections());

@@ -26,7 +26,7 @@ use understudy_placement::{CouncilId, NodeId, WorkerId};
 use super::seen::Seen;
 use crate::protocol::{Question, Reply, Request};
 use crate::state::Witness;
-use crate::{Config, CouncilError, MemberStatus};
+use crate::{Config, CouncilError, MemberState, MemberStatus};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const WATCH_AFTER: Duration = Duration::from_secs(3);
@@ -280,15 +280,33 @@ impl Link {
 
     /// Sends `request` to every member, and gives the status with which each replies.
     pub async fn ask_every_member(&self, request: Request) -> Vec<Option<MemberStatus>> {
-        let replies = (0..self.members).map(|member| {
-            let reply = self.host.call(CouncilId(member).into(), Service::Council, &request);
-            async move {
-                match timeout(STATUS_TIMEOUT, reply).await {
-                    Ok(Ok(Reply::Status(status))) => Some(status),
-                    _ => None,
-                }
+        futures::future::join_all((0..self.members).map(|it| self.ask_member(it, &request))).await
+    }
+
+    /// See [`Client::reaches_majority`](super::Client::reaches_majority).
+    pub async fn reaches_majority(&self) -> bool {
+        let ask = |member| self.ask_member(member, &Request::Status);
+        let can_vote = |status: &Option<MemberStatus>| {
+            let is_fit =
+                |it: &MemberStatus| it.state != MemberState::Recovering && !it.has_hung_disk;
+            std::future::ready(status.as_ref().is_some_and(is_fit))
+        };
+        let majority = self.members as usize / 2 + 1;
+        let replies = FuturesUnordered::from_iter((0..self.members).map(ask));
+        replies.filter(can_vote).take(majority).count().await == majority
+    }
+
+    fn ask_member(
+        &self,
+        member: u32,
+        request: &Request,
+    ) -> impl Future<Output = Option<MemberStatus>> + use<> {
+        let reply = self.host.call(CouncilId(member).into(), Service::Council, request);
+        async move {
+            match timeout(STATUS_TIMEOUT, reply).await {
+                Ok(Ok(Reply::Status(status))) => Some(status),
+                _ => None,
             }
-        });
-        futures::future::join_all(replies).await
+        }
     }
 }

@@ -449,6 +449,12 @@ impl Client {
         self.link.ask_every_member(Request::Status).await
     }
 
+    /// Whether a majority of the members answer within a second, and can vote. The rest are not
+    /// waited for.
+    pub async fn reaches_majority(&self) -> bool {
+        self.link.reaches_majority().await
+    }
+
     /// The operator's word that the members now running, a bare majority, have current disks and
     /// may start without the rest. Gives the members that heard it.
     pub async fn start_with_fewer(&self) -> Vec<CouncilId> {

@@ -6,6 +6,7 @@
 
 mod connections;
 mod guard;
+mod health;
 mod metrics;
 
 use std::sync::{Arc, OnceLock};
@@ -23,7 +24,6 @@ use understudy_sql::{Actor, Database, PastStatement, SessionReport, Signal};
 use understudy_values::{SqlError, SqlState};
 
 use crate::monitor::{Monitor, SystemStatus};
-use crate::outage::Outage;
 
 /// The longest-running are the ones that are listed.
 const MAX_QUERIES: usize = 100;
@@ -34,15 +34,13 @@ const HISTORY_REFRESH: Duration = Duration::from_secs(3);
 /// However many are watching, a gateway asks no more workers than this in a second.
 const POLLED_PER_SECOND: u64 = 800;
 
-/// Health checks need no password, so they must not be able to keep the nodes busy answering.
-const MIN_HEALTH_REFRESH: Duration = Duration::from_secs(1);
-
 pub struct Console {
     pub monitor: Arc<Monitor>,
     pub access: Option<Access>,
     pub throttle: Arc<Throttle>,
     /// Set once the council has answered.
     pub database: OnceLock<Database>,
+    pub last_check: health::LastCheck,
 }
 
 type Shared = State<Arc<Console>>;
@@ -66,8 +64,8 @@ pub async fn serve(listener: TcpListener, limits: LoginLimits, console: Arc<Cons
         .route("/api/sessions/{pid}/plan", get(plan))
         .route("/api/sessions/{pid}/cancel", post(cancel))
         .layer(axum::middleware::from_fn_with_state(console.clone(), guard::guard))
-        .route("/health", get(system_health))
-        .route("/health/gateway", get(gateway_health))
+        .route("/health", get(health::of_system))
+        .route("/health/gateway", get(health::of_gateway))
         .with_state(console.clone());
     let tls = console.access.as_ref().map(|access| access.tls.clone().into());
     connections::serve(listener, limits, tls, routes).await;
@@ -78,32 +76,11 @@ impl Console {
         self.monitor.system_status(self.refresh()).await
     }
 
-    /// The answer to a health check that any outage for which `matters` holds will fail.
-    async fn health(&self, matters: fn(&Outage) -> bool) -> (StatusCode, &'static str) {
-        let status = self.monitor.system_status(self.refresh().max(MIN_HEALTH_REFRESH)).await;
-        if self.database.get().is_none() || self.monitor.outages(&status).await.iter().any(matters)
-        {
-            (StatusCode::SERVICE_UNAVAILABLE, "unavailable\n")
-        } else {
-            (StatusCode::OK, "ok\n")
-        }
-    }
-
     fn refresh(&self) -> Duration {
         let workers: u64 =
             self.monitor.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
         Duration::from_millis(workers * 1000 / POLLED_PER_SECOND)
     }
-}
-
-/// For alerts: whether all rows are served.
-async fn system_health(State(console): Shared) -> (StatusCode, &'static str) {
-    console.health(|_| true).await
-}
-
-/// For load balancers: whether this gateway is of use. Rows that it refuses, every other would too.
-async fn gateway_health(State(console): Shared) -> (StatusCode, &'static str) {
-    console.health(|outage| !matches!(outage, Outage::Rows { .. })).await
 }
 
 async fn metrics(State(console): Shared, Extension(user): Extension<Actor>) -> String {

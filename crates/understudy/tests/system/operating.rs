@@ -54,6 +54,35 @@ async fn status_and_health_fail_while_rows_are_refused_and_say_what_to_start() {
     }
 }
 
+/// Only the whole system's check may ask a worker, or wait for one that is silent.
+#[test]
+fn a_gateways_health_is_told_before_a_silent_node_is_given_up() {
+    let system = System::start(&["--workers", "4"]);
+    let console = system.status()["console"].as_str().unwrap().to_owned();
+    let check = |path: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["-sf", "--noproxy", "*", &format!("{console}{path}")]).stdout(Stdio::null());
+        curl
+    };
+    let pid = |name| Pid::from_raw(system.node(name)["pid"].as_i64().unwrap() as i32);
+    let [worker, member, other_member] = ["worker-1", "council-1", "council-2"].map(pid);
+    [worker, member].into_iter().for_each(|it| kill(it, Signal::SIGSTOP).unwrap());
+    eventually("it is answered while a poll of all the nodes still waits", || {
+        // Longer than either answer is kept.
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        let mut of_system = check("/health").spawn().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        succeed(&mut check("/health/gateway"));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        let is_first = of_system.try_wait().unwrap().is_none();
+        of_system.wait().unwrap();
+        is_first
+    });
+
+    kill(other_member, Signal::SIGSTOP).unwrap();
+    eventually("it is of no use", || !check("/health/gateway").status().unwrap().success());
+}
+
 #[tokio::test]
 async fn a_restart_takes_changed_settings_or_says_why_not() {
     let system = System { directory: TempDir::new().unwrap(), port: free_port() };
