@@ -16,6 +16,8 @@ issues](../../docs/known-issues.md).
 | [One member from a copy of the system overwrote the other members' logs](copy-of-the-system-replaces-the-council.md) |
 | [A log that had lost a compaction destroyed the slice's rows on both disks](copy-without-files-replaces-good-one.md) |
 | [A council that had lost commits was believed, and a new table showed another table's rows](council-that-has-gone-back.md) |
+| [A reordered topology served a new, empty database](reordered-topology-serves-nothing.md) |
+| [One rack held both copies of its rows](one-rack-holds-both-copies.md) |
 | [A damaged file was copied to the returning worker, and the good third copy was deleted](damaged-file-replaces-third-copy.md) |
 | [`drain` said that a starting worker had handed over slices of which it had the only copy](drain-gives-up-only-copy.md) |
 | [A worker on another system's directory served its rows, and its peers' copies followed it](foreign-directory-is-served-by-a-worker.md) |
@@ -215,6 +217,7 @@ issues](../../docs/known-issues.md).
 | [A cast that failed in a cascade quoted a row to a user who may not read it](cascade-quotes-a-hidden-value.md) |
 | [A link out of `file_locations` told whether its target existed](dangling-link-tells-what-is-missing.md) |
 | [Any user's cursors could fill a disk](held-cursors-fill-the-disk.md) |
+| [Anybody on the machine could read the logs](logs-readable-by-anybody.md) |
 | [A function named `"current_date"` took the place of the keyword](function-named-like-a-keyword.md) |
 | [The history of queries showed values that a view hides](history-shows-hidden-values.md) |
 | [Large rows took both copies far past their memory](large-rows-fill-workers.md) |

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use understudy_placement::Site;
+
 /// One worker's limits for replication. Workers need not agree on them.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -22,9 +24,9 @@ pub struct Settings {
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrub over all the files, or over the log.
     pub scrub_rest: Duration,
-    /// The machine of each worker, by any numbering. A third worker from outside the cluster is
-    /// sought on a third machine. Empty if all share one.
-    pub machines: Vec<u32>,
+    /// Where each worker runs, so that a third worker can be sought on a third machine and in a
+    /// third rack. Empty if all share one machine.
+    pub sites: Vec<Site>,
 }
 
 impl Default for Settings {
@@ -37,7 +39,7 @@ impl Default for Settings {
             is_crowded: false,
             scrub_bytes_per_second: 4 << 20,
             scrub_rest: Duration::from_secs(600),
-            machines: Vec::new(),
+            sites: Vec::new(),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! to a *slice*, which is the unit of replication. A slice has two copies: one on its primary
 //! worker, and one on its fallback worker, which is in the same cluster. The layout does not change
 //! when workers fail. A table's [`Hashing`] may instead keep related rows on a few slices.
+//! [`sites`] has the rules that keep a cluster's workers on different machines and racks.
 //!
 //! The [`Map`] adds what does change: for each slice, the [`Roles`] say which copies are current
 //! and which of them is acting as primary.
@@ -16,6 +17,7 @@ mod ids;
 mod layout;
 mod map;
 mod partitioning;
+pub mod sites;
 mod watermark;
 
 pub use hash::{BUCKETS, Bucket, hash_alike};
@@ -23,4 +25,5 @@ pub use ids::*;
 pub use layout::{Layout, LayoutError, MAX_CLUSTER_SIZE, Slice, even_clusters};
 pub use map::{Map, Member, Position, Roles};
 pub use partitioning::Hashing;
+pub use sites::Site;
 pub use watermark::Watermark;

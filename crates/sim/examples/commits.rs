@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use understudy_council::{Client, Config};
 use understudy_host::MachineId;
 use understudy_host::simulated::{self, DiskFaults, World};
-use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
+use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, Site, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, Filter, Key, TableId, TableShape, Value};
 use understudy_transaction::{AddedColumn, Operation, Operations, ReadBack};
 use understudy_transaction::{Coordinator, Result, Transaction};
@@ -167,7 +167,8 @@ impl System {
             (0..arguments.workers).for_each(|id| world.place(WorkerId(id), machine(id)));
             (0..arguments.gateways)
                 .for_each(|id| world.place(GatewayId(id), machine(MACHINES - 1)));
-            settings.fallback.machines = (0..arguments.workers).map(|id| id % MACHINES).collect();
+            settings.fallback.sites =
+                (0..arguments.workers).map(|id| Site::on_machine(id % MACHINES)).collect();
         }
         for member in 0..config.members {
             understudy_council::serve(&world.boot(CouncilId(member)), config.clone());

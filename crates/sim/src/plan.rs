@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use understudy_host::MachineId;
 use understudy_host::simulated::Scheduling;
-use understudy_placement::{Layout, NodeId};
+use understudy_placement::{Layout, NodeId, Site};
 
 use crate::dice::Dice;
 
@@ -230,8 +230,9 @@ impl Plan {
         settings.fallback.missed_change_budget = self.missed_change_budget;
         settings.fallback.disk_reserve = 2 << 10;
         settings.fallback.scrub_rest = self.scrub_rest;
-        settings.fallback.machines =
-            (0..self.workers as u32).map(|worker| worker % self.machines).collect();
+        settings.fallback.sites = (0..self.workers as u32)
+            .map(|worker| Site::on_machine(worker % self.machines))
+            .collect();
         settings.undo_budget = self.undo_budget;
         settings
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
-use understudy_placement::{NodeId, SliceId, WorkerId};
+use understudy_placement::{Layout, NodeId, SliceId, WorkerId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
@@ -35,6 +35,7 @@ pub enum Request {
     Depart(Departure),
     IsDeparting,
     Adopt(Vec<Machine>),
+    Layout,
 
     CompareCopies,
     CurrentCopies,
@@ -67,6 +68,11 @@ pub enum Reply {
     Nothing,
     Done(Result<(), String>),
     IsDeparting(bool),
+    /// Unless it is known, it is the one that the node's topology would give a new system.
+    Layout {
+        layout: Layout,
+        is_known: bool,
+    },
 
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
@@ -136,6 +142,13 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                 Request::IsDeparting => Reply::IsDeparting(lifecycle.is_departing()),
                 Request::Adopt(machines) => {
                     Reply::Done(blocking(move || lifecycle.adopt(machines)).await)
+                }
+                Request::Layout => {
+                    let read = move || {
+                        let is_known = lifecycle.system.known_layout()?.is_some();
+                        Ok(Reply::Layout { layout: lifecycle.system.layout()?, is_known })
+                    };
+                    blocking(read).await.unwrap_or(Reply::Nothing)
                 }
                 Request::PendingChanges => Reply::PendingChanges(
                     blocking(move || reconfiguration::pending(&lifecycle.system)).await,

@@ -7,9 +7,8 @@
 //! password               of the user `understudy`
 //! ```
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -25,6 +24,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use sha2::{Digest, Sha256};
 use understudy_host::real::Tls;
+
+use crate::privacy;
 
 /// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many
 /// times dearer.
@@ -78,10 +79,8 @@ impl Credentials {
 
         files.into_iter().try_for_each(|(name, text)| {
             let path = directory.join(name);
-            fs::create_dir_all(directory)
-                .and_then(|()| {
-                    OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)
-                })
+            privacy::create_directory(directory)
+                .and_then(|()| privacy::file_options().write(true).create_new(true).open(&path))
                 .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
                 .map_err(|source| CredentialsError::File { path, source })
         })

@@ -7,6 +7,7 @@ use understudy_placement::NodeId;
 
 use crate::settings::SettingError;
 use crate::topology::TopologyError;
+use crate::topology::changes::Conflict;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -20,6 +21,21 @@ pub enum Error {
     #[error("the system in {} has {what} {has}, and cannot be reopened with \
              {asked}", directory.display())]
     Mismatch { directory: PathBuf, what: &'static str, has: String, asked: String },
+    #[error("this topology does not fit the system in {}, and nothing was changed: \
+             {conflict}", directory.display())]
+    Unfit { directory: PathBuf, conflict: Conflict },
+    #[error(
+        "{} holds {found}, but the topology gives this machine {missing}, which would start \
+         empty. Put the machines back in their order, or else move {found} out of that directory",
+        directory.display()
+    )]
+    OtherNodes { directory: PathBuf, found: NodeId, missing: NodeId },
+    #[error(
+        "the machine of {0} has a topology with other clusters; give every machine the same file"
+    )]
+    OtherTopology(NodeId),
+    #[error("there cannot be more racks than machines")]
+    TooManyRacks,
     #[error("cannot listen on {address}: {source}")]
     PortTaken { address: String, source: io::Error },
     #[error(

@@ -23,7 +23,7 @@ use crate::predecessor::{self, outwait};
 use crate::runtimes::{NodeRuntimes, cores};
 use crate::system::System;
 use crate::topology::NodeLocation;
-use crate::{admin, console, crashes};
+use crate::{admin, console, crashes, joining};
 
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
@@ -39,6 +39,8 @@ const THROTTLED_SHARE: f64 = 0.25;
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let location = system.local_seat(node)?;
     let _claim = system.claim(&node.to_string())?;
+    system.require_own_directories()?;
+    system.close_to_others();
 
     if system.has_own_session(node) {
         // This fails for a node that was started by hand, which only leaves it less of the
@@ -65,6 +67,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
         admin::serve_starting(&host, lifecycle.clone());
         crashes::serve(system, &host);
+        joining::learn_layout(system, &host).await?;
         match node {
             NodeId::Council(_) => understudy_council::serve_with_history(
                 &host,
@@ -94,10 +97,7 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
     settings.fallback.is_crowded = crate::runtimes::is_crowded(system);
     settings.fallback.missed_change_budget = chosen.missed_change_budget_bytes();
     settings.fallback.disk_reserve = chosen.disk_reserve_bytes();
-    let machines = (0..).zip(&system.topology.machines);
-    settings.fallback.machines = machines
-        .flat_map(|(number, machine)| std::iter::repeat_n(number, machine.workers as usize))
-        .collect();
+    settings.fallback.sites = system.topology.sites(|machine| machine.workers);
     let copies = match location.node {
         NodeId::Worker(id) => settings.council.layout.slices_on(id).count(),
         _ => 0,

@@ -15,7 +15,7 @@ use understudy_placement::{Map, NodeId, WorkerId};
 use crate::admin::{self, Reply, Request};
 use crate::error::{Error, Result};
 use crate::system::System;
-use crate::topology::NodeLocation;
+use crate::topology::{NodeLocation, racks};
 
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
@@ -32,6 +32,8 @@ pub struct NodeStatuses {
     pub sql: Vec<String>,
     pub console: String,
     pub nodes: Vec<Node>,
+    /// The ways in which the loss of one rack would refuse rows.
+    pub rack_warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -39,6 +41,9 @@ pub struct Node {
     pub name: String,
     pub role: &'static str,
     pub host: String,
+    /// The same as `host`.
+    pub machine: String,
+    pub rack: Option<String>,
     /// Known only for the nodes of this machine.
     pub pid: Option<i32>,
     pub dir: PathBuf,
@@ -142,6 +147,7 @@ impl StatusPoller {
             sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(),
             console,
             nodes,
+            rack_warnings: racks::warnings(&self.system.topology, &self.map().layout),
         }
     }
 
@@ -194,7 +200,19 @@ impl StatusPoller {
                 location.machine.host.clone(),
                 self.system.directory_of(location),
             );
-            Node { name, role, host, pid: self.pid_of(location), dir, state, leader, worker }
+            let (machine, rack) = (host.clone(), location.machine.rack.clone());
+            Node {
+                name,
+                role,
+                host,
+                machine,
+                rack,
+                pid: self.pid_of(location),
+                dir,
+                state,
+                leader,
+                worker,
+            }
         };
         locations.iter().zip(replies.into_values()).map(node).collect()
     }

@@ -3,6 +3,7 @@
 //! ```text
 //! topology.toml   the whole system
 //! topology-source.toml   where `up --topology` took that from
+//! clusters.json   the layout, or null until the machine has learned it
 //! machine         which of its machines this is
 //! NODE/           all of one node's durable state
 //! logs/NAME.log
@@ -12,8 +13,9 @@
 //! Whether a process lives is asked of its lock and never of a recorded pid, which could have been
 //! reused.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -24,14 +26,16 @@ use nix::libc;
 use nix::unistd::Pid;
 use understudy_host::Host;
 use understudy_host::real::{self, Peers};
-use understudy_placement::NodeId;
+use understudy_placement::{Layout, NodeId};
 
-use crate::allocator;
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, NodeLocation, Topology};
+use crate::{allocator, privacy};
 
 pub const SUPERVISOR: &str = "supervisor";
+
+const LAYOUT_FILE: &str = "clusters.json";
 
 #[derive(Clone)]
 pub struct System {
@@ -67,14 +71,12 @@ impl System {
     /// The same nodes, some of the other machines' at new addresses.
     pub fn with_machines(&self, machines: Vec<Machine>) -> Result<System> {
         let share = |machine: &Machine| (machine.councils, machine.gateways, machine.workers);
-        let place =
-            |machines: &[Machine]| machines.iter().position(|machine| *machine == self.machine);
         if !machines.iter().map(share).eq(self.topology.machines.iter().map(share)) {
             return Err(Error::NotAReplacement(
                 "every machine must keep its place and its nodes".into(),
             ));
         }
-        if place(&machines) != place(&self.topology.machines) {
+        if !machines[self.place()].runs_as(&self.machine) {
             return Err(Error::NotAReplacement(format!(
                 "{} is running, and cannot change",
                 self.machine.host
@@ -87,6 +89,81 @@ impl System {
         )
     }
 
+    /// Where this machine is in the topology's list.
+    pub fn place(&self) -> usize {
+        self.topology.machines.iter().take_while(|it| it.host != self.machine.host).count()
+    }
+
+    /// The system's layout, unless this machine [has yet to learn it](crate::joining).
+    pub fn known_layout(&self) -> Result<Option<Layout>> {
+        let path = self.directory.join(LAYOUT_FILE);
+        let layout: Option<Layout> = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let has_run = System::exists_in(&self.directory)
+                    && self.local_seats().iter().any(|it| self.directory_of(it).exists());
+                has_run.then(|| self.topology.layout_of_format_8()).transpose()?
+            }
+            read => read
+                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+                .doing(format!("read {}", path.display()))?,
+        };
+        match layout {
+            Some(layout) if layout.worker_count() != self.topology.worker_count() => {
+                Err(Error::Mismatch {
+                    directory: self.directory.clone(),
+                    what: "a worker count of",
+                    has: layout.worker_count().to_string(),
+                    asked: self.topology.worker_count().to_string(),
+                })
+            }
+            layout => Ok(layout),
+        }
+    }
+
+    /// The known layout, or else the one that the system will have if it is new.
+    pub fn layout(&self) -> Result<Layout> {
+        self.known_layout()?.map_or_else(|| Ok(self.topology.choose_layout()?), Ok)
+    }
+
+    pub fn save_layout(&self, layout: Option<&Layout>) -> Result<()> {
+        self.write_file(LAYOUT_FILE, &format!("{}\n", serde_json::json!(layout)))
+    }
+
+    /// Fails if a worker or a member would start empty beside the directory of another of its kind.
+    /// The nodes have then been numbered anew, or the disk is another machine's.
+    pub fn require_own_directories(&self) -> Result<()> {
+        let own = Vec::from_iter(self.local_seats().iter().map(|location| location.node));
+        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let found = Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        for &missing in own.iter().filter(|node| !found.contains(*node)) {
+            let is_alike = |node: &NodeId| match (node, missing) {
+                (NodeId::Worker(_), NodeId::Worker(_))
+                | (NodeId::Council(_), NodeId::Council(_)) => !own.contains(node),
+                _ => false,
+            };
+            if let Some(found) = found.iter().copied().find(is_alike) {
+                return Err(Error::OtherNodes {
+                    directory: self.directory.clone(),
+                    found,
+                    missing,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps other users out of whatever an earlier release, or an operator, has left open. The
+    /// directory itself may be shared with other programs, and so may the target of a link `logs`.
+    pub fn close_to_others(&self) {
+        let names = ["logs", "run", "machine", "topology.toml", "topology-source.toml"];
+        let own = names.map(|name| self.directory.join(name)).into_iter();
+        let nodes = self.local_seats().into_iter().flat_map(|location| {
+            [self.directory_of(&location), self.log_of(&location.node.to_string())]
+        });
+        let paths = own.filter(|path| !path.is_symlink()).chain(nodes);
+        paths.chain([self.log_of(SUPERVISOR)]).for_each(|path| privacy::close(&path));
+    }
+
     pub fn save(&self) -> Result<()> {
         self.write_file("machine", &format!("{}\n", self.machine.host))?;
         self.write_file("topology.toml", &self.topology.to_toml())
@@ -95,10 +172,13 @@ impl System {
     /// Replaces a file of the system's directory, atomically and durably.
     pub fn write_file(&self, name: &str, text: &str) -> Result<()> {
         let replace = || {
-            fs::create_dir_all(&self.directory)?;
+            privacy::create_directory(&self.directory)?;
             // All of a machine's nodes may be saving at once.
             let temporary = self.directory.join(format!("{name}.{}", std::process::id()));
-            let mut file = File::create(&temporary)?;
+            let mut file =
+                privacy::file_options().write(true).create(true).truncate(true).open(&temporary)?;
+            // If root runs a command, the nodes' own user must still be able to read the file.
+            _ = fchown(&file, Some(fs::metadata(&self.directory)?.uid()), None);
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
             fs::rename(temporary, self.directory.join(name))?;
@@ -153,7 +233,7 @@ impl System {
     pub fn council_config(&self) -> Result<understudy_council::Config> {
         Ok(understudy_council::Config {
             members: self.topology.council_size(),
-            layout: Arc::new(self.topology.layout()?),
+            layout: Arc::new(self.layout()?),
         })
     }
 
@@ -256,8 +336,8 @@ fn this_program() -> Result<PathBuf> {
 }
 
 fn append_to(path: &Path) -> io::Result<File> {
-    path.parent().map(fs::create_dir_all).transpose()?;
-    OpenOptions::new().create(true).append(true).open(path)
+    path.parent().map(privacy::create_directory).transpose()?;
+    privacy::file_options().create(true).append(true).open(path)
 }
 
 fn whole_file() -> libc::flock {

@@ -1,13 +1,15 @@
 //! Chooses a slice's third worker among the workers that hold no copy of it.
 //!
 //! Another worker of the cluster is preferred, and then one outside the cluster.
-//! Within those, a worker on a third machine is preferred, since a machine fails as a whole.
+//! Within those, a worker on a third machine is preferred, since a machine fails as a whole, and
+//! then one in a third rack. One in the survivor's own rack is used only while no other is fit,
+//! even if that other is outside the cluster.
 //!
 //! A worker on the survivor's own machine is the last resort. A machine that loses packets hears
 //! only its own workers, and is likely to fail altogether. So it is not enough that the survivor
 //! cannot reach the other candidates: the council must be unable to as well.
 
-use understudy_placement::{Layout, Member, Slice, WorkerId};
+use understudy_placement::{Layout, Member, Site, Slice, WorkerId};
 
 use crate::node::health::{Fault, Health};
 
@@ -17,7 +19,7 @@ const PREFERRED_OUTSIDE: usize = 2;
 const MIN_OUTSIDE: usize = 16;
 
 /// The [`Candidates::distance`] of having no third worker. One that is farther must not be used.
-const NO_THIRD_WORKER: u8 = 4;
+const NO_THIRD_WORKER: u8 = 5;
 
 /// The workers that may be one slice's third worker, in order of preference.
 #[derive(Clone, Debug)]
@@ -26,21 +28,24 @@ pub struct Candidates {
     pub outside_cluster: Vec<WorkerId>,
     /// Those that would be lost together with this worker, and so make a poor third worker for it.
     on_own_machine: Vec<WorkerId>,
+    /// The same, if its whole rack is lost.
+    in_own_rack: Vec<WorkerId>,
 }
 
 impl Candidates {
-    pub fn of(layout: &Layout, slice: &Slice, me: WorkerId, machines: &[u32]) -> Candidates {
+    pub fn of(layout: &Layout, slice: &Slice, me: WorkerId, sites: &[Site]) -> Candidates {
         let members = layout.members(slice.cluster);
         let holders = [slice.primary, slice.fallback];
         let mut in_cluster: Vec<_> =
             members.iter().copied().filter(|member| !holders.contains(member)).collect();
-        let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
-        let apart =
-            |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
-        // Prefer a worker on a third machine. Among those, take the next member after the fallback,
-        // which spreads the work evenly.
-        in_cluster.sort_by_key(|candidate| {
-            (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0))
+        let site = |worker: &WorkerId| sites.get(worker.0 as usize).copied().unwrap_or_default();
+        let machine = |worker: &WorkerId| site(worker).machine;
+        let crowding = |worker: &WorkerId| site(worker).crowding(holders.iter().map(site));
+        let apart = |worker: &WorkerId| crowding(worker).on_machine == 0;
+        // Among those that are equally far, take the next member after the fallback, which spreads
+        // the work evenly.
+        in_cluster.sort_by_key(|it| {
+            (!apart(it), crowding(it).in_rack > 0, it.0.wrapping_sub(slice.fallback.0))
         });
 
         let count = layout.worker_count() as u32;
@@ -48,6 +53,7 @@ impl Candidates {
         let outside = following.filter(|worker| !members.contains(worker));
         let mut outside_cluster: Vec<_> =
             outside.clone().filter(apart).take(PREFERRED_OUTSIDE).collect();
+        let in_other_racks = in_other_racks(slice, outside.clone().filter(apart), site);
         // One worker of every cluster may be down at once, so only a whole cluster is sure to have
         // one that is up.
         for worker in outside {
@@ -60,13 +66,23 @@ impl Candidates {
                 }
             }
         }
-        outside_cluster.sort_by_key(|worker| (!apart(worker), machine(worker) == machine(&me)));
-        let mut on_own_machine: Vec<_> =
-            in_cluster.iter().chain(&outside_cluster).copied().collect();
-        // If every candidate shares this machine, none is worse than another.
-        let has_choice = on_own_machine.iter().any(|worker| machine(worker) != machine(&me));
-        on_own_machine.retain(|worker| has_choice && machine(worker) == machine(&me));
-        Candidates { in_cluster, outside_cluster, on_own_machine }
+        // These are added, and displace nobody, so a record that was stored before the racks were
+        // named can still be found.
+        outside_cluster.retain(|worker| !in_other_racks.contains(worker));
+        outside_cluster.splice(..0, in_other_racks);
+        let shares_my_rack = |worker: &WorkerId| site(worker).shares_rack(site(&me));
+        outside_cluster.sort_by_key(|it| {
+            (!apart(it), machine(it) == machine(&me), shares_my_rack(it), crowding(it).in_rack > 0)
+        });
+        // If every candidate is as near as that, none is worse than another.
+        let those = |is_near: &dyn Fn(&WorkerId) -> bool| {
+            let all = || in_cluster.iter().chain(&outside_cluster).copied();
+            let has_choice = all().any(|worker| !is_near(&worker));
+            Vec::from_iter(all().filter(|worker| has_choice && is_near(worker)))
+        };
+        let on_own_machine = those(&|worker| machine(worker) == machine(&me));
+        let in_own_rack = those(&shares_my_rack);
+        Candidates { in_cluster, outside_cluster, on_own_machine, in_own_rack }
     }
 
     pub fn all(&self) -> impl Iterator<Item = WorkerId> {
@@ -76,8 +92,8 @@ impl Candidates {
     /// The candidates outside the cluster that must be watched for a good third worker to be known.
     pub fn outside_to_watch(&self, health: &Health) -> &[WorkerId] {
         let preferred = &self.outside_cluster[..self.outside_cluster.len().min(PREFERRED_OUTSIDE)];
-        if self.in_cluster.iter().any(|&it| health.is_promising(it) && !self.shares_own_machine(it))
-        {
+        let is_near = |it| self.shares_own_machine(it) || self.in_own_rack.contains(&it);
+        if self.in_cluster.iter().any(|&it| health.is_promising(it) && !is_near(it)) {
             &[]
         } else if preferred.iter().any(|&it| health.is_promising(it)) {
             preferred
@@ -158,9 +174,57 @@ impl Candidates {
             {
                 NO_THIRD_WORKER + 1
             }
-            Some(member) if health.is_short_of_room(member.worker) => 3,
-            Some(member) if health.fault(member) == Some(Fault::Quarantined) => 2,
-            Some(member) => u8::from(self.shares_own_machine(member.worker)),
+            Some(member) if health.is_short_of_room(member.worker) => 4,
+            Some(member) if health.fault(member) == Some(Fault::Quarantined) => 3,
+            Some(member) if self.shares_own_machine(member.worker) => 2,
+            Some(member) => u8::from(self.in_own_rack.contains(&member.worker)),
         }
+    }
+}
+
+/// For each holder of `slice`, a few of `workers` outside its rack, and in a third rack if there is
+/// one. Each slice takes different ones, so that a lost rack's records do not all go to one
+/// machine.
+fn in_other_racks(
+    slice: &Slice,
+    workers: impl Iterator<Item = WorkerId> + Clone,
+    site: impl Fn(&WorkerId) -> Site,
+) -> Vec<WorkerId> {
+    let holders = [site(&slice.primary), site(&slice.fallback)];
+    if holders.iter().all(|holder| holder.rack.is_none()) {
+        return Vec::new();
+    }
+    let away_from = |racks: &[Site]| {
+        let is_away = |worker: &WorkerId| !racks.iter().any(|it| it.shares_rack(site(worker)));
+        let mut away = Vec::from_iter(workers.clone().filter(is_away));
+        away.sort();
+        let step = away.len().div_ceil(PREFERRED_OUTSIDE).max(1);
+        let first = slice.id.0 as usize % away.len().max(1);
+        away.rotate_left(first);
+        Vec::from_iter(away.into_iter().step_by(step))
+    };
+    let mut chosen = away_from(&holders);
+    if chosen.is_empty() {
+        chosen = [away_from(&holders[..1]), away_from(&holders[1..])].concat();
+    }
+    chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// As in a system whose clusters were formed before its racks were named.
+    #[test]
+    fn the_records_of_a_racks_slices_are_spread_over_the_other_racks() {
+        let sites = Vec::from_iter((0..200).map(|it| Site { machine: it, rack: Some(it / 40) }));
+        let (layout, mut records) = (Layout::even(200, 4).unwrap(), BTreeMap::new());
+        for slice in layout.slices().iter().filter(|slice| slice.primary.0 < 40) {
+            let first = Candidates::of(&layout, slice, slice.primary, &sites).outside_cluster[0];
+            *records.entry(first.0).or_insert(0) += 1;
+        }
+        assert!(records.iter().all(|(worker, count)| *worker >= 40 && *count == 1), "{records:?}");
     }
 }

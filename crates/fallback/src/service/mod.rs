@@ -97,7 +97,7 @@ impl<M: Machine> Fallback<M> {
         });
         let copies = copies.into_iter().map(|(slice, recovered)| {
             let candidates =
-                Candidates::of(&layout, &recovered.slice, worker, &node.settings.machines);
+                Candidates::of(&layout, &recovered.slice, worker, &node.settings.sites);
             (slice, Arc::new(SliceCopy::new(node.clone(), context.clone(), candidates, recovered)))
         });
         let local = LocalCopies { copies: Arc::new(copies.collect()), node: node.clone() };

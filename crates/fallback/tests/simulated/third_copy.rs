@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use understudy_fallback::{Assessment, DiskFull, Role, SalvageError, Settings};
 use understudy_host::MachineId;
 use understudy_host::simulated::{DiskFaults, DiskImage, PacketLoss};
-use understudy_placement::{Epoch, Layout, NodeId, Roles, SliceId, WorkerId};
+use understudy_placement::{Epoch, Layout, NodeId, Roles, Site, SliceId, WorkerId};
 
 use crate::ledger::Line;
 use crate::scenarios::run_with_no_third_copy;
@@ -692,7 +692,8 @@ fn a_third_worker_deletes_the_files_that_were_compacted_away() {
 #[test]
 fn the_third_worker_is_on_another_machine_than_the_survivor() {
     // The only other worker of the cluster shares the survivor's machine.
-    let settings = Settings { machines: vec![0, 1, 1, 2, 3, 4], ..ample_budget() };
+    let settings =
+        Settings { sites: [0, 1, 1, 2, 3, 4].map(Site::on_machine).into(), ..ample_budget() };
     run_with(1, Layout::even(6, 3).unwrap(), settings, async |system| {
         system.evict_wrongly().await;
         [SURVIVOR, WorkerId(2)].into_iter().for_each(|worker| system.destroy(worker));
@@ -700,10 +701,23 @@ fn the_third_worker_is_on_another_machine_than_the_survivor() {
     });
 }
 
+#[test]
+fn the_third_worker_is_in_another_rack_than_the_survivor() {
+    // The rest of the cluster is in the survivor's rack, and so are the next workers after it.
+    let racks = [0, 1, 1, 1, 1, 1, 2, 2, 2];
+    let sites = (0..).zip(racks).map(|(machine, rack)| Site { machine, rack: Some(rack) });
+    let settings = Settings { sites: sites.collect(), ..ample_budget() };
+    run_with(1, Layout::even(9, 3).unwrap(), settings, async |system| {
+        system.evict_wrongly().await;
+        (1..6).for_each(|worker| system.destroy(WorkerId(worker)));
+        system.assert_takes_over(EVICTED).await;
+    });
+}
+
 /// As on a machine that loses packets. The council reaches every worker.
 #[test]
 fn a_survivor_that_hears_only_its_own_machine_commits_nothing_that_would_be_lost_with_it() {
-    let settings = Settings { machines: [0, 1, 2].repeat(2), ..ample_budget() };
+    let settings = Settings { sites: [0, 1, 2].map(Site::on_machine).repeat(2), ..ample_budget() };
     run_with(1, Layout::even(6, 3).unwrap(), settings, async |system| {
         let neighbour = WorkerId(4);
         system.evict_wrongly().await;
@@ -721,7 +735,8 @@ fn a_survivor_that_hears_only_its_own_machine_commits_nothing_that_would_be_lost
 #[test]
 fn the_third_worker_shares_the_survivors_machine_while_all_others_are_down() {
     for (workers, cluster_size) in [(4, 2), (8, 2)] {
-        let settings = Settings { machines: [0, 1].repeat(workers / 2), ..ample_budget() };
+        let settings =
+            Settings { sites: [0, 1].map(Site::on_machine).repeat(workers / 2), ..ample_budget() };
         let layout = Layout::even(workers, cluster_size).unwrap();
         run_with(1, layout, settings, async |system| {
             let lost = || system.layout.workers().step_by(2);
@@ -746,7 +761,7 @@ fn the_third_worker_shares_the_survivors_machine_while_all_others_are_down() {
 #[test]
 fn a_whole_machine_may_evict_its_peers_and_then_be_destroyed() {
     // Three machines with a worker of each cluster on each.
-    let settings = Settings { machines: [0, 1, 2].repeat(3), ..ample_budget() };
+    let settings = Settings { sites: [0, 1, 2].map(Site::on_machine).repeat(3), ..ample_budget() };
     run_with(1, Layout::even(9, 3).unwrap(), settings, async |system| {
         let on = |machine: u32| (0..3).map(move |cluster| WorkerId(3 * cluster + machine));
         on(0).for_each(|evicted| system.world.isolate(evicted));

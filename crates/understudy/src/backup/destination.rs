@@ -83,7 +83,7 @@ impl Destination {
         }
         root.create_folder()?;
         let was_empty = require_vacant(&root)?;
-        lock.parent().create_folder()?;
+        create_closed(&lock.parent())?;
         let mut lock =
             File::options().create(true).append(true).open(lock.to_string()).at(&root)?;
         match lock.try_lock() {
@@ -95,7 +95,7 @@ impl Destination {
         }
         // Another backup may have finished just before the lock was taken.
         require_vacant(&root)?;
-        remove_saved(&root).and_then(|()| root.join(TABLES).create_folder())?;
+        remove_saved(&root).and_then(|()| create_closed(&root.join(TABLES)))?;
         if let Err(error) = lock.set_len(0).and_then(|()| lock.write_all(&owner.signature())) {
             remove_saved(&root).and_then(|()| root.join(UNFINISHED).remove())?;
             return Err(error).at(&root);
@@ -150,6 +150,11 @@ fn require_vacant(location: &Location) -> Result<bool> {
     } else {
         Err(BackupError::Occupied(location.clone()))
     }
+}
+
+/// Other users must not learn the tables' names, nor be able to take the lock.
+fn create_closed(folder: &Location) -> understudy_values::Result<()> {
+    folder.create_folder().map(|()| crate::privacy::close(Path::new(&folder.to_string())))
 }
 
 fn remove_saved(root: &Location) -> understudy_values::Result<()> {

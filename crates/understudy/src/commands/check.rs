@@ -15,7 +15,7 @@ use crate::system::System;
 const ROUNDS: usize = 2;
 
 pub async fn run(system: &System) -> Result<()> {
-    let (host, layout) = (system.operator()?, system.topology.layout()?);
+    let (host, layout) = (system.operator()?, system.layout()?);
     let mut findings = BTreeMap::new();
     // A slice that is being handed back may be missed by both its workers.
     for _ in 0..ROUNDS {

@@ -1,14 +1,16 @@
 //! `understudy plan`: larger and more scattered clusters ease a failure, and make a second one
-//! likelier to matter. The choice recommended is the safest whose extra load the machines can bear.
+//! likelier to matter. The choice recommended is the safest whose extra load the machines can bear,
+//! among those that best survive the loss of a rack.
 
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
+use understudy_placement::sites::{choose_apart, slices_in_one_rack};
 
 use crate::error::{Context, Error, Result};
 use crate::topology::risk::{Chances, Failures, Risk};
-use crate::topology::{Machine, PeerPlacement, Topology};
+use crate::topology::{Machine, PeerPlacement, Topology, racks};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -16,6 +18,9 @@ pub struct Options {
     machines: u32,
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..=50_000))]
     workers: u32,
+    /// Racks, among which the machines are divided evenly and in order [default: none are named]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    racks: Option<u32>,
     /// The size of one copy of the data, such as 600TB
     #[arg(long)]
     data: ByteSize,
@@ -32,34 +37,56 @@ pub struct Options {
     to: Option<PathBuf>,
 }
 
+struct Choice {
+    topology: Topology,
+    risk: Risk,
+    /// The largest share of the slices that has both copies in one rack.
+    in_one_rack: f64,
+}
+
 pub fn run(options: &Options) -> Result<()> {
+    if options.racks > Some(options.machines) {
+        return Err(Error::TooManyRacks);
+    }
     let plain = machines_for(options);
     let workers: Vec<u32> = plain.machines.iter().map(|machine| machine.workers).collect();
     let mut choices = Vec::new();
     for cluster_size in [2, 3, 4, 6, 8, 16] {
         for spread in [PeerPlacement::Shared, PeerPlacement::Scattered] {
             let topology = Topology { cluster_size, spread, ..plain.clone() };
-            choices.push((
-                Risk::new(&topology.layout()?, &workers, options.data.as_u64(), options.failures),
+            let (layout, sites) = (topology.choose_layout()?, topology.sites(|it| it.workers));
+            let in_racks = slices_in_one_rack(&layout, &sites);
+            let mut by_rack = vec![0u32; workers.len()];
+            in_racks.for_each(|(_, rack)| by_rack[rack as usize] += 1);
+            let most = by_rack.into_iter().max().unwrap_or(0);
+            choices.push(Choice {
+                risk: Risk::new(&layout, &workers, options.data.as_u64(), options.failures),
+                in_one_rack: f64::from(most) / layout.slices().len() as f64,
                 topology,
-            ));
+            });
         }
     }
-    choices.retain(|(risk, _)| !risk.has_both_copies_together());
-    println!("{}\n", compare(&choices, options.simulate));
+    choices.retain(|choice| !choice.risk.has_both_copies_together());
+    println!("{}\n", compare(&choices, options));
+    println!("The chances are for machines that fail one by one, and count no failure of a rack.");
 
     let overload = |risk: &Risk| (risk.extra_load() - f64::from(options.headroom) / 100.0).max(0.0);
-    let preferred = |a: &Risk, b: &Risk| {
-        overload(a).total_cmp(&overload(b)).then(a.chances().lost.total_cmp(&b.chances().lost))
+    let preferred = |a: &&Choice, b: &&Choice| {
+        (a.in_one_rack.total_cmp(&b.in_one_rack))
+            .then(overload(&a.risk).total_cmp(&overload(&b.risk)))
+            .then(a.risk.chances().lost.total_cmp(&b.risk.chances().lost))
     };
-    let (risk, topology) =
-        choices.iter().min_by(|a, b| preferred(&a.0, &b.0)).ok_or(Error::NoSafeLayout)?;
+    let Choice { risk, topology, .. } =
+        choices.iter().min_by(preferred).ok_or(Error::NoSafeLayout)?;
     let reason = if overload(risk) > 0.0 { "the nearest to" } else { "the safest within" };
     println!(
         "Recommended: clusters of {}, {}, {reason} {}% extra load.",
         topology.cluster_size, topology.spread, options.headroom
     );
     println!("{}", describe_council(topology.council_size()));
+    for warning in racks::warnings(topology, &topology.choose_layout()?) {
+        println!("Warning: {warning}.");
+    }
     match &options.to {
         Some(path) => {
             std::fs::write(path, topology.to_toml()).doing(format!("write {}", path.display()))?
@@ -86,7 +113,7 @@ fn describe_council(members: u32) -> &'static str {
     }
 }
 
-/// A gateway on every machine, and the council on the first few.
+/// A gateway on every machine, and the council's members far apart.
 fn machines_for(options: &Options) -> Topology {
     let council_size = match options.machines {
         ..3 => 1,
@@ -94,18 +121,24 @@ fn machines_for(options: &Options) -> Topology {
         5.. => 5,
     };
     let machine = |number| Machine {
-        councils: u32::from(number < council_size),
+        rack: options.racks.map(|racks| {
+            format!("rack-{}", u64::from(number) * u64::from(racks) / u64::from(options.machines))
+        }),
         gateways: 1,
         workers: options.workers / options.machines
             + u32::from(number < options.workers % options.machines),
         ..Machine::new(format!("machine-{number}"), "/var/lib/understudy".into())
     };
-    let topology =
+    let mut topology =
         Topology::new("understudy".to_owned(), (0..options.machines).map(machine).collect());
+    for place in choose_apart(&topology.sites(|_| 1), council_size) {
+        topology.machines[place].councils += 1;
+    }
     Topology { credentials: Some("/etc/understudy/credentials".into()), ..topology }
 }
 
-fn compare(choices: &[(Risk, Topology)], simulated_years: Option<u32>) -> String {
+fn compare(choices: &[Choice], options: &Options) -> String {
+    let simulated_years = options.simulate;
     let headings = [
         "cluster size",
         "spread",
@@ -116,11 +149,12 @@ fn compare(choices: &[(Risk, Topology)], simulated_years: Option<u32>) -> String
         "lost in a year",
     ];
     let simulated_headings = simulated_years.map(|_| ["refused, simulated", "lost, simulated"]);
+    let headings = headings.into_iter().chain(simulated_headings.into_iter().flatten());
     let mut table = Table::new();
     table
         .load_style(presets::NOTHING)
-        .set_header(headings.into_iter().chain(simulated_headings.into_iter().flatten()));
-    for (risk, topology) in choices {
+        .set_header(headings.chain(options.racks.map(|_| "rows lost with a rack")));
+    for Choice { topology, risk, in_one_rack } in choices {
         let mut row = vec![
             topology.cluster_size.to_string(),
             topology.spread.to_string(),
@@ -132,6 +166,7 @@ fn compare(choices: &[(Risk, Topology)], simulated_years: Option<u32>) -> String
         for Chances { refused, lost } in [risk.chances()].into_iter().chain(simulated) {
             row.extend([refused, lost].map(|chance| format!("{:.3}%", 100.0 * chance)));
         }
+        row.extend(options.racks.map(|_| format!("{:.3}%", 100.0 * in_one_rack)));
         table.add_row(row);
     }
     table.trim_fmt()

@@ -4,19 +4,26 @@
 //! They cannot be restarted to learn it, because the dead machine's clusters have no worker to
 //! spare.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use futures::future::join_all;
+use understudy_placement::{CouncilId, NodeId};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
+use crate::polling::{State, StatusPoller};
 use crate::system::System;
-use crate::topology::{Machine, Topology};
+use crate::topology::{Machine, Topology, changes, racks};
 
 pub async fn run(old: &System, topology: &Path) -> Result<()> {
-    let new = old.with_machines(Topology::read(topology)?.machines)?;
+    let machines = Topology::read(topology)?.machines;
+    changes::require_same_places(&old.topology.machines, &machines)
+        .map_err(|conflict| Error::NotAReplacement(conflict.to_string()))?;
+    let new = old.with_machines(machines)?;
     let (host, machines) = (new.operator()?, &new.topology.machines);
-    let is_new = |machine: &Machine| !old.topology.machines.contains(machine);
+    let is_new = |machine: &Machine| !old.topology.machines.iter().any(|it| it.runs_as(machine));
+    require_successors(old, machines).await?;
     let mut locations = new.topology.locations();
     locations.retain(|location| !is_new(location.machine));
     let tell = |node| admin::ask(&host, node, Request::Adopt(machines.clone()), SILENCE_LIMIT);
@@ -38,5 +45,50 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
             topology.display()
         );
     }
+    for warning in racks::warnings(&new.topology, &new.layout()?) {
+        eprintln!("warning: {warning}");
+    }
     if failures > 0 { Err(Error::NotTold(failures)) } else { Ok(()) }
+}
+
+/// A machine that is replaced is ignored from then on. So if it still runs, the machines that stay
+/// must be able to serve without it. One that is dead already has nothing more to take away.
+async fn require_successors(old: &System, machines: &[Machine]) -> Result<()> {
+    let locations = old.topology.locations();
+    let nodes = StatusPoller::new(old, old.operator()?)?.nodes(&locations).await;
+    let (mut leaving, mut staying) = (BTreeMap::new(), Vec::new());
+    for (location, node) in locations.iter().zip(nodes) {
+        let stays = machines.iter().any(|it| it.runs_as(location.machine));
+        match node.state {
+            State::Serving if stays => staying.push(location.node),
+            State::Serving | State::CatchingUp if !stays => {
+                leaving.insert(location.node, node.host);
+            }
+            _ => {}
+        }
+    }
+    let refuse = |node: &NodeId, need: String| {
+        Err(Error::NotAReplacement(format!(
+            "{} is running, and without its {node} {need}. Replace one machine at a time, while \
+             the others serve",
+            leaving[node]
+        )))
+    };
+    // The locations are in order, so `staying` is too.
+    let is_staying = |node: &NodeId| staying.binary_search(node).is_ok();
+    for slice in old.layout()?.slices() {
+        let (one, other) = (NodeId::from(slice.primary), NodeId::from(slice.fallback));
+        if leaving.contains_key(&one) && !is_staying(&other) {
+            return refuse(
+                &one,
+                format!("the rows that it shares with {other} would have no copy"),
+            );
+        }
+    }
+    let members = (0..old.topology.council_size()).map(|number| NodeId::from(CouncilId(number)));
+    let has_majority = 2 * members.clone().filter(is_staying).count() > members.len();
+    match members.into_iter().find(|member| leaving.contains_key(member)) {
+        Some(member) if !has_majority => refuse(&member, "the council has no majority".to_owned()),
+        _ => Ok(()),
+    }
 }

@@ -31,7 +31,7 @@ pub async fn drain(system: &System, worker: NodeId) -> Result<()> {
 
 pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     let (host, locations, layout) =
-        (system.operator()?, system.topology.locations(), system.topology.layout()?);
+        (system.operator()?, system.topology.locations(), system.layout()?);
     let poller = StatusPoller::new(system, host.clone())?;
     let nodes = poller.nodes(&locations).await;
     if let Some(names) = not_serving(&nodes) {

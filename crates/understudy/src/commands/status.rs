@@ -37,6 +37,7 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
         statuses.console
     );
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
+    statuses.rack_warnings.iter().for_each(|warning| println!("Warning:  {warning}"));
     let outages = outage::find(&host, &statuses.nodes, &poller.map()).await;
     outages.iter().for_each(|outage| println!("Refused:  {outage}"));
     if outages.is_empty() { Ok(()) } else { Err(Error::RowsRefused) }

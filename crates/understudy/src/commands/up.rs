@@ -11,7 +11,7 @@ use super::Directory;
 use crate::error::{Context, Error, Result};
 use crate::polling::{StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
-use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
+use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology, changes, racks};
 use crate::waiting::within;
 use crate::{predecessor, reconfiguration, supervisor};
 
@@ -68,6 +68,9 @@ pub async fn run(options: Options) -> Result<()> {
                 "Loaded {}. Try:\n\n{QUERIES_TO_TRY}",
                 Demo::load(&system.directory).await?.description()
             );
+        }
+        for warning in racks::warnings(&system.topology, &system.layout()?) {
+            eprintln!("warning: {warning}");
         }
         print_addresses(&system);
         Ok::<(), Error>(())
@@ -138,8 +141,9 @@ pub async fn prepare(options: &Options) -> Result<System> {
     system.peers()?;
     let existing = open_idle(&directory).await?;
     if let Some(existing) = &existing {
-        require_same_layout(existing, &system.topology)?;
+        require_same_layout(existing, &system)?;
     }
+    system.require_own_directories()?;
     for location in system.local_seats() {
         // In a system that exists, a port that is taken is the failure of one node, which reports
         // it.
@@ -151,7 +155,12 @@ pub async fn prepare(options: &Options) -> Result<System> {
         }
         _ = std::fs::remove_file(supervisor::failure_mark(&system, location.node));
     }
+    // A machine with the whole council has nobody to ask whether the system is new.
+    let has_council = system.machine.councils == system.topology.council_size();
+    let layout = if has_council { Some(system.layout()?) } else { system.known_layout()? };
+    system.save_layout(layout.as_ref())?;
     system.save()?;
+    system.close_to_others();
     if let Some(file) = &options.topology {
         reconfiguration::record_source(&system, file)?;
     }
@@ -234,22 +243,14 @@ fn free_ports(preferred: u32, count: u32, is_free: impl Fn(u16) -> bool) -> Resu
 }
 
 /// Rows stay where the first layout put them.
-fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
-    let old = &existing.topology;
-    let locations = |topology: &Topology| {
-        topology.machines.iter().map(|machine| machine.workers).collect::<Vec<_>>()
-    };
+fn require_same_layout(existing: &System, wanted: &System) -> Result<()> {
+    let (old, new) = (&existing.topology, &wanted.topology);
     for (what, has, asked) in [
         ("the name", old.name.clone(), new.name.clone()),
         ("a worker count of", old.worker_count().to_string(), new.worker_count().to_string()),
         ("a cluster size of", old.cluster_size.to_string(), new.cluster_size.to_string()),
         ("a council of", old.council_size().to_string(), new.council_size().to_string()),
         ("the spread", old.spread.to_string(), new.spread.to_string()),
-        (
-            "these workers on its machines:",
-            format!("{:?}", locations(old)),
-            format!("{:?}", locations(new)),
-        ),
     ] {
         if has != asked {
             return Err(Error::Mismatch {
@@ -260,7 +261,17 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
             });
         }
     }
-    Ok(())
+    let unfit = |conflict| Error::Unfit { directory: existing.directory.clone(), conflict };
+    changes::require_same_places(&old.machines, &new.machines).map_err(unfit)?;
+    if existing.place() != wanted.place() {
+        return Err(Error::Mismatch {
+            directory: existing.directory.clone(),
+            what: "the nodes of",
+            has: existing.machine.host.clone(),
+            asked: format!("those of {}", wanted.machine.host),
+        });
+    }
+    changes::require_survivors(old, new, &existing.layout()?, wanted.place()).map_err(unfit)
 }
 
 /// Waits until each of this machine's nodes either serves or has failed to start. Each failure is
@@ -271,7 +282,7 @@ async fn wait_until_serving(
     mut is_supervised: impl FnMut() -> bool,
 ) -> Result<()> {
     let (locations, mut failed) = (system.local_seats(), BTreeSet::new());
-    let is_awaited = |node| {
+    let mut is_awaited = |node| {
         let has_failed = || supervisor::failure_mark(system, node).exists();
         if !is_supervised() {
             // With `--no-restart` it ends once all its nodes have, and only they know the cause.
@@ -283,6 +294,14 @@ async fn wait_until_serving(
         }
         Ok(!failed.contains(&node))
     };
+    if system.known_layout()?.is_none() {
+        // A poller needs the layout to judge a worker, so until then it only watches for failures.
+        let poller = StatusPoller::new(system, system.operator()?)?;
+        tokio::select! {
+            _ = within(Duration::MAX, || !matches!(system.known_layout(), Ok(None))) => {}
+            ended = poller.wait_for_some(&locations, &mut is_awaited) => drop(ended?),
+        }
+    }
     let poller = StatusPoller::new(system, system.operator()?)?;
     match not_serving(&poller.wait_for_some(&locations, is_awaited).await?) {
         None => Ok(()),

@@ -4,14 +4,29 @@
 //! an old disk could have forgotten a commit or a failover. Only the operator can know that no disk
 //! was restored or replaced.
 
+use std::time::{Duration, Instant};
+
 use understudy_council::Client;
 
 use crate::error::{Error, Result};
+use crate::joining;
 use crate::system::System;
 
+/// How long members that were waiting for the layout are given to hear of it.
+const JOINING_LIMIT: Duration = Duration::from_secs(20);
+
 pub async fn run(system: &System) -> Result<()> {
-    let heard = Client::new(&system.operator()?, system.council_config()?).start_with_fewer().await;
-    if heard.len() <= system.topology.council_size() as usize / 2 {
+    let (host, majority) = (system.operator()?, system.topology.council_size() / 2 + 1);
+    // In a system that has never run, the members have not even agreed on its layout.
+    let is_new =
+        system.known_layout()?.is_none() && joining::ask_council(system, &host, majority).await?;
+    let (council, began) = (Client::new(&host, system.council_config()?), Instant::now());
+    let mut heard = council.start_with_fewer().await;
+    while is_new && heard.len() < majority as usize && began.elapsed() < JOINING_LIMIT {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        heard = council.start_with_fewer().await;
+    }
+    if heard.len() < majority as usize {
         return Err(Error::NoMajority {
             running: heard.len(),
             members: system.topology.council_size(),

@@ -1,9 +1,7 @@
-//! Forms clusters so that losing a machine costs each cluster at most one worker, whenever that can
-//! be done.
+//! The clusters of a system that was made in format 8, which did not store them in each machine's
+//! directory. The rule is part of that format, and must never change.
 //!
-//! Each cluster takes one worker from each of the machines that have most left. Drawing down the
-//! fullest machines first is what keeps the last clusters from being left with a single machine's
-//! workers.
+//! Each cluster takes one worker from each of the machines that have most left.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

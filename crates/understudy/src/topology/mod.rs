@@ -4,7 +4,9 @@
 //! its nodes, by keeping its place in the file. A system on one machine has a topology too, which
 //! `up` writes.
 
+pub mod changes;
 mod clusters;
+pub mod racks;
 pub mod risk;
 
 use std::collections::HashMap;
@@ -12,7 +14,8 @@ use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{CouncilId, GatewayId, Layout, LayoutError, NodeId, WorkerId};
+use understudy_placement::sites::{clusters_apart, scatter};
+use understudy_placement::{CouncilId, GatewayId, Layout, LayoutError, NodeId, Site, WorkerId};
 
 pub use clusters::PeerPlacement;
 
@@ -39,6 +42,8 @@ pub enum TopologyError {
     UnknownMachine(String),
     #[error("the topology has two machines \"{0}\"")]
     RepeatedMachine(String),
+    #[error("the rack of {0} has an empty name")]
+    EmptyRack(String),
     #[error(transparent)]
     Layout(#[from] LayoutError),
     #[error(transparent)]
@@ -68,6 +73,8 @@ pub struct Machine {
     pub host: String,
     /// Where other nodes reach it, if not at `host` as clients do.
     pub node_host: Option<String>,
+    /// Machines with the same name here may fail together.
+    pub rack: Option<String>,
     /// Holds a directory for each of the machine's nodes.
     pub directory: PathBuf,
     #[serde(default)]
@@ -133,6 +140,7 @@ impl Machine {
         Machine {
             host,
             node_host: None,
+            rack: None,
             directory,
             councils,
             gateways,
@@ -141,6 +149,11 @@ impl Machine {
             sql_port,
             console_port,
         }
+    }
+
+    /// Whether its nodes are the same, and are found in the same way. Its rack has no part in that.
+    pub fn runs_as(&self, other: &Machine) -> bool {
+        Machine { rack: other.rack.clone(), ..self.clone() } == *other
     }
 
     pub fn node_count(&self) -> u32 {
@@ -208,6 +221,9 @@ impl Topology {
             {
                 return Err(TopologyError::Ports(machine.host.clone()));
             }
+            if machine.rack.as_ref().is_some_and(|rack| rack.trim().is_empty()) {
+                return Err(TopologyError::EmptyRack(machine.host.clone()));
+            }
             if !hosts.insert(&machine.host) {
                 return Err(TopologyError::RepeatedMachine(machine.host.clone()));
             }
@@ -259,7 +275,29 @@ impl Topology {
         self.locations().iter().map(|location| (location.node, location.address())).collect()
     }
 
-    pub fn layout(&self) -> Result<Layout, TopologyError> {
+    /// The site of each node of one kind, of which a machine has `count`. A machine's number is its
+    /// place in the list, and a rack's is that of its first machine.
+    pub fn sites(&self, count: impl Fn(&Machine) -> u32) -> Vec<Site> {
+        let mut racks = HashMap::new();
+        let of_machine = |(place, machine): (u32, &Machine)| {
+            let rack = machine.rack.clone().map(|name| *racks.entry(name).or_insert(place));
+            std::iter::repeat_n(Site { machine: place, rack }, count(machine) as usize)
+        };
+        (0..).zip(&self.machines).flat_map(of_machine).collect()
+    }
+
+    /// The layout for a new system. One that exists has its own, in `System::layout`.
+    pub fn choose_layout(&self) -> Result<Layout, TopologyError> {
+        let sites = self.sites(|machine| machine.workers);
+        let mut clusters = clusters_apart(&sites, self.cluster_size)?;
+        if self.spread == PeerPlacement::Scattered {
+            scatter(&mut clusters, &sites);
+        }
+        Ok(clusters.try_into()?)
+    }
+
+    /// The layout of a system that was made in format 8.
+    pub fn layout_of_format_8(&self) -> Result<Layout, TopologyError> {
         let workers: Vec<u32> = self.machines.iter().map(|machine| machine.workers).collect();
         Ok(clusters::across_machines(&workers, self.cluster_size, self.spread)?.try_into()?)
     }

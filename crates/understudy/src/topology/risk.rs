@@ -156,7 +156,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::topology::{PeerPlacement, clusters};
+    use crate::topology::{Machine, PeerPlacement, Topology};
 
     #[test]
     fn the_arithmetic_agrees_with_simulation() {
@@ -171,8 +171,11 @@ mod tests {
         for (size, spread) in
             [(4, PeerPlacement::Shared), (4, PeerPlacement::Scattered), (16, PeerPlacement::Shared)]
         {
-            let layout =
-                clusters::across_machines(&[8; 48], size, spread).unwrap().try_into().unwrap();
+            let machines =
+                vec![Machine { workers: 8, ..Machine::new(String::new(), ".".into()) }; 48];
+            let topology =
+                Topology { cluster_size: size, spread, ..Topology::new(String::new(), machines) };
+            let layout = topology.choose_layout().unwrap();
             let risk = Risk::new(&layout, &[8; 48], 72e12 as u64, failures);
             let (reckoned, lived) = (
                 risk.chances(),

@@ -1,0 +1,67 @@
+//! How a machine with an empty directory learns the system's layout.
+//!
+//! The layout is chosen once. The topology cannot give it again later, since racks may have been
+//! named or changed meanwhile, and so may the rule for choosing. Nor can a machine tell from its
+//! own disk whether the system is new, or it has replaced a dead machine. So it asks the council's
+//! members, which answer from their machines' directories before they have started.
+//!
+//! An answer with a layout is final. The system is new only if as many members have none as it
+//! takes to start a council, and they all would choose the same.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use understudy_host::Host;
+use understudy_placement::{CouncilId, Layout, NodeId};
+
+use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::error::{Error, Result};
+use crate::system::System;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// Returns once the directory of `system` has the layout.
+pub async fn learn_layout(system: &System, host: &Host) -> Result<()> {
+    let members = system.topology.council_size();
+    // A member starts when a majority of the others has answered it.
+    let quorum = members.min((members - 1) / 2 + 2);
+    let mut pause = FIRST_PAUSE;
+    while system.known_layout()?.is_none() && !ask_council(system, host, quorum).await? {
+        if pause == FIRST_PAUSE {
+            tracing::info!("waiting for the council's members to say how the clusters are formed");
+        }
+        tokio::time::sleep(pause).await;
+        pause = MAX_PAUSE.min(pause.mul_f32(1.3));
+    }
+    Ok(())
+}
+
+/// Saves the layout and gives true, if a member knows it or `quorum` members are new.
+pub async fn ask_council(system: &System, host: &Host, quorum: u32) -> Result<bool> {
+    let ask = async |member: NodeId| {
+        (member, admin::ask(host, member, Request::Layout, SILENCE_LIMIT).await)
+    };
+    let members = (0..system.topology.council_size()).map(|number| CouncilId(number).into());
+    let mut replies = FuturesUnordered::from_iter(members.map(ask));
+    let (own, mut agreeing, mut dissenter) = (system.topology.choose_layout()?, 0, None);
+    let shape = |layout: &Layout| (layout.worker_count(), layout.clusters().len());
+    while let Some((member, reply)) = replies.next().await {
+        match reply {
+            Some(Reply::Layout { layout, is_known: true }) if shape(&layout) == shape(&own) => {
+                return system.save_layout(Some(&layout)).map(|()| true);
+            }
+            Some(Reply::Layout { layout, .. }) if layout == own => agreeing += 1,
+            Some(Reply::Layout { .. }) => dissenter = Some(member),
+            _ => {}
+        }
+    }
+    if let Some(member) = dissenter {
+        return Err(Error::OtherTopology(member));
+    }
+    if agreeing >= quorum {
+        system.save_layout(Some(&own))?;
+    }
+    Ok(agreeing >= quorum)
+}

@@ -1,0 +1,37 @@
+//! What the loss of one rack would cost a system, in words for its operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use understudy_placement::Layout;
+use understudy_placement::sites::{rack_with_majority, slices_in_one_rack};
+
+use super::Topology;
+
+/// So that a warning stays one line among hundreds of machines.
+const MAX_NAMED: usize = 4;
+
+/// A sentence for each way in which one rack's loss would refuse rows.
+pub fn warnings(topology: &Topology, layout: &Layout) -> Vec<String> {
+    let name = |rack: u32| topology.machines[rack as usize].rack.as_deref().unwrap_or_default();
+    let (sites, mut clusters_by_rack) = (topology.sites(|it| it.workers), BTreeMap::new());
+    for (slice, rack) in slices_in_one_rack(layout, &sites) {
+        clusters_by_rack.entry(rack).or_insert_with(BTreeSet::new).insert(slice.cluster.0);
+    }
+    let two_copies = |(rack, clusters): (u32, BTreeSet<u32>)| {
+        let plural = if clusters.len() == 1 { "" } else { "s" };
+        let (rack, clusters) = (name(rack), first_few(clusters));
+        format!("rack {rack} holds both copies of some rows, in cluster{plural} {clusters}")
+    };
+    let council = rack_with_majority(&topology.sites(|it| it.councils))
+        .map(|rack| format!("rack {} holds a majority of the council", name(rack)));
+    clusters_by_rack.into_iter().map(two_copies).chain(council).collect()
+}
+
+pub fn first_few(all: impl IntoIterator<Item = impl ToString>) -> String {
+    let mut all = all.into_iter();
+    let named = Vec::from_iter(all.by_ref().take(MAX_NAMED).map(|it| it.to_string())).join(", ");
+    match all.count() {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}

@@ -1,0 +1,207 @@
+//! Racks, and edits of a topology. Each loopback address stands in for a machine.
+
+use std::fs;
+use std::process::Command;
+
+use tempfile::{NamedTempFile, TempDir};
+
+use crate::support::{System, fail, free_port, succeed, understudy};
+
+const SALES: &str = "CREATE TABLE sale AS SELECT generate_series(1, 1000) AS n";
+const CHANGE_ALL: &str = "UPDATE sale SET n = n + 1; SELECT count(*) FROM sale";
+
+/// One machine's entry in a topology. The first host has the gateway.
+#[derive(Clone, Copy)]
+struct Entry {
+    host: usize,
+    disk: usize,
+    councils: u32,
+    workers: u32,
+    rack: Option<usize>,
+}
+
+struct Fleet {
+    disks: Vec<System>,
+    file: NamedTempFile,
+    cluster_size: usize,
+}
+
+fn entries(councils: &[u32]) -> Vec<Entry> {
+    let entry = |(host, &councils)| Entry { host, disk: host, councils, workers: 1, rack: None };
+    councils.iter().enumerate().map(entry).collect()
+}
+
+fn in_racks_of(size: usize, entries: &[Entry]) -> Vec<Entry> {
+    (0..).zip(entries).map(|(place, it)| Entry { rack: Some(place / size), ..*it }).collect()
+}
+
+impl Fleet {
+    fn new(cluster_size: usize) -> Fleet {
+        let port = free_port();
+        let disks = (0..8).map(|_| System { directory: TempDir::new().unwrap(), port }).collect();
+        Fleet { disks, file: NamedTempFile::new().unwrap(), cluster_size }
+    }
+
+    fn write(&self, entries: &[Entry]) {
+        let (port, mut text) =
+            (self.disks[0].port, format!("cluster_size = {}\n", self.cluster_size));
+        text += "name = \"shop\"\n[settings]\nworker_memory = \"256MiB\"\n";
+        for Entry { host, disk, councils, workers, rack } in entries {
+            text += &format!(
+                "[[machine]]\nhost = \"127.0.0.{}\"\ndirectory = {:?}\ncouncils = {councils}\n\
+                 workers = {workers}\ngateways = {}\nsql_port = {port}\nconsole_port = {}\n\
+                 node_port = {}\n",
+                host + 1,
+                self.disks[*disk].directory.path(),
+                u8::from(*host == 0),
+                port + 1,
+                port + 2,
+            );
+            text.extend(rack.map(|rack| format!("rack = \"r{rack}\"\n")));
+        }
+        fs::write(&self.file, text).unwrap();
+    }
+
+    fn up(&self, host: usize) -> Command {
+        let mut command = understudy();
+        command.args(["up", "--detach", "--machine", &format!("127.0.0.{}", host + 1)]);
+        command.arg("--topology").arg(self.file.path());
+        command
+    }
+
+    fn start(&self, entries: &[Entry]) {
+        self.write(entries);
+        let starting = Vec::from_iter(entries.iter().map(|it| self.up(it.host).spawn().unwrap()));
+        starting.into_iter().for_each(|mut command| assert!(command.wait().unwrap().success()));
+    }
+
+    fn stop(&self, disks: impl IntoIterator<Item = usize>) {
+        disks.into_iter().for_each(|disk| drop(succeed(&mut self.disks[disk].command("down"))));
+    }
+
+    fn replace(&self, entries: &[Entry]) -> Command {
+        self.write(entries);
+        let mut command = self.disks[0].command("replace");
+        command.arg("--topology").arg(self.file.path());
+        command
+    }
+
+    fn psql(&self, sql: &str) -> String {
+        succeed(Command::new("psql").args([&self.disks[0].url(), "-qAtc", sql]))
+    }
+
+    /// Each worker's cluster, as the machine with this disk has it.
+    fn clusters(&self, disk: usize) -> Vec<u64> {
+        self.disks[disk].nodes().iter().filter_map(|node| node["cluster"].as_u64()).collect()
+    }
+}
+
+#[test]
+fn a_whole_rack_may_stop() {
+    // The racks alternate, so that peers from far apart in the file would share one.
+    let (fleet, mut entries) = (Fleet::new(2), entries(&[1, 1, 1, 0, 0, 0]));
+    entries.iter_mut().for_each(|entry| entry.rack = Some(entry.host % 3));
+    fleet.start(&entries);
+    fleet.psql(SALES);
+    let (status, node) = (fleet.disks[0].status(), fleet.disks[0].node("worker-4"));
+    assert!(node["machine"] == "127.0.0.5" && node["rack"] == "r1", "{node}");
+    assert_eq!(status["rack_warnings"], serde_json::json!([]));
+    fleet.stop([1, 4]);
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+}
+
+#[test]
+fn a_system_keeps_its_layout_when_racks_are_named_and_a_new_machine_learns_it() {
+    let (fleet, plain) = (Fleet::new(2), entries(&[1, 1, 1, 0]));
+    // This is how format 8 left a machine's directory, and it paired neighbours.
+    fleet.write(&plain);
+    for (host, disk) in fleet.disks[..4].iter().enumerate() {
+        let directory = disk.directory.path();
+        fs::copy(&fleet.file, directory.join("topology.toml")).unwrap();
+        fs::write(directory.join("machine"), format!("127.0.0.{}\n", host + 1)).unwrap();
+        fs::create_dir(directory.join(format!("worker-{host}"))).unwrap();
+    }
+    fleet.start(&plain);
+    fleet.psql(SALES);
+    let mut racked = in_racks_of(2, &plain);
+    succeed(&mut fleet.replace(&racked));
+    let status = succeed(&mut fleet.disks[3].command("status"));
+    assert!(status.contains("rack r1 holds both copies of some rows, in cluster 1"), "{status}");
+    assert!(status.contains("rack r0 holds a majority of the council"), "{status}");
+
+    // The new machine starts first, while nobody can tell it that the system is not new.
+    fleet.stop(0..4);
+    racked[2] = Entry { host: 4, disk: 4, ..racked[2] };
+    fleet.write(&racked);
+    let mut new = fleet.up(4).spawn().unwrap();
+    let log = fleet.disks[4].directory.path().join("logs/council-2.log");
+    let is_waiting = || fs::read_to_string(&log).is_ok_and(|it| it.contains("clusters are formed"));
+    crate::support::eventually("it waits", is_waiting);
+    let others = [0, 1, 3].map(|host| fleet.up(host).spawn().unwrap());
+    assert!(others.into_iter().all(|mut command| command.wait().unwrap().success()));
+    assert!(new.wait().unwrap().success());
+    assert_eq!(fleet.clusters(4), [0, 0, 1, 1]);
+    fleet.stop([3]);
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+}
+
+#[test]
+fn an_edit_that_would_part_nodes_from_their_data_is_refused() {
+    let (fleet, original) = (Fleet::new(2), entries(&[1, 1, 1, 0]));
+    let edited = |edit: fn(&mut Vec<Entry>)| {
+        let mut entries = original.clone();
+        edit(&mut entries);
+        entries
+    };
+    fleet.start(&original);
+    fleet.psql(SALES);
+    assert_eq!(fleet.clusters(0), [0, 1, 0, 1]);
+    let one_cluster = edited(|it| {
+        it[1] = Entry { host: 4, disk: 4, ..it[1] };
+        it[3] = Entry { host: 5, disk: 5, ..it[3] };
+    });
+    assert!(fail(&mut fleet.replace(&one_cluster)).contains("would have no copy"));
+    assert!(fail(&mut fleet.replace(&edited(|it| it.swap(1, 2)))).contains("keep its place"));
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+
+    fleet.stop(0..4);
+    for (entries, complaint) in [
+        (edited(|it| it.rotate_left(1)), "keep its place"),
+        (edited(|it| it.swap(2, 3)), "keep its place"),
+        (edited(|it| (it[0].disk, it[1].disk) = (1, 0)), "has the nodes of 127.0.0.2"),
+        (edited(|it| (it[1].workers, it[2].workers) = (2, 0)), "had 1 workers"),
+        (edited(|it| (it[0].councils, it[3].councils) = (0, 1)), "Move one at a time"),
+        (edited(|it| (it[1].disk, it[3].disk) = (4, 5)), "both copies of some rows"),
+        (edited(|it| (it[1].disk, it[2].disk) = (4, 5)), "a majority of the council"),
+        (one_cluster, "both copies of some rows"),
+    ] {
+        fleet.write(&entries);
+        let said = fail(&mut fleet.up(0));
+        assert!(said.contains(complaint), "{said}");
+    }
+    // The copy in the machine's directory is edited, so there is no earlier list to compare with.
+    let copy = fleet.disks[0].directory.path().join("topology.toml");
+    let saved = fs::read(&copy).unwrap();
+    fleet.write(&edited(|it| it.rotate_left(1)));
+    fs::copy(&fleet.file, &copy).unwrap();
+    assert!(fail(fleet.disks[0].command("up").arg("--detach")).contains("would start empty"));
+    fs::write(&copy, saved).unwrap();
+
+    // A machine may change its address, and one member may move.
+    fleet.start(&edited(|it| (it[1].host, it[2].councils, it[3].councils) = (6, 0, 1)));
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+}
+
+#[test]
+fn a_plan_keeps_clusters_and_the_council_apart_by_rack() {
+    let plan = |racks: &str| {
+        let size = ["--machines", "24", "--workers", "96", "--data", "1TB"];
+        succeed(understudy().arg("plan").args(size).args(["--racks", racks]))
+    };
+    let roomy = plan("6");
+    assert!(roomy.contains("clusters of 4, shared") && !roomy.contains("Warning"), "{roomy}");
+    assert_eq!(roomy.matches("rack = \"rack-5\"").count(), 4);
+    let tight = plan("2");
+    assert!(tight.contains("clusters of 2") && !tight.contains("both copies"), "{tight}");
+    assert!(tight.contains("holds a majority of the council"), "{tight}");
+}
