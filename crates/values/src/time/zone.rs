@@ -60,6 +60,8 @@ static PLACES: LazyLock<Vec<NamedZone>> = LazyLock::new(|| {
 struct Abbreviation {
     name: &'static str,
     zone: TimeZone,
+    /// The zone whose history gives it its meanings, or else the same as `zone`.
+    place: TimeZone,
     /// From which moment on it meant which offset, if it is a place's and the place ever used it.
     meanings: Vec<(i64, i32)>,
 }
@@ -70,7 +72,7 @@ static ABBREVIATIONS: LazyLock<Vec<Abbreviation>> = LazyLock::new(|| {
         let (name, meaning) = line.split_once(' ').expect("each line has two words");
         let Some(place) = place_named(meaning) else {
             let zone = TimeZone::fixed(meaning.parse().expect("what is no place is an offset"));
-            return Abbreviation { name, zone, meanings: Vec::new() };
+            return Abbreviation { name, zone, place: zone, meanings: Vec::new() };
         };
         let rules = PLACES[usize::from(place)].rules;
         let meanings: Vec<_> = (rules.transitions().iter())
@@ -85,7 +87,12 @@ static ABBREVIATIONS: LazyLock<Vec<Abbreviation>> = LazyLock::new(|| {
         } else {
             Rule::Abbreviation(position as u16)
         };
-        Abbreviation { name, zone: TimeZone(rule), meanings }
+        Abbreviation {
+            name,
+            zone: TimeZone(rule),
+            place: TimeZone(Rule::NamedZone(place)),
+            meanings,
+        }
     };
     include_str!("../../catalog/zone_abbreviations.txt")
         .lines()
@@ -221,10 +228,13 @@ impl TimeZone {
     }
 
     /// A local time that happened twice is taken as the later; one that was skipped, by the offset
-    /// before.
+    /// before. An abbreviation means what it did when its place had that local time.
     pub fn instant(self, local: Timestamp) -> Instant {
         if !local.is_finite() {
             return Instant(local.0);
+        } else if let Rule::Abbreviation(position) = self.0 {
+            let moment = ABBREVIATIONS[usize::from(position)].place.instant(local);
+            return Instant(local.0.saturating_sub(self.offset_at(moment)));
         }
         let after = self.offset_at(Instant(local.0.saturating_add(DAY)));
         let candidate = Instant(local.0.saturating_sub(after));
