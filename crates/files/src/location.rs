@@ -23,6 +23,9 @@ pub struct Location {
     pub(crate) components: Vec<String>,
     /// How many of the components name the folder that it must not lead out of.
     pub(crate) confined_to: usize,
+    /// Whether it was written with a slash at its end. In a store, a folder and an object may have
+    /// the same name.
+    names_folder: bool,
 }
 
 /// The setting `file_locations`.
@@ -55,12 +58,13 @@ impl Location {
         if components.iter().any(|part| part == "..") || path.contains(is_unsafe) {
             return Err(invalid("cannot hold \"..\", a control character or in S3 a backslash"));
         }
-        Ok(Location { bucket: bucket.map(str::to_owned), components, confined_to: 0 })
+        let (bucket, names_folder) = (bucket.map(str::to_owned), text.ends_with('/'));
+        Ok(Location { bucket, components, confined_to: 0, names_folder })
     }
 
     /// What lies at a relative path within this folder.
     pub fn join(&self, path: &str) -> Location {
-        let mut joined = self.clone();
+        let mut joined = Location { names_folder: false, ..self.clone() };
         joined.components.extend(path.split('/').filter(|it| !it.is_empty()).map(str::to_owned));
         joined
     }
@@ -80,8 +84,14 @@ impl Location {
         self.bucket.is_none()
     }
 
+    /// Whether its name ends in a slash, and so cannot be a file's.
+    pub fn names_folder(&self) -> bool {
+        self.names_folder
+    }
+
     pub(crate) fn prefix(&self, length: usize) -> Location {
-        Location { components: self.components[..length].to_vec(), ..self.clone() }
+        let components = self.components[..length].to_vec();
+        Location { components, names_folder: false, ..self.clone() }
     }
 
     pub(crate) fn is_within(&self, folder: &Location) -> bool {

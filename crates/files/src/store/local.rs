@@ -13,7 +13,7 @@ use std::path::PathBuf;
 
 use understudy_values::{Result, SqlError, SqlState, checkpoint};
 
-use super::{Readers, StoredFile, Wanted, not_found};
+use super::{Listing, Readers, StoredFile, Wanted, not_found};
 use crate::Location;
 
 /// A file or a folder that is known to be within its location's prefix.
@@ -125,7 +125,7 @@ pub fn remove(location: &Location) -> Result<()> {
 }
 
 /// Adds the wanted files under `folder`. Links that form a circle end in the kernel's own error.
-pub fn list(folder: &Location, wanted: &Wanted, found: &mut Vec<StoredFile>) -> Result<()> {
+pub fn list(folder: &Location, wanted: &Wanted, found: &mut Listing) -> Result<()> {
     let pinned = Pinned::of(folder)?;
     for entry in fs::read_dir(pinned.path()).at(folder)? {
         checkpoint()?;
@@ -136,14 +136,28 @@ pub fn list(folder: &Location, wanted: &Wanted, found: &mut Vec<StoredFile>) -> 
         })?;
         let location = folder.join(&name);
         if entry.path().is_dir() {
+            found.pass_folders(&location, folder.components.len()..location.components.len());
             if wanted.may_lie_in(&location) {
                 list(&location, wanted, found)?;
             }
         } else if wanted.includes(&location) {
-            found.extend(file(&location)?);
+            found.files.extend(file(&location)?);
         }
     }
     Ok(())
+}
+
+/// Some of the names in a folder, or `None` if there is no folder.
+pub fn sample(folder: &Location, most: usize) -> Result<Option<Vec<String>>> {
+    let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+    super::unless_missing(Pinned::of(folder).and_then(|pinned| {
+        match fs::read_dir(pinned.path()) {
+            Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(None),
+            entries => entries
+                .and_then(|it| it.take(most).map(|it| it.map(name).map(Some)).collect())
+                .at(folder),
+        }
+    }))
 }
 
 fn not_a_file(location: &Location) -> SqlError {

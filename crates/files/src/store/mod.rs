@@ -1,5 +1,6 @@
 //! What can be done at a location, whichever kind of store it is in. All of it blocks.
 
+mod lakes;
 mod local;
 mod parts;
 mod s3;
@@ -57,40 +58,64 @@ impl Location {
 
     /// The files that it names, in order: itself, those at any depth in a folder, or those that
     /// match a pattern. The last two leave out names that begin with `.` or `_`, which by custom
-    /// are markers and unfinished work, and fail rather than give part of an export.
+    /// are markers and unfinished work. They fail rather than give part of an export, or the files
+    /// of a table in a lake.
     pub fn files(&self) -> Result<Vec<StoredFile>> {
-        if let Some(file) = self.file()? {
-            return Ok(vec![file]);
+        match if self.names_folder() { None } else { self.file()? } {
+            // Some tools make an empty object to stand for a folder.
+            Some(file) if file.bytes == 0 && !self.is_local() => {
+                let within = self.listed_files()?;
+                Ok(if within.is_empty() { vec![file] } else { within })
+            }
+            Some(file) => Ok(vec![file]),
+            None => self.listed_files(),
         }
+    }
+
+    fn listed_files(&self) -> Result<Vec<StoredFile>> {
         let is_plain = |part: &&String| !part.contains(['*', '?', '[']);
         let free = &self.components[self.confined_to..];
         let depth = self.confined_to + free.iter().take_while(is_plain).count();
+        // A pattern that ends in a slash matches folders.
+        let parts = self.components[depth..].iter().map(String::as_str);
+        let parts = parts.chain(self.names_folder().then_some("**"));
         let pattern = (depth < self.components.len())
-            .then(|| self.components[depth..].iter().map(|part| Pattern::new(part)).collect())
+            .then(|| parts.map(Pattern::new).collect())
             .transpose()
             .map_err(|error| SqlError::invalid_parameter(format!("\"{self}\": {error}")))?;
-        let wanted = Wanted { depth, pattern, includes_hidden: false };
-        parts::of_whole_exports(|| self.prefix(depth).list(&wanted))
+        let (folder, wanted) =
+            (self.prefix(depth), Wanted { depth, pattern, includes_hidden: false });
+        let mut possible_logs = Vec::new();
+        let files = parts::of_whole_exports(|| {
+            let listing = folder.list(&wanted)?;
+            possible_logs = listing.possible_logs;
+            Ok(listing.files)
+        })?;
+        let listing = Listing { files, possible_logs };
+        lakes::refuse_tables(&folder, &listing)?;
+        Ok(listing.files)
     }
 
     /// The files at any depth in this folder that are not hidden.
     pub fn visible_contents(&self) -> Result<Vec<StoredFile>> {
-        self.list(&Wanted { depth: self.components.len(), pattern: None, includes_hidden: false })
+        let wanted = Wanted { depth: self.components.len(), pattern: None, includes_hidden: false };
+        Ok(self.list(&wanted)?.files)
     }
 
     /// Every file at any depth in this folder, in order.
     pub fn contents(&self) -> Result<Vec<StoredFile>> {
-        self.list(&Wanted { depth: self.components.len(), pattern: None, includes_hidden: true })
+        let wanted = Wanted { depth: self.components.len(), pattern: None, includes_hidden: true };
+        Ok(self.list(&wanted)?.files)
     }
 
-    fn list(&self, wanted: &Wanted) -> Result<Vec<StoredFile>> {
-        let mut found = Vec::new();
+    fn list(&self, wanted: &Wanted) -> Result<Listing> {
+        let mut found = Listing::default();
         if !self.is_local() {
             Object::at(self)?.list(wanted, &mut found)?;
         } else if self.is_folder()? {
             local::list(self, wanted, &mut found)?;
         }
-        found.sort_by(|one, other| one.location.components.cmp(&other.location.components));
+        found.files.sort_by(|one, other| one.location.components.cmp(&other.location.components));
         Ok(found)
     }
 
@@ -142,6 +167,26 @@ impl Location {
     }
 }
 
+/// What was found under a folder.
+#[derive(Default)]
+struct Listing {
+    files: Vec<StoredFile>,
+    /// The folders, wanted or not, that are named like the log of a table in a lake.
+    possible_logs: Vec<Location>,
+}
+
+impl Listing {
+    /// Notes the folders on the way to `location` whose names are at these positions in it.
+    fn pass_folders(&mut self, location: &Location, positions: std::ops::Range<usize>) {
+        for at in positions.filter(|&at| lakes::may_be_log(&location.components[at])) {
+            let log = location.prefix(at + 1);
+            if self.possible_logs.last() != Some(&log) {
+                self.possible_logs.push(log);
+            }
+        }
+    }
+}
+
 /// Which of the files under a folder are listed.
 struct Wanted {
     /// How many components the folder has.
@@ -166,7 +211,10 @@ impl Wanted {
 
     fn hides(&self, location: &Location) -> bool {
         let mut names = location.components[self.depth..].iter();
-        !self.includes_hidden && names.any(|name| name.starts_with(['.', '_']))
+        // A partition is named after its column, which may begin with an underscore.
+        let is_hidden =
+            |name: &String| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+        !self.includes_hidden && names.any(is_hidden)
     }
 }
 

@@ -2,12 +2,17 @@
 //!
 //! They are moved into place one by one, since a store cannot move a folder. A hidden *mark* lies
 //! beside them from before the first move until after the last, and stays if the exporter dies.
+//!
+//! A folder takes only one export. Before the first move the exporter creates a hidden *lock*,
+//! which only one can, and then sees that the folder is still empty. After the last move its own
+//! files keep others out, and it removes the lock.
 
 use std::collections::BTreeSet;
+use std::io::Read;
 
 use understudy_values::{Result, SqlState};
 
-use super::StoredFile;
+use super::{StoredFile, unless_missing};
 use crate::Location;
 
 /// The names of one export's files.
@@ -25,6 +30,53 @@ impl Parts {
 
     pub fn mark(&self) -> Location {
         self.folder.join(&format!("_incomplete-{:08x}", self.number))
+    }
+
+    /// Fails with `58P02` if the folder has any file that a load would take.
+    pub fn ensure_folder_is_empty(&self) -> Result<()> {
+        match self.folder.visible_contents()?.is_empty() {
+            true => Ok(()),
+            false => Err(SqlState::DUPLICATE_FILE
+                .error(format!("\"{}\" is not empty", self.folder))
+                .with_hint("Old files would be taken for part of this export.")),
+        }
+    }
+
+    /// Gains the sole right to move files into the folder, or fails with `58P02`. Either way,
+    /// [`unlock`](Self::unlock) must follow.
+    pub fn lock(&self) -> Result<()> {
+        match self.lock_file().claim(self.signature().as_bytes()) {
+            // A request that is sent again, after its answer was lost, meets its own lock.
+            Err(error) if error.state == SqlState::DUPLICATE_FILE && !self.holds_lock()? => {
+                Err(SqlState::DUPLICATE_FILE
+                    .error(format!("another export is writing to \"{}\"", self.folder))
+                    .with_hint("If it is no longer running, empty the folder and export again."))
+            }
+            Err(error) if error.state != SqlState::DUPLICATE_FILE => Err(error),
+            _ => self.ensure_folder_is_empty(),
+        }
+    }
+
+    /// Removes the lock, unless it is another export's.
+    pub fn unlock(&self) -> Result<()> {
+        if self.holds_lock()? { self.lock_file().remove() } else { Ok(()) }
+    }
+
+    fn lock_file(&self) -> Location {
+        self.folder.join("_export-lock")
+    }
+
+    fn signature(&self) -> String {
+        format!("{:08x}\n", self.number)
+    }
+
+    fn holds_lock(&self) -> Result<bool> {
+        unless_missing(self.lock_file().open().and_then(|source| {
+            let (signature, mut found) = (self.signature(), Vec::new());
+            let read = source.clone().take(signature.len() as u64).read_to_end(&mut found);
+            read.map_err(|error| source.explain(error))?;
+            Ok(found == signature.as_bytes())
+        }))
     }
 
     /// The export that a file belongs to, by its name.

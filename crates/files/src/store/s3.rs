@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
@@ -20,11 +20,12 @@ use tokio::runtime::Runtime;
 use understudy_host::real::Priority;
 use understudy_values::{Result, SqlError, SqlState};
 
-use super::{StoredFile, Wanted, not_found};
+use super::{Listing, StoredFile, Wanted, not_found};
 use crate::Location;
 
 /// An object has at most 10,000 parts, so this allows files of 160 GB.
 const PART_BYTES: usize = 16 << 20;
+const SAMPLES_AT_ONCE: usize = 16;
 
 /// Carries the connections, so that their TLS never runs on the threads that carry commits.
 static CONNECTIONS: LazyLock<Runtime> = LazyLock::new(|| {
@@ -77,13 +78,17 @@ impl Object {
         self.wait(async { self.store.get_opts(&self.key, options).await?.bytes().await })
     }
 
-    pub fn list(&self, wanted: &Wanted, found: &mut Vec<StoredFile>) -> Result<()> {
+    pub fn list(&self, wanted: &Wanted, found: &mut Listing) -> Result<()> {
         let bucket = self.location.prefix(0);
         self.wait(self.store.list(Some(&self.key)).try_for_each(|object| {
             let location = bucket.join(object.location.as_ref());
-            // An empty object may only stand for a folder.
-            if location.is_within(&self.location) && object.size > 0 && wanted.includes(&location) {
-                found.push(stored(location, &object));
+            let (depth, length) = (self.location.components.len(), location.components.len());
+            if location.is_within(&self.location) && length > depth {
+                found.pass_folders(&location, depth..length - 1);
+                // An empty object may only stand for a folder.
+                if object.size > 0 && wanted.includes(&location) {
+                    found.files.push(stored(location, &object));
+                }
             }
             std::future::ready(Ok(()))
         }))
@@ -108,6 +113,24 @@ impl Object {
         let writer = BufWriter::with_capacity(self.store.clone(), self.key.clone(), PART_BYTES);
         Upload { writer: Some(writer.with_max_concurrency(1)), object: self }
     }
+}
+
+/// For each folder, the first names in it, or `None` if it has none.
+pub fn samples(folders: &[Location], most: usize) -> Result<Vec<Result<Option<Vec<String>>>>> {
+    let sample = async |Object { store, key, location }| {
+        let name = |object: ObjectMeta| object.location.filename().unwrap_or_default().to_owned();
+        let names = store.list(Some(&key)).take(most).map_ok(name).try_collect::<Vec<_>>();
+        let names = names.await.map_err(|error| failure(&location, &error))?;
+        Ok((!names.is_empty()).then_some(names))
+    };
+    let folders = folders.iter().map(Object::at).collect::<Result<Vec<_>>>()?;
+    Ok(CONNECTIONS.block_on(stream::iter(folders).map(sample).buffered(SAMPLES_AT_ONCE).collect()))
+}
+
+/// Makes a bucket that is held in this process's memory.
+#[cfg(test)]
+pub fn bucket_in_memory(name: &str) {
+    BUCKETS.lock().insert(name.to_owned(), Arc::new(object_store::memory::InMemory::new()));
 }
 
 pub fn stored(location: Location, object: &ObjectMeta) -> StoredFile {

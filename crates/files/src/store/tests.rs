@@ -4,7 +4,7 @@ use std::os::unix::fs::symlink;
 use tempfile::TempDir;
 use understudy_values::{Result, SqlState};
 
-use super::Readers;
+use super::{Parts, Readers};
 use crate::{Location, Locations};
 
 /// A folder `in` that is allowed, and a folder `out` beside it.
@@ -33,6 +33,14 @@ impl Folders {
     fn names(&self, path: &str) -> Vec<String> {
         self.at(path).files().unwrap().iter().map(|it| it.location.name().to_owned()).collect()
     }
+}
+
+/// A new bucket with these objects, and a way to name what is in it.
+fn bucket(name: &'static str, keys: &[&str]) -> impl Fn(&str) -> Location + use<> {
+    super::s3::bucket_in_memory(name);
+    let at = move |key: &str| Location::parse(&format!("s3://{name}/{key}")).unwrap();
+    keys.iter().for_each(|key| at(key).claim(b"1\n").unwrap());
+    at
 }
 
 fn is_refused<T>(outcome: Result<T>) -> bool {
@@ -120,4 +128,74 @@ fn a_file_that_has_changed_but_kept_its_size_is_not_taken_for_the_one_that_was_f
     file.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
     assert!(opened.ensure_is(&found).is_err());
     assert!(found.location.open().unwrap().ensure_is(&found).is_err());
+}
+
+#[test]
+fn a_name_that_ends_in_a_slash_is_a_folders() {
+    let at = bucket("slashes", &["sales", "sales/a.csv", "stock/_day=1/b.csv", "stock.csv"]);
+    at("stock").claim(b"").unwrap();
+    let names = |key| {
+        Vec::from_iter(at(key).files().unwrap().iter().map(|it| it.location.name().to_owned()))
+    };
+    assert_eq!(names("sales"), ["sales"]);
+    assert_eq!(names("sales/"), ["a.csv"]);
+    assert_eq!(names("s*/"), ["a.csv", "b.csv"]);
+    assert_eq!(names("stock"), ["b.csv"], "an empty object stands for the folder");
+    assert!(names("stock.csv/").is_empty());
+}
+
+#[test]
+fn the_files_of_a_table_in_a_lake_are_not_listed() {
+    let keys = [
+        "delta/_delta_log/00000000000000000000.json",
+        "delta/day=1/a.parquet",
+        "hudi/.hoodie/hoodie.properties",
+        "hudi/2024/01/a.parquet",
+        "iceberg/metadata/00001-8c7e.metadata.json",
+        "iceberg/data/day=1/a.parquet",
+        "metadata/notes.metadata.json",
+        "plain/metadata",
+        "plain/data/a.parquet",
+    ];
+    let paths = keys.map(|key| format!("in/{key}"));
+    let folders = Folders::with(&paths.each_ref().map(String::as_str));
+    let places: [&dyn Fn(&str) -> Location; 2] =
+        [&|path| folders.at(path), &bucket("lakes", &keys)];
+    for at in places {
+        for (kind, paths) in [
+            ("Delta", &["", "delta", "delta/day=1/", "delta/day=1/*.parquet", "d*/*/*"][..]),
+            ("Hudi", &["hudi/", "hudi/2024/01", "h*/**/*.parquet"]),
+            ("Iceberg", &["iceberg/", "iceberg/data/", "iceberg/data/day=1", "*/data/*/*"]),
+        ] {
+            for path in paths {
+                let error = at(path).files().unwrap_err();
+                assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED, "{path}");
+                assert!(error.message.contains(kind), "{path}: {error}");
+            }
+        }
+        for path in ["plain/data/", "p*/**/*.parquet", "delta/day=1/a.parquet"] {
+            assert_eq!(at(path).files().unwrap().len(), 1, "{path}");
+        }
+    }
+}
+
+#[test]
+fn only_one_export_may_move_its_files_into_a_folder() {
+    let folders = Folders::with(&["in/_SUCCESS"]);
+    for folder in [folders.at(""), bucket("exports", &[])("out/")] {
+        let [first, second] = [1, 2].map(|number| Parts { folder: folder.clone(), number });
+        let is_kept_out = || {
+            let state = second.lock().unwrap_err().state;
+            second.unlock().unwrap();
+            state == SqlState::DUPLICATE_FILE
+        };
+        first.lock().unwrap();
+        assert!(is_kept_out() && is_kept_out(), "the loser leaves the winner's lock");
+        first.lock().expect("its own lock does not stop it");
+        first.file(0, ".csv").claim(b"1\n").unwrap();
+        first.unlock().unwrap();
+        assert!(is_kept_out());
+        first.file(0, ".csv").remove().unwrap();
+        second.lock().unwrap();
+    }
 }

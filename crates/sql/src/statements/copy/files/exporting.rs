@@ -3,7 +3,8 @@
 //! Files are written under hidden names, and are moved into place only once the query has ended
 //! well. So a task that was given up on can finish late and disturb nothing, and an export that
 //! fails leaves no file that looks like data. If the gateway dies between two moves, it leaves the
-//! mark of [`Parts`], by which a load knows that files are missing.
+//! mark of [`Parts`], by which a load knows that files are missing. Of exports that overlap in one
+//! folder, the first to finish its query succeeds, and the others fail before they move anything.
 
 use std::sync::Arc;
 
@@ -42,8 +43,8 @@ pub async fn export(context: &mut StatementContext<'_>, statement: &Export) -> R
     let (host, meter) =
         (context.services.host().clone(), context.services.meters().start(Counts::default()));
     context.client.activity.set_copy(CopyReport::default(), meter.clone());
-    let (has_slash, number) = (statement.path.ends_with('/'), host.random());
-    let mut output = aside(move || Output::prepare(location, has_slash, number)).await?;
+    let number = host.random();
+    let mut output = aside(move || Output::prepare(location, number)).await?;
     let export = files::Export {
         location: output.unfinished.clone(),
         is_folder: output.is_folder,
@@ -91,7 +92,9 @@ fn check_names(format: &FileFormat, names: &[&str]) -> Result<()> {
 struct Output {
     destination: Location,
     is_folder: bool,
-    number: u64,
+    /// The names of its files, if it is a folder.
+    parts: Parts,
+    may_hold_lock: bool,
     /// The folder or the file that is written first.
     unfinished: Location,
     /// Removed last first.
@@ -101,8 +104,8 @@ struct Output {
 }
 
 impl Output {
-    fn prepare(destination: Location, has_slash: bool, number: u64) -> Result<Output> {
-        let is_folder = has_slash || destination.is_folder()?;
+    fn prepare(destination: Location, number: u64) -> Result<Output> {
+        let is_folder = destination.names_folder() || destination.is_folder()?;
         let hidden = format!("_unfinished-{number:016x}");
         let unfinished = match is_folder {
             true => destination.join(&hidden),
@@ -110,19 +113,17 @@ impl Output {
             // An object appears only when it is whole.
             false => destination.clone(),
         };
+        let parts = Parts { folder: destination.clone(), number: number as u32 };
         if is_folder {
-            if !destination.visible_contents()?.is_empty() {
-                return Err(SqlState::DUPLICATE_FILE
-                    .error(format!("\"{destination}\" is not empty"))
-                    .with_hint("Old files would be taken for part of this export."));
-            }
+            parts.ensure_folder_is_empty()?;
             unfinished.create_folder()?;
         }
         let leftovers = Vec::from_iter((unfinished != destination).then(|| unfinished.clone()));
         Ok(Output {
             destination,
             is_folder,
-            number,
+            parts,
+            may_hold_lock: false,
             unfinished,
             leftovers,
             is_abandoned: Arc::default(),
@@ -144,7 +145,9 @@ impl Output {
     }
 
     async fn publish_parts(&mut self, written: &[WrittenFile], extension: &str) -> Result<()> {
-        let parts = Parts { folder: self.destination.clone(), number: self.number as u32 };
+        let (parts, locking) = (self.parts.clone(), self.parts.clone());
+        self.may_hold_lock = true;
+        self.step(move || locking.lock()).await?;
         let move_of = |(index, file): (usize, &WrittenFile)| {
             (self.unfinished.join(&file.name), parts.file(index, extension))
         };
@@ -162,6 +165,7 @@ impl Output {
         let finishing = move || {
             // A task that was given up on may still be writing there, which does no harm.
             _ = unfinished.remove();
+            parts.unlock()?;
             // The moves must be durable before the mark's removal is.
             parts.folder.sync_folder()?;
             parts.mark().remove()?;
@@ -187,9 +191,11 @@ impl Drop for Output {
         let (leftovers, is_abandoned) =
             (std::mem::take(&mut self.leftovers), self.is_abandoned.clone());
         if !leftovers.is_empty() {
+            let locked = self.may_hold_lock.then(|| self.parts.clone());
             drop(aside(move || {
                 *is_abandoned.write() = true;
-                leftovers.iter().rev().try_for_each(Location::remove)
+                let removed = leftovers.iter().rev().try_for_each(Location::remove);
+                locked.as_ref().map_or(Ok(()), Parts::unlock).and(removed)
             }));
         }
     }
