@@ -150,7 +150,9 @@ impl Export {
                 let encoder = Encoder::new(options.clone(), self.columns.clone(), self.time_zone)?;
                 let output = Compressor::new(target, self.compression).map_err(Target::explain)?;
                 let mut output = BufWriter::with_capacity(TEXT_BUFFER_BYTES, output);
-                output.write_all(&encoder.header().unwrap_or_default()).map_err(Target::explain)?;
+                output
+                    .write_all(&encoder.header()?.unwrap_or_default())
+                    .map_err(Target::explain)?;
                 Writer::Text(Box::new((encoder, output)))
             }
         };

@@ -30,3 +30,9 @@ pub use export::{Compression, Export, FileFormat, WrittenFile};
 pub use location::{Location, Locations};
 pub use store::{Parts, Readers, Source, StoredFile, Target};
 pub use thread::{aside, aside_with_budget};
+
+/// A column's name in a form that is the same however it is capitalized, in any alphabet. Only the
+/// upper case makes one of `σ` and `ς`, or of `ß` and `ss`.
+fn fold_case(name: &str) -> String {
+    name.to_lowercase().to_uppercase()
+}

@@ -392,10 +392,6 @@ pub fn boolean(text: &str) -> Option<bool> {
     }
 }
 
-pub fn is_utf8(encoding: &str) -> bool {
-    UTF8.contains(&encoding.to_ascii_lowercase().as_str())
-}
-
 const UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 

@@ -3,6 +3,7 @@
 mod annotations;
 mod footer;
 mod long_pages;
+mod matching;
 mod offset_index;
 mod pages;
 mod reader;
@@ -10,6 +11,7 @@ mod thrift;
 mod types;
 mod writer;
 
+pub use matching::{ColumnSource, WantedColumns};
 pub use reader::{ParquetBatch, ParquetReader};
 pub use types::{FileColumn, interval_parts, join_intervals, split_intervals};
 pub(crate) use writer::ParquetWriter;

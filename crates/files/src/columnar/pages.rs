@@ -74,7 +74,9 @@ impl RowGroups for CheckedRowGroup<'_> {
 
     fn column_chunks(&self, column: usize) -> ParquetResult<Box<dyn PageIterator>> {
         let chunk = self.group.column(column);
-        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+        // Some versions of parquet-mr write zero for no dictionary.
+        let dictionary = chunk.dictionary_page_offset().filter(|&offset| offset != 0);
+        let start = dictionary.unwrap_or(chunk.data_page_offset());
         let (start, length) = (start as u64, chunk.compressed_size() as u64);
         let end = start.checked_add(length).filter(|end| *end <= self.source.size());
         let end = end.ok_or_else(|| self.source.fail(malformed("a column lies outside it")))?;

@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StructArray, new_empty_array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, IntervalMonthDayNanoArray, ListArray,
+    StructArray, new_empty_array,
 };
 use arrow::compute::{CastOptions, can_cast_types, cast_with_options};
 use arrow::datatypes::{
-    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    DataType, Date32Type, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, TimeUnit, TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use understudy_functions::pack_column;
@@ -66,7 +68,7 @@ impl FileColumn {
             (None, None) => cast(values),
         };
         let values = values.map_err(|error| SqlState::DATA_EXCEPTION.error(error.to_string()))?;
-        let values = admit_column(values, self.nearest)?;
+        let values = admit_column(map_elements(&values, as_loaded), self.nearest)?;
         if self.sql_type == self.nearest {
             return Ok(values);
         }
@@ -79,6 +81,53 @@ impl FileColumn {
                 .try_for_each(|text| decoder.push(text.map(str::as_bytes)))?,
         }
         Ok(decoder.finish())
+    }
+}
+
+/// Applies `change` to the values, or to their elements if they are lists. It must keep the type.
+pub(super) fn map_elements(values: &ArrayRef, change: fn(&ArrayRef) -> ArrayRef) -> ArrayRef {
+    let Some(lists) = values.as_list_opt::<i32>() else { return change(values) };
+    let (field, offsets, elements, nulls) = lists.clone().into_parts();
+    Arc::new(ListArray::new(field, offsets, change(&elements), nulls))
+}
+
+/// Intervals lose their nanoseconds, as timestamps do, and DuckDB's `-infinity` becomes ours.
+fn as_loaded(values: &ArrayRef) -> ArrayRef {
+    if *values.data_type() != DataType::Interval(IntervalUnit::MonthDayNano) {
+        return replace_moment(values, (-i32::MAX, i32::MIN), (-i64::MAX, i64::MIN));
+    }
+    let spans = values.as_primitive::<IntervalMonthDayNanoType>();
+    Arc::new(spans.unary::<_, IntervalMonthDayNanoType>(|span| IntervalMonthDayNano {
+        nanoseconds: span.nanoseconds / 1000 * 1000,
+        ..span
+    }))
+}
+
+/// Parquet has no `-infinity`, so it is written as DuckDB does.
+pub(super) fn as_exported(values: &ArrayRef) -> ArrayRef {
+    replace_moment(values, (i32::MIN, -i32::MAX), (i64::MIN, -i64::MAX))
+}
+
+/// Replaces the first of a pair by the second, among dates or timestamps. Few columns have it, and
+/// the others are not copied.
+fn replace_moment(values: &ArrayRef, days: (i32, i32), microseconds: (i64, i64)) -> ArrayRef {
+    fn replace<T: ArrowPrimitiveType>(
+        values: &ArrayRef,
+        (old, new): (T::Native, T::Native),
+    ) -> ArrayRef {
+        let moments = values.as_primitive::<T>();
+        if !moments.values().contains(&old) {
+            return values.clone();
+        }
+        let replaced = moments.unary::<_, T>(|moment| if moment == old { new } else { moment });
+        Arc::new(replaced.with_data_type(values.data_type().clone()))
+    }
+    match values.data_type() {
+        DataType::Date32 => replace::<Date32Type>(values, days),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => {
+            replace::<TimestampMicrosecondType>(values, microseconds)
+        }
+        _ => values.clone(),
     }
 }
 

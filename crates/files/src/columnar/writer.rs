@@ -16,7 +16,7 @@ use understudy_values::{
     ColumnEncoder, Format, Result, ResultColumn, SqlError, SqlType, TimeZone, checkpoint,
 };
 
-use super::types::{interval_parts, split_intervals};
+use super::types::{as_exported, interval_parts, map_elements, split_intervals};
 use crate::Target;
 use crate::batches::{reserve_copies, sized_parts};
 
@@ -61,7 +61,7 @@ impl ParquetWriter {
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         let stored = |(values, &sql_type): (&ArrayRef, _)| match stored_type(sql_type) {
-            data_type if data_type == *values.data_type() => Ok(values.clone()),
+            data_type if data_type == *values.data_type() => Ok(map_elements(values, as_exported)),
             DataType::Struct(_) => Ok(split_intervals(values)?),
             DataType::Utf8View => as_text(values, sql_type),
             data_type => Ok(arrow::compute::cast(values, &data_type)?),

@@ -6,7 +6,10 @@ use arrow::array::RecordBatch;
 use bytes::{BufMut, Bytes, BytesMut};
 use understudy_values::{ColumnEncoder, Format, Result, ResultColumn, TimeZone, reserve};
 
-use super::{CopyFormat, CopyOptions, ESCAPES, SIGNATURE, named_by};
+use super::{CopyFormat, CopyOptions, ESCAPES, Encoding, Header, SIGNATURE, named_by};
+
+/// A load drops this from the start of its data, so a value that begins with it is protected.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Encodes the batches of one query.
 pub struct Encoder {
@@ -32,11 +35,12 @@ impl Encoder {
     }
 
     /// What comes before the first row.
-    pub fn header(&self) -> Option<Bytes> {
-        match self.options.format {
+    pub fn header(&self) -> Result<Option<Bytes>> {
+        Ok(match self.options.format {
             CopyFormat::Binary => Some([SIGNATURE, &[0; 8]].concat().into()),
-            _ => self.options.header.then(|| self.names()),
-        }
+            _ if self.options.header == Header::Absent => None,
+            _ => Some(self.names()?),
+        })
     }
 
     /// What comes after the last row.
@@ -44,14 +48,26 @@ impl Encoder {
         (self.options.format == CopyFormat::Binary).then_some(Bytes::from_static(&[0xff; 2]))
     }
 
-    fn names(&self) -> Bytes {
+    fn names(&self) -> Result<Bytes> {
         let mut line = BytesMut::new();
         for (index, column) in self.columns.iter().enumerate() {
             line.extend((index > 0).then_some(self.options.delimiter));
             self.put_text(column.name.as_bytes(), false, &mut line);
         }
         line.put_u8(b'\n');
-        line.freeze()
+        self.transcode(&mut line, 0)?;
+        Ok(line.freeze())
+    }
+
+    /// Puts the line that begins at `start` into the statement's encoding.
+    fn transcode(&self, out: &mut BytesMut, start: usize) -> Result<()> {
+        if self.options.encoding != Encoding::Utf8 && !out[start..].is_ascii() {
+            reserve(out.len() - start)?;
+            let line = self.options.encoding.encode(&out[start..])?.into_owned();
+            out.truncate(start);
+            out.put_slice(&line);
+        }
+        Ok(())
     }
 
     /// What a row may gain by being written out: its padding, and the text that stands for null.
@@ -77,6 +93,7 @@ impl Encoder {
                 encoders.iter().for_each(|encoder| encoder.write_field(row, &mut out));
             } else {
                 self.put_line(&encoders, row, &mut value, &mut out);
+                self.transcode(&mut out, ends[row])?;
             }
             ends.push(out.len());
         }
@@ -109,6 +126,9 @@ impl Encoder {
     fn put_text(&self, text: &[u8], force_quote: bool, out: &mut BytesMut) {
         let CopyOptions { format, delimiter, quote, escape, ref null, .. } = self.options;
         if format == CopyFormat::Text {
+            if text.starts_with(BYTE_ORDER_MARK) {
+                out.put_u8(b'\\');
+            }
             for &byte in text {
                 match ESCAPES.iter().find(|escape| byte < b' ' && escape.1 == byte) {
                     Some(&(letter, _)) => out.put_slice(&[b'\\', letter]),
@@ -120,6 +140,7 @@ impl Encoder {
         }
         let could_mislead = text == null.as_bytes()
             || (text == b"\\." && self.columns.len() == 1)
+            || text.starts_with(BYTE_ORDER_MARK)
             || text.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte));
         if !force_quote && !could_mislead {
             return out.put_slice(text);

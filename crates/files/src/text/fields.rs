@@ -1,15 +1,19 @@
 //! Reading the rows of one block, field by field. A field that needs no unescaping is never copied.
 
 use bytes::Buf;
-use understudy_values::Result;
+use understudy_values::{Result, SqlError};
 
 use super::malformed;
-use super::{CopyFormat, CopyOptions};
+use super::{CopyFormat, CopyOptions, TextBlock};
 
 /// A cursor over the rows of a block.
+#[derive(Clone)]
 pub struct Fields<'b> {
     rest: &'b [u8],
     options: &'b CopyOptions,
+    line_end: u8,
+    /// While a bad row is passed over, a stray carriage return in it is no error.
+    is_skipping: bool,
     /// The bytes at which a field may end or need unescaping.
     is_special: [bool; 256],
     unescaped: Vec<u8>,
@@ -28,14 +32,16 @@ pub struct Field<'f> {
 }
 
 impl<'b> Fields<'b> {
-    pub fn new(block: &'b [u8], options: &'b CopyOptions) -> Fields<'b> {
+    pub fn new(block: &'b TextBlock, options: &'b CopyOptions) -> Fields<'b> {
         let escaping = if options.format == CopyFormat::Csv { options.quote } else { b'\\' };
         let is_special = std::array::from_fn(|byte| {
             [options.delimiter, escaping, b'\n', b'\r'].contains(&(byte as u8))
         });
         Fields {
-            rest: block,
+            rest: &block.rows,
             options,
+            line_end: block.line_end,
+            is_skipping: false,
             is_special,
             unescaped: Vec::new(),
             remaining: 0,
@@ -55,12 +61,33 @@ impl<'b> Fields<'b> {
             }
             (self.remaining, self.has_ended) = (count as usize, count == -1);
         } else {
-            self.has_ended = matches!(
-                self.rest,
-                [b'\\', b'.'] | [b'\\', b'.', b'\n', ..] | [b'\\', b'.', b'\r', b'\n', ..]
-            );
+            let after_marker = self.rest.strip_prefix(b"\\.");
+            self.has_ended =
+                after_marker.is_some_and(|it| it.is_empty() || self.line_end_at(it).is_some());
         }
         Ok(!self.has_ended)
+    }
+
+    /// Passes over any empty lines before the next row, and counts them.
+    #[inline]
+    pub fn skip_empty_lines(&mut self) -> usize {
+        let mut count = 0;
+        while let [byte @ (b'\n' | b'\r'), rest @ ..] = self.rest {
+            (self.rest, count) = (rest, count + usize::from(*byte == self.line_end));
+        }
+        count
+    }
+
+    /// The length of the line end with which `text` begins.
+    #[inline]
+    fn line_end_at(&self, text: &[u8]) -> Option<usize> {
+        match *text {
+            [byte, ..] if byte == self.line_end => Some(1),
+            [b'\r', b'\n', ..] => Some(2),
+            // A program on Windows writes this if it ends its lines itself, in a file of text.
+            [b'\r', b'\r', b'\n', ..] => Some(3),
+            _ => None,
+        }
     }
 
     /// The part of the block that has not been read.
@@ -71,10 +98,11 @@ impl<'b> Fields<'b> {
     /// Goes back to where [`rest`](Self::rest) was `row`, and passes over the row that starts
     /// there.
     pub fn skip_row(&mut self, row: &'b [u8]) -> Result<()> {
-        self.rest = row;
+        (self.rest, self.is_skipping) = (row, true);
         if self.start_row()? {
             while !self.next_field()?.is_last {}
         }
+        self.is_skipping = false;
         Ok(())
     }
 
@@ -95,15 +123,23 @@ impl<'b> Fields<'b> {
         };
         let (is_last, terminator) = match rest[length..] {
             [] => (true, 0),
+            [byte, ..] if byte == self.options.delimiter => (false, 1),
             // As in PostgreSQL 15, the end marker also ends its row. The next row will find it.
             [b'\\', b'.', ..] if self.options.format == CopyFormat::Text => (true, 0),
             [b'\\'] if self.options.format == CopyFormat::Text => (true, 1),
-            [b'\n', ..] => (true, 1),
-            [b'\r', b'\n', ..] => (true, 2),
-            [b'\r', ..] => {
-                return Err(malformed("carriage return found in data, neither quoted nor escaped"));
-            }
-            _ => (false, 1),
+            ref end => match self.line_end_at(end) {
+                Some(length) => (true, length),
+                None if end[0] == b'\n' => {
+                    return Err(malformed("newline found in data, neither quoted nor escaped")
+                        .with_hint("The first line ends in a carriage return, so all must."));
+                }
+                None if self.is_skipping => (false, 1),
+                None => {
+                    return Err(malformed(
+                        "carriage return found in data, neither quoted nor escaped",
+                    ));
+                }
+            },
         };
         self.rest = &rest[length + terminator..];
         let is_null = rest[..length] == *self.options.null.as_bytes();
@@ -131,21 +167,55 @@ impl<'b> Fields<'b> {
     }
 
     /// Puts the value of a CSV field in `unescaped`, and gives its length as written.
+    ///
+    /// PostgreSQL lets a quote open anywhere, so two inch marks vanish, with every row between them
+    /// inside one value. Here a line end may be quoted only by quotes around the whole value, and
+    /// quotes within a bare value are kept unless they enclose a delimiter.
     fn unquote(&mut self) -> Result<usize> {
-        let (CopyOptions { quote, escape, .. }, mut at, mut is_quoted) = (self.options, 0, false);
+        let (rest, quote) = (self.rest, self.options.quote);
+        let (mut at, mut is_bare, mut is_literal) = (0, None, true);
         self.unescaped.clear();
+        while let Some(&byte) = rest.get(at).filter(|&&byte| !self.ends_field(byte)) {
+            if byte != quote {
+                self.unescaped.push(byte);
+                at += 1;
+                continue;
+            }
+            let opens_value = is_bare.is_none() && rest[..at].trim_ascii().is_empty();
+            let is_bare = *is_bare.get_or_insert(!opens_value);
+            let Some(end) = self.unquote_part(at + 1) else {
+                let unterminated = || malformed("unterminated CSV quoted field");
+                return Err(if opens_value { unterminated() } else { stray_quote() });
+            };
+            let after = rest[end..].iter().find(|&&byte| byte != b' ' || self.ends_field(byte));
+            if !opens_value || after.is_some_and(|&byte| !self.ends_field(byte)) {
+                let enclosed = &rest[at..end];
+                if enclosed.contains(&self.line_end) {
+                    return Err(stray_quote());
+                }
+                is_literal &= !enclosed.contains(&self.options.delimiter);
+            }
+            (at, is_literal) = (end, is_literal && is_bare);
+        }
+        if is_literal {
+            self.unescaped.clear();
+            self.unescaped.extend_from_slice(&rest[..at]);
+        }
+        Ok(at)
+    }
+
+    /// Adds to `unescaped` the quoted text that begins at `at`, and gives the position after its
+    /// closing quote, if it has one.
+    fn unquote_part(&mut self, mut at: usize) -> Option<usize> {
+        let CopyOptions { quote, escape, .. } = *self.options;
         loop {
             match self.rest[at..] {
-                [] if is_quoted => return Err(malformed("unterminated CSV quoted field")),
-                [] => return Ok(at),
-                [byte, ..] if !is_quoted && self.ends_field(byte) => return Ok(at),
-                [byte, next, ..]
-                    if is_quoted && byte == *escape && (next == *quote || next == *escape) =>
-                {
+                [] => return None,
+                [byte, next, ..] if byte == escape && (next == quote || next == escape) => {
                     self.unescaped.push(next);
                     at += 1;
                 }
-                [byte, ..] if byte == *quote => is_quoted = !is_quoted,
+                [byte, ..] if byte == quote => return Some(at + 1),
                 [byte, ..] => self.unescaped.push(byte),
             }
             at += 1;
@@ -159,7 +229,9 @@ impl<'b> Fields<'b> {
         loop {
             let (byte, written) = match self.rest[at..] {
                 [] | [b'\\'] => return Ok(at),
-                [b'\\', b'.', b'\n', ..] | [b'\\', b'.', b'\r', b'\n', ..] => return Ok(at),
+                [b'\\', b'.', ref after @ ..] if self.line_end_at(after).is_some() => {
+                    return Ok(at);
+                }
                 [b'\\', b'.', ..] => return Err(malformed("end-of-copy marker corrupt")),
                 [byte, ..] if self.ends_field(byte) => return Ok(at),
                 [b'\\', b'0'..=b'7', ..] => number(&self.rest[at + 1..], 8, 3, 1),
@@ -190,6 +262,13 @@ fn number(text: &[u8], radix: u32, most_digits: usize, prefix: usize) -> (u8, us
     (value as u8, length)
 }
 
-fn truncated() -> understudy_values::SqlError {
+fn stray_quote() -> SqlError {
+    malformed("a stray quote in a CSV field would join this line to the next").with_hint(
+        "Put such a value in quotes and double its own, or if the file quotes nothing, name as \
+         QUOTE a character that it lacks.",
+    )
+}
+
+fn truncated() -> SqlError {
     malformed("unexpected end of COPY data")
 }

@@ -1,20 +1,26 @@
 //! The formats of PostgreSQL's `COPY`: text, CSV and binary. Clients' streams use them too.
 //!
-//! Data is cut into blocks of whole rows by a [`BlockSplitter`], which looks at nothing but line
-//! ends and quotes. The [`Fields`] of each block can then be read on any thread.
+//! Data is cut into blocks of whole rows, in UTF-8, by a [`BlockSplitter`]. Past the first bytes it
+//! looks at nothing but line ends and quotes. The [`Fields`] of each block can then be read on any
+//! thread.
 
 mod blocks;
 mod encoder;
+mod encoding;
 mod fields;
+mod header;
 mod reader;
+mod signatures;
 
 use serde::{Deserialize, Serialize};
 use understudy_values::{Format, Result, SqlError, SqlState};
 
-pub use blocks::BlockSplitter;
+pub use blocks::{BlockSplitter, Origin, TextBlock};
 pub use encoder::Encoder;
+pub use encoding::Encoding;
 pub use fields::{Field, Fields};
-pub use reader::{TextBlock, TextReader};
+pub use header::Header;
+pub use reader::{FileBlock, TextReader};
 
 /// One of the formats of PostgreSQL's `COPY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +38,8 @@ pub struct CopyOptions {
     pub quote: u8,
     pub escape: u8,
     pub null: String,
-    pub header: bool,
+    pub header: Header,
+    pub encoding: Encoding,
     /// Lists of columns, in which `*` is every column.
     pub force_quote: Vec<String>,
     pub force_not_null: Vec<String>,
@@ -48,7 +55,8 @@ impl CopyOptions {
             quote: b'"',
             escape: b'"',
             null: if format == CopyFormat::Text { "\\N" } else { "" }.to_owned(),
-            header: false,
+            header: Header::Absent,
+            encoding: Encoding::Utf8,
             force_quote: Vec::new(),
             force_not_null: Vec::new(),
             force_null: Vec::new(),

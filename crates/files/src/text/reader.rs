@@ -7,27 +7,21 @@
 use std::io::{BufReader, Read};
 use std::ops::Range;
 
-use bytes::Bytes;
 use flate2::bufread::MultiGzDecoder;
 use memchr::memchr_iter;
-use understudy_values::{Result, reserve};
+use understudy_values::{Result, SqlError, SqlState, reserve};
 
-use super::{BlockSplitter, CopyFormat, CopyOptions};
+use super::signatures::{GZIP, ZSTD};
+use super::{BlockSplitter, CopyFormat, CopyOptions, Origin, TextBlock};
 use crate::Source;
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// Neither can begin a text in UTF-8, so a file's name need not say how it is compressed.
-const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
-const ZSTD_SIGNATURE: &[u8] = b"\x28\xb5\x2f\xfd";
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Whole rows of a file.
-pub struct TextBlock {
-    pub rows: Bytes,
+pub struct FileBlock {
+    pub text: TextBlock,
     /// How many line ends come before it. This means nothing in the binary format.
     pub lines_before: u64,
-    /// Whether it begins with the file's header line.
-    pub has_header: bool,
     pub is_last: bool,
 }
 
@@ -40,9 +34,8 @@ pub struct TextReader {
     range: Range<u64>,
     offset: u64,
     lines: u64,
-    has_header: bool,
     /// Cut but not yet given, since only the next block shows whether it is the last.
-    held: Option<Bytes>,
+    held: Option<TextBlock>,
     has_ended: bool,
 }
 
@@ -58,15 +51,18 @@ impl TextReader {
         source.clone().take(4).read_to_end(&mut start).map_err(|it| source.explain(it))?;
         source.read_ahead(1, memory_bytes);
         let buffered = || BufReader::with_capacity(CHUNK_BYTES / 8, source.clone());
-        let (input, is_shared): (Box<dyn Read + Send>, _) = if start.starts_with(GZIP_SIGNATURE) {
+        // Neither signature can begin a text, so a file's name need not say how it is compressed.
+        let (input, is_shared): (Box<dyn Read + Send>, _) = if start.starts_with(GZIP) {
             (Box::new(MultiGzDecoder::new(buffered())), false)
-        } else if start.starts_with(ZSTD_SIGNATURE) {
+        } else if start.starts_with(ZSTD) {
             let decoder = zstd::Decoder::with_buffer(buffered());
             (Box::new(decoder.map_err(|error| source.explain(error))?), false)
         } else {
             (Box::new(source.clone()), options.format != CopyFormat::Binary)
         };
         let range = match range.start {
+            // Offsets count the text in UTF-8, which may be longer than the file.
+            start if is_shared && range.end >= source.size() => start..u64::MAX,
             _ if is_shared => range,
             0 => 0..u64::MAX,
             _ => 0..0,
@@ -74,39 +70,40 @@ impl TextReader {
         Ok(TextReader {
             source,
             input,
-            splitter: BlockSplitter::new(options.clone()),
+            splitter: BlockSplitter::new(options.clone(), Origin::File),
             range,
             offset: 0,
             lines: 0,
-            has_header: options.header,
             held: None,
             has_ended: false,
         })
     }
 
-    pub fn next_block(&mut self) -> Result<Option<TextBlock>> {
+    pub fn next_block(&mut self) -> Result<Option<FileBlock>> {
         while self.offset < self.range.end {
-            let Some(mut rows) = self.held.take().map_or_else(|| self.cut(), |it| Ok(Some(it)))?
-            else {
+            let Some(text) = self.held.take().map_or_else(|| self.cut(), |it| Ok(Some(it)))? else {
                 break;
             };
             self.held = self.cut()?;
             let (offset, lines_before) = (self.offset, self.lines);
-            self.offset += rows.len() as u64;
-            self.lines += memchr_iter(b'\n', &rows).count() as u64;
-            if offset == 0 && rows.starts_with(BYTE_ORDER_MARK) {
-                rows = rows.slice(BYTE_ORDER_MARK.len()..);
-            }
+            self.offset += text.rows.len() as u64;
+            self.lines += memchr_iter(text.line_end, &text.rows).count() as u64;
             if offset >= self.range.start {
-                let (has_header, is_last) = (self.has_header && offset == 0, self.held.is_none());
-                return Ok(Some(TextBlock { rows, lines_before, has_header, is_last }));
+                return Ok(Some(FileBlock { text, lines_before, is_last: self.held.is_none() }));
             }
         }
         Ok(None)
     }
 
+    fn name_file(&self, error: SqlError) -> SqlError {
+        let named = self.source.explain(&error.message);
+        let is_about_bytes = error.state == SqlState::CHARACTER_NOT_IN_REPERTOIRE;
+        let state = if is_about_bytes { error.state } else { named.state };
+        SqlError { state, hint: error.hint, ..named }
+    }
+
     /// Every reader of a file pushes the same chunks, and so gets the same blocks.
-    fn cut(&mut self) -> Result<Option<Bytes>> {
+    fn cut(&mut self) -> Result<Option<TextBlock>> {
         let mut chunk = Vec::with_capacity(CHUNK_BYTES);
         while !self.has_ended {
             // The buffer for a long row grows by doubling, and its values are then copied.
@@ -115,10 +112,10 @@ impl TextReader {
             let read = self.input.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
             self.has_ended = read.map_err(|error| self.source.explain(error))? == 0;
             let block = match self.has_ended {
-                true => self.splitter.finish().map(|rest| (!rest.is_empty()).then_some(rest)),
+                true => self.splitter.finish().map(|rest| (!rest.rows.is_empty()).then_some(rest)),
                 false => self.splitter.push(&chunk),
             };
-            if let Some(block) = block.map_err(|error| self.source.explain(error.message))? {
+            if let Some(block) = block.map_err(|error| self.name_file(error))? {
                 return Ok(Some(block));
             }
         }

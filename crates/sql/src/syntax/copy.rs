@@ -1,7 +1,7 @@
 //! The grammar of `COPY`, old and new.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_files::text::{CopyFormat, CopyOptions};
+use understudy_files::text::{CopyFormat, CopyOptions, Encoding, Header};
 use understudy_files::{Compression, FileFormat};
 use understudy_parser::parse_name;
 use understudy_values::{Result, SqlError, SqlState};
@@ -198,7 +198,7 @@ fn rejects(written: &mut Vec<Written>) -> Result<Rejects> {
 fn file_format(mut written: Vec<Written>, path: &str, inward: bool) -> Result<FileFormat> {
     let is_parquet = match written.iter().find(|(name, _)| name == "format") {
         Some((_, format)) => format.concat().eq_ignore_ascii_case("parquet"),
-        None => path.ends_with(".parquet"),
+        None => path.to_ascii_lowercase().ends_with(".parquet"),
     };
     if !is_parquet {
         return options(&written, inward).map(FileFormat::Text);
@@ -232,10 +232,16 @@ fn options(written: &[Written], inward: bool) -> Result<CopyOptions> {
             "format" => {}
             // Stored rows never need to be frozen later, which is all that this asks.
             "freeze" if inward => drop(switch()?),
-            "encoding" if crate::variables::is_utf8(text()?) => {}
+            "encoding" if is_text => options.encoding = Encoding::named(text()?)?,
+            "encoding" if Encoding::named(text()?)? == Encoding::Utf8 => {}
             "delimiter" if is_text => options.delimiter = byte()?,
             "null" if is_text => options.null = text()?.clone(),
-            "header" if is_text => options.header = switch()?,
+            "header" if is_text && inward && arguments.concat().eq_ignore_ascii_case("match") => {
+                options.header = Header::Matching
+            }
+            "header" if is_text => {
+                options.header = if switch()? { Header::Present } else { Header::Absent }
+            }
             "quote" if is_csv => options.quote = byte()?,
             "escape" if is_csv => escape = Some(byte()?),
             "force_quote" if is_csv && !inward => options.force_quote = arguments.clone(),

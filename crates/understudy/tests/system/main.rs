@@ -31,6 +31,7 @@ mod plan_reuse;
 mod privacy;
 mod protocol;
 mod roles;
+mod saved_files;
 mod seeing;
 mod sessions;
 mod sharing;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::SessionState;
 use understudy_binder::Binder;
-use understudy_files::text::{CopyOptions, Fields, malformed, named_by};
+use understudy_files::text::{CopyFormat, CopyOptions, Fields, TextBlock, malformed, named_by};
 use understudy_functions::pack_column;
 use understudy_query::row_ids;
 use understudy_values::{
@@ -24,6 +24,8 @@ pub(super) struct Decoder {
     pub options: CopyOptions,
     pub context: Context,
     pub given: Vec<Given>,
+    /// Whether the statement names those columns, or leaves them to the table.
+    pub lists_columns: bool,
     /// The positions of the columns that the data does not give, and their defaults.
     defaults: Vec<(usize, CompiledExpression)>,
     /// Whether one of those calls `currval` or `lastval`, which must see its own row's number.
@@ -38,7 +40,7 @@ pub(super) struct Given {
 
 pub(super) struct Block {
     pub rows: RecordBatch,
-    /// Its rows, and a header if it had one.
+    /// Its rows, its empty lines, and a header if it had one.
     pub lines: u64,
     pub ends_data: bool,
 }
@@ -101,6 +103,7 @@ impl Decoder {
         let (given, constraints) = (given.collect(), RowConstraints { table, checks });
         Ok(Decoder {
             given,
+            lists_columns: !columns.is_empty(),
             defaults,
             reads_sequences: false,
             constraints,
@@ -118,27 +121,66 @@ impl Decoder {
         self.given.iter().map(column).collect()
     }
 
-    pub fn decode(&self, block: &[u8], has_header: bool) -> Result<Block, BadRow> {
-        let mut columns = self.columns();
-        let (mut fields, mut line) = (Fields::new(block, &self.options), 0);
+    /// The names of the columns that the data gives.
+    pub fn given_names(&self) -> Vec<&str> {
+        let columns = &self.constraints.table.columns;
+        self.given.iter().map(|given| &*columns[given.position].name).collect()
+    }
+
+    pub fn read_header(&self, fields: &mut Fields) -> Result<()> {
+        let read = self.options.header.read(fields, &self.given_names(), self.lists_columns);
+        read.map_err(|error| self.suggest_encoding(error))
+    }
+
+    /// Passes over empty lines and counts them, unless an empty line is a row of one value.
+    #[inline]
+    pub fn skip_empty_lines(&self, fields: &mut Fields) -> usize {
+        let is_row = self.given.len() < 2 || self.options.format == CopyFormat::Binary;
+        if is_row { 0 } else { fields.skip_empty_lines() }
+    }
+
+    fn suggest_encoding(&self, error: SqlError) -> SqlError {
+        match error.state == SqlState::CHARACTER_NOT_IN_REPERTOIRE {
+            true if self.options.format != CopyFormat::Binary => error.with_hint(
+                "If the file is in an encoding such as WIN1252, name that as ENCODING. If it is \
+                 in UTF-16, save it as UTF-8.",
+            ),
+            _ => error,
+        }
+    }
+
+    pub fn decode(&self, block: &TextBlock) -> Result<Block, BadRow> {
+        let (mut columns, mut fields) = (self.columns(), Fields::new(block, &self.options));
+        let mut line = self.skip_empty_lines(&mut fields) as u64;
         let bad = |line, column| move |error| BadRow { line, column, error };
-        if has_header && fields.start_row().map_err(bad(0, None))? {
-            while !fields.next_field().map_err(bad(0, None))?.is_last {}
+        if block.has_header {
+            self.read_header(&mut fields).map_err(bad(line, None))?;
             line += 1;
         }
-        let first_row = line;
-        while fields.start_row().map_err(bad(line, None))? {
+        // The first row of each run of consecutive lines, and its line.
+        let (mut runs, mut count) = (vec![(0, line)], 0);
+        loop {
+            if let empty @ 1.. = self.skip_empty_lines(&mut fields) {
+                line += empty as u64;
+                runs.push((count, line));
+            }
+            if !fields.start_row().map_err(bad(line, None))? {
+                break;
+            }
             self.decode_row(&mut fields, &mut columns).map_err(|(column, error)| BadRow {
                 line,
                 column,
                 error,
             })?;
-            line += 1;
+            (line, count) = (line + 1, count + 1);
         }
-        let count = (line - first_row) as usize;
+        let line_of = |row: usize| {
+            let (first, line) = runs[runs.partition_point(|&(first, _)| first <= row) - 1];
+            line + (row - first) as u64
+        };
         let rows = self
             .whole_rows(columns.iter_mut().map(ColumnDecoder::finish), count)
-            .map_err(|(index, error)| bad(first_row + index as u64, None)(error))?;
+            .map_err(|(row, error)| bad(line_of(row), None)(error))?;
         Ok(Block { rows, lines: line, ends_data: fields.has_ended })
     }
 
@@ -198,7 +240,7 @@ impl Decoder {
             };
             column
                 .push((!is_null).then_some(field.bytes))
-                .map_err(|error| (Some(given.position), error))?;
+                .map_err(|error| (Some(given.position), self.suggest_encoding(error)))?;
             is_over = field.is_last;
         }
         if is_over {

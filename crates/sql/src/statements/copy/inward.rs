@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_files::text::{BlockSplitter, CopyOptions};
+use understudy_files::text::{BlockSplitter, CopyOptions, Origin, TextBlock};
 use understudy_rows::value_at;
 use understudy_transaction::{BulkAction, BulkWriter};
 use understudy_values::{Result, SqlError};
@@ -33,7 +33,6 @@ pub struct CopyIn {
     /// Whether a default calls a sequence, and so may block the thread that decodes.
     may_wait: bool,
     splitter: BlockSplitter,
-    awaits_header: bool,
     /// `None` until the stream has proved too large for the keyed path.
     bulk: Option<BulkLoad>,
 }
@@ -57,8 +56,8 @@ impl CopyIn {
         context.may_write("COPY FROM", Some(table))?;
         scope.notes.lock().dependencies.declare_private(context.transaction);
         let may_wait = scope.notes.lock().uses_sequences;
-        let splitter = BlockSplitter::new(options.clone());
-        Ok(CopyIn { decoder, may_wait, splitter, awaits_header: options.header, bulk: None })
+        let splitter = BlockSplitter::new(options.clone(), Origin::Client);
+        Ok(CopyIn { decoder, may_wait, splitter, bulk: None })
     }
 
     pub fn response(&self) -> Response {
@@ -82,8 +81,8 @@ impl CopyIn {
     /// Writes the last rows, checks the constraints that span rows, and returns the number of rows.
     pub async fn finish(mut self, context: &mut StatementContext<'_>) -> Result<u64> {
         let (table, last) = (self.decoder.constraints.table.clone(), self.splitter.finish()?);
-        let decoded = match last.len() <= MAX_INLINE_BYTES && !self.may_wait {
-            true => self.decoder.decode(&last, self.awaits_header),
+        let decoded = match last.rows.len() <= MAX_INLINE_BYTES && !self.may_wait {
+            true => self.decoder.decode(&last),
             false => self.decode(context, last).await?,
         };
         let (count, changed_rows) = match self.load_by_key(context, &decoded).await? {
@@ -105,13 +104,12 @@ impl CopyIn {
     }
 
     fn decode(
-        &mut self,
+        &self,
         context: &StatementContext<'_>,
-        block: Bytes,
+        block: TextBlock,
     ) -> impl Future<Output = Result<Result<Block, BadRow>>> + use<> {
         let (services, decoder) = (context.services.clone(), self.decoder.clone());
-        let has_header = std::mem::take(&mut self.awaits_header);
-        async move { services.compute(move || decoder.decode(&block, has_header)).await }
+        async move { services.compute(move || decoder.decode(&block)).await }
     }
 
     /// `None`, having changed nothing, unless `last` is the whole stream and is small.

@@ -28,7 +28,7 @@ impl CopyOut {
         time_zone: TimeZone,
     ) -> Result<CopyOut> {
         let encoder = Encoder::new(options.clone(), rows.columns.clone(), time_zone)?;
-        let (header, trailer) = (encoder.header(), encoder.trailer());
+        let (header, trailer) = (encoder.header()?, encoder.trailer());
         Ok(CopyOut {
             services,
             rows,

@@ -7,15 +7,15 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::Fields as FileFields;
+use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use arrow::datatypes::{DataType, Field};
 use arrow::util::display::array_value_to_string;
 use datafusion::execution::SessionState;
 use memchr::memchr_iter;
 use understudy_binder::{Binder, NoTables, RelationColumn, RowTable};
-use understudy_files::columnar::{FileColumn, ParquetReader};
+use understudy_files::columnar::{ColumnSource, FileColumn, ParquetReader, WantedColumns};
 use understudy_files::progress::Counts;
-use understudy_files::text::{CopyFormat, Fields, TextBlock, TextReader, malformed};
+use understudy_files::text::{CopyFormat, Fields, FileBlock, TextReader, malformed};
 use understudy_files::{FileFormat, Source, cut_by_size, rows_that_fit};
 use understudy_values::{ColumnDecoder, Result, SqlError, SqlState, checkpoint};
 
@@ -38,8 +38,6 @@ pub struct PieceReader<'r> {
     pub decoder: &'r Decoder,
     pub state: &'r SessionState,
     pub format: &'r FileFormat,
-    /// Whether the statement lists its columns, so that a Parquet file may have others too.
-    pub lists_columns: bool,
     pub memory_bytes: usize,
     /// Defaults and conversions can make a row any number of times larger. So this starts at one,
     /// and then follows from the latest rows.
@@ -91,7 +89,7 @@ impl PieceReader<'_> {
                 while let Some(block) = reader.next_block()? {
                     self.read_block(piece, &block, &mut rows_before, consumer)?;
                     // A compressed file is counted too early.
-                    let bytes = unreported.min(block.rows.len() as u64);
+                    let bytes = unreported.min(block.text.rows.len() as u64);
                     unreported -= bytes;
                     consumer.advance(Counts { bytes, ..Counts::default() });
                 }
@@ -110,12 +108,23 @@ impl PieceReader<'_> {
         let in_file = |error: SqlError| {
             error.with_detail(format!("COPY {}, file \"{}\"", table.name, piece.file.location))
         };
-        let chosen = self.match_columns(reader.fields()).map_err(in_file)?;
-        let mut conversions = Vec::new();
-        for (given, &index) in self.decoder.given.iter().zip(&chosen) {
+        let wanted = WantedColumns {
+            names: &self.decoder.given_names(),
+            are_listed: self.decoder.lists_columns,
+            is_in_table: &|name| table.find(name).is_some(),
+        };
+        let sources = wanted.find_in(&piece.file.location, reader.fields()).map_err(in_file)?;
+        let (mut chosen, mut conversions) = (Vec::new(), Vec::new());
+        for (given, source) in self.decoder.given.iter().zip(&sources) {
             let (target, context) = (table.target(given.position), self.decoder.context);
-            let column = FileColumn::new(&reader.fields()[index], target.sql_type, context)
-                .map_err(in_file)?;
+            let field = match *source {
+                ColumnSource::Stored(index) => {
+                    chosen.push(index);
+                    &*reader.fields()[index]
+                }
+                ColumnSource::Partition(_) => &Field::new(&target.name, DataType::Utf8View, true),
+            };
+            let column = FileColumn::new(field, target.sql_type, context).map_err(in_file)?;
             let (name, sql_type) = (target.name.clone(), column.sql_type);
             let assignment = (sql_type != target.sql_type).then(|| {
                 CompiledExpression::new(
@@ -132,98 +141,76 @@ impl PieceReader<'_> {
             conversions.push((column, assignment.transpose().map_err(in_file)?));
         }
         reader.read(&chosen, piece.range.clone(), self.memory_bytes, |batch| {
+            let (count, mut columns) = (batch.columns[0].len(), batch.columns);
+            for (at, source) in sources.iter().enumerate() {
+                if let ColumnSource::Partition(value) = source {
+                    let values = std::iter::repeat_n(value.as_deref(), count);
+                    columns.insert(at, Arc::new(StringViewArray::from_iter(values)));
+                }
+            }
             let data_of = |row| {
                 let text =
                     |column: &ArrayRef| array_value_to_string(column, row).unwrap_or_default();
-                batch.columns.iter().map(text).collect::<Vec<_>>().join(",")
+                columns.iter().map(text).collect::<Vec<_>>().join(",")
             };
             let rows = Rows {
                 piece,
-                columns: &batch.columns,
+                columns: &columns,
                 conversions: &conversions,
                 line_of: &|row| batch.rows_before + row as u64 + 1,
                 data_of: &data_of,
             };
-            self.deliver_all(&rows, batch.columns[0].len(), consumer)?;
+            self.deliver_all(&rows, count, consumer)?;
             consumer.advance(Counts { bytes: batch.bytes, ..Counts::default() });
             Ok(())
         })
     }
 
-    /// For each column that the statement is given, the index of the file's. They are matched by
-    /// name, and by position only if the file has none of the names.
-    fn match_columns(&self, fields: &FileFields) -> Result<Vec<usize>> {
-        let table = &self.decoder.constraints.table;
-        let names = self.decoder.given.iter().map(|given| &*table.columns[given.position].name);
-        let find = |name: &str| {
-            let is_like = |field: &Arc<arrow::datatypes::Field>| {
-                field.name().eq_ignore_ascii_case(name) && table.find(field.name()).is_none()
-            };
-            fields.find(name).map(|(index, _)| index).or_else(|| fields.iter().position(is_like))
-        };
-        let found: Vec<_> = names.clone().map(find).collect();
-        if found.is_empty() {
-            return Err(SqlError::unsupported("loading a table without columns"));
-        } else if found.iter().all(Option::is_none) && found.len() == fields.len() {
-            return Ok((0..fields.len()).collect());
-        }
-        let hint = "List the columns to load after the table's name.";
-        if let Some((name, _)) = names.zip(&found).find(|(_, index)| index.is_none()) {
-            return Err(malformed(format!("missing data for column \"{name}\"")).with_hint(hint));
-        }
-        let found: Vec<_> = found.into_iter().flatten().collect();
-        if let Some(&index) = found.iter().find(|&it| found.iter().filter(|&o| o == it).count() > 1)
-        {
-            let name = fields[index].name();
-            return Err(SqlState::AMBIGUOUS_COLUMN
-                .error(format!("the file's column \"{name}\" matches several of the table's")));
-        }
-        match (0..fields.len()).find(|index| !self.lists_columns && !found.contains(index)) {
-            Some(extra) => {
-                let name = fields[extra].name();
-                Err(malformed(format!("extra data in column \"{name}\"")).with_hint(hint))
-            }
-            None => Ok(found),
-        }
-    }
-
     fn read_block(
         &self,
         piece: &Piece,
-        block: &TextBlock,
+        block: &FileBlock,
         rows_before: &mut u64,
         consumer: &mut dyn RowConsumer,
     ) -> Result<()> {
-        let (decoder, bytes) = (self.decoder, &block.rows[..]);
-        let (mut fields, mut columns) = (Fields::new(bytes, &decoder.options), decoder.columns());
-        let mut has_header = block.has_header;
+        let (decoder, bytes) = (self.decoder, &block.text.rows[..]);
+        let (mut fields, mut columns) =
+            (Fields::new(&block.text, &decoder.options), decoder.columns());
+        let line_at = |offset: usize| {
+            block.lines_before
+                + memchr_iter(block.text.line_end, &bytes[..offset]).count() as u64
+                + 1
+        };
+        let next_row = |fields: &mut Fields| {
+            decoder.skip_empty_lines(fields);
+            bytes.len() - fields.rest().len()
+        };
+        let fatal_at = |line, fault| {
+            let reject = self.reject(piece, line, fault, String::new());
+            reject.into_error(&decoder.constraints.table.name)
+        };
+        if block.text.has_header {
+            let start = next_row(&mut fields);
+            decoder.read_header(&mut fields).map_err(|it| fatal_at(line_at(start), (None, it)))?;
+        }
         loop {
             // Where each good row begins, and last where they end.
-            let mut starts = vec![bytes.len() - fields.rest().len()];
+            let mut starts = vec![next_row(&mut fields)];
             let fault = loop {
                 checkpoint()?;
-                if std::mem::take(&mut has_header) {
-                    match fields.skip_row(bytes) {
-                        Ok(()) => starts[0] = bytes.len() - fields.rest().len(),
-                        Err(error) => break Some((None, error)),
-                    }
-                }
                 let decoded = match fields.start_row() {
                     Ok(true) => decoder.decode_row(&mut fields, &mut columns),
                     Ok(false) => break None,
                     Err(error) => Err((None, error)),
                 };
                 match decoded {
-                    Ok(()) => starts.push(bytes.len() - fields.rest().len()),
+                    Ok(()) => starts.push(next_row(&mut fields)),
                     Err(fault) => break Some(fault),
                 }
             };
             let line_of = |row: usize| match decoder.options.format {
                 CopyFormat::Binary => *rows_before + row as u64 + 1,
-                _ => {
-                    let ends = memchr_iter(b'\n', &bytes[..starts[row]]).count();
-                    block.lines_before + ends as u64 + 1
-                }
+                _ => line_at(starts[row]),
             };
             let text_of = |range: Range<usize>| {
                 String::from_utf8_lossy(&bytes[range]).trim_end_matches(['\r', '\n']).to_owned()
@@ -236,10 +223,7 @@ impl PieceReader<'_> {
             let rows = Rows { piece, columns: &arrays, conversions: &[], line_of, data_of };
             self.deliver_all(&rows, count, consumer)?;
 
-            let fatal = |fault| {
-                let reject = self.reject(piece, line_of(count), fault, String::new());
-                reject.into_error(&decoder.constraints.table.name)
-            };
+            let fatal = |fault| fatal_at(line_of(count), fault);
             let Some(fault) = fault else {
                 // The readers of later pieces would not know that the data had ended.
                 let is_followed = !block.is_last || fields.rest().trim_ascii().len() > 2;
@@ -250,7 +234,9 @@ impl PieceReader<'_> {
                 return Ok(());
             };
             // After an open quote, say, nobody can tell where the next row begins.
-            if fields.skip_row(&bytes[starts[count]..]).is_err() || !Reject::is_for(&fault.1) {
+            if let Err(error) = fields.skip_row(&bytes[starts[count]..]) {
+                return Err(fatal((None, error)));
+            } else if !Reject::is_for(&fault.1) {
                 return Err(fatal(fault));
             }
             let data = text_of(starts[count]..bytes.len() - fields.rest().len());

@@ -172,7 +172,6 @@ impl Job {
             decoder: &self.decoder,
             state: &self.state,
             format: &spec.format,
-            lists_columns: !spec.columns.is_empty(),
             memory_bytes: self.memory_bytes,
             rows_at_once: 1.into(),
         }
