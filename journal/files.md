@@ -67,3 +67,23 @@ row, and a dictionary that could never help. That was mended afterwards, and has
 **What is given up.** A compressed text file, or one in an object store, has one reader. A duplicate
 key fails the load even with a table of rejects, because a slice finds it long after its line has
 been forgotten. `ON_ERROR` is only for files. Only SeaweedFS has stood in for S3.
+
+## Which untidy files are loaded, and which refused
+
+PostgreSQL was the only judge of text and CSV, and it misreads some ordinary files in silence. Two
+small grocery files were saved in 117 ways and loaded with `HEADER` at `c70c74a5`. Nine gave other
+rows with no error. The rule now is to load a file if it has only one sensible meaning, to refuse it
+if it contradicts the statement, and otherwise to do as PostgreSQL does.
+
+| file | options | choice |
+| --- | --- | --- |
+| a header in another order | match by name; refuse | Refuse. Matching by name would make one statement load other columns than in PostgreSQL. |
+| a title above the header (3 of the nine) | skip it; refuse | Refuse, since only the owner knows that the lines are not data. |
+| spaces after commas, a row of commas, a row of totals (5) | trim or skip; load | Load. Each is also what an export of real values looks like. |
+| an empty line | a row; skip it | Skip it, unless there is one column, where it is how a null or an empty text is written. |
+| a lone CR | always a line end; by the first line | By the first line. Otherwise a stray CR would split a row of one column in silence. |
+| UTF-16 from a client | decode it; refuse | Refuse. psql drops most of it, and what is left can decode as a header. |
+
+Text is converted to UTF-8 before it is cut into blocks, by `encoding_rs`, so nothing later knows of
+encodings, and UTF-8 itself is not touched. The price is that each reader of a shared file converts
+all that comes before its own range.

@@ -108,6 +108,13 @@ issues](../../docs/known-issues.md).
 | [A quoted default was read again as its column's new type](default-read-again-as-new-type.md) |
 | [`DROP COLUMN` silently changed what a view meant](drop-column-changes-a-view.md) |
 | [`ON_ERROR ignore` skipped good rows for faults that were not theirs](good-rows-are-skipped.md) |
+| [Two exports into one folder both succeeded, and a load of it got every row twice](overlapping-exports-double-rows.md) |
+| [An object hid the folder of the same name](object-hides-a-folder.md) |
+| [The folder of a Delta Lake, Iceberg or Hudi table loaded its deleted rows](lake-table-loads-deleted-rows.md) |
+| [A UTF-16, gzip or zip file was loaded as no rows, and a byte-order mark was stored](binary-file-passes-for-a-header.md) |
+| [Two inch marks in a CSV file swallowed the rows between them](stray-quotes-swallow-rows.md) |
+| [A file's columns were swapped in silence](columns-of-a-file-are-swapped.md) |
+| [A time with a zone's abbreviation was an hour off when that changed its meaning](abbreviation-in-the-hour-of-its-change.md) |
 | [The folder of an export whose gateway died loaded without an error, and lacked rows](half-an-export-is-loaded.md) |
 | [Widening an identity column left its sequence narrow](identity-stays-narrow.md) |
 | [Spark's timestamps were loaded as local times](int96-loaded-as-local-time.md) |
