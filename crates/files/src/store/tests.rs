@@ -163,7 +163,7 @@ fn the_files_of_a_table_in_a_lake_are_not_listed() {
         [&|path| folders.at(path), &bucket("lakes", &keys)];
     for at in places {
         for (kind, paths) in [
-            ("Delta", &["", "delta", "delta/day=1/", "delta/day=1/*.parquet", "d*/*/*"][..]),
+            ("Delta", &["delta", "delta/day=1/", "delta/day=1/*.parquet", "d*/*/*"][..]),
             ("Hudi", &["hudi/", "hudi/2024/01", "h*/**/*.parquet"]),
             ("Iceberg", &["iceberg/", "iceberg/data/", "iceberg/data/day=1", "*/data/*/*"]),
         ] {
@@ -173,6 +173,7 @@ fn the_files_of_a_table_in_a_lake_are_not_listed() {
                 assert!(error.message.contains(kind), "{path}: {error}");
             }
         }
+        assert_eq!(at("").files().unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
         for path in ["plain/data/", "p*/**/*.parquet", "delta/day=1/a.parquet"] {
             assert_eq!(at(path).files().unwrap().len(), 1, "{path}");
         }
