@@ -1,6 +1,7 @@
 //! Reading the rows of one block, field by field. A field that needs no unescaping is never copied.
 
 use bytes::Buf;
+use memchr::memchr2;
 use understudy_values::{Result, SqlError};
 
 use super::malformed;
@@ -116,10 +117,13 @@ impl<'b> Fields<'b> {
         let plain =
             rest.iter().position(|&byte| self.is_special[usize::from(byte)]).unwrap_or(rest.len());
         let is_plain = rest.get(plain).is_none_or(|&byte| self.ends_field(byte));
-        let length = match self.options.format {
-            _ if is_plain => plain,
-            CopyFormat::Csv => self.unquote()?,
-            _ => self.unescape()?,
+        let (length, borrowed) = match self.options.format {
+            _ if is_plain => (plain, Some(&rest[..plain])),
+            CopyFormat::Csv => match self.simply_quoted() {
+                Some(value) => (value.len() + 2, Some(value)),
+                None => (self.unquote()?, None),
+            },
+            _ => (self.unescape()?, None),
         };
         let (is_last, terminator) = match rest[length..] {
             [] => (true, 0),
@@ -143,11 +147,17 @@ impl<'b> Fields<'b> {
         };
         self.rest = &rest[length + terminator..];
         let is_null = rest[..length] == *self.options.null.as_bytes();
-        Ok(Field {
-            bytes: if is_plain { &rest[..length] } else { &self.unescaped },
-            is_null,
-            is_last,
-        })
+        Ok(Field { bytes: borrowed.unwrap_or(&self.unescaped), is_null, is_last })
+    }
+
+    /// The value of a CSV field that is one pair of quotes with no escape between them.
+    #[inline]
+    fn simply_quoted(&self) -> Option<&'b [u8]> {
+        let CopyOptions { quote, escape, .. } = *self.options;
+        let inside = self.rest.strip_prefix(&[quote])?;
+        let (value, after) = inside.split_at(memchr2(quote, escape, inside)?);
+        let is_whole = after[0] == quote && after.get(1).is_none_or(|&byte| self.ends_field(byte));
+        is_whole.then_some(value)
     }
 
     fn ends_field(&self, byte: u8) -> bool {
@@ -271,4 +281,25 @@ fn stray_quote() -> SqlError {
 
 fn truncated() -> SqlError {
     malformed("unexpected end of COPY data")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_that_is_not_copied_is_read_as_if_it_were() {
+        for (escape, number) in (0..6_usize.pow(6)).flat_map(|it| [(b'"', it), (b'\\', it)]) {
+            let letter = |place| b"\"\\,\n a"[number / 6_usize.pow(place) % 6];
+            let rows = (0..6).map(letter).collect();
+            let block = TextBlock { rows, has_header: false, line_end: b'\n' };
+            let options = CopyOptions { escape, ..CopyOptions::of(CopyFormat::Csv) };
+            let mut fields = Fields::new(&block, &options);
+            if let Some(value) = fields.simply_quoted() {
+                assert_eq!(fields.unquote(), Ok(value.len() + 2));
+                assert_eq!(fields.unescaped, value);
+                assert_eq!(fields.next_field().unwrap().bytes, value);
+            }
+        }
+    }
 }
