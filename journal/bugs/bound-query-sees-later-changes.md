@@ -75,28 +75,19 @@ psycopg and asyncpg gave PostgreSQL's answers. JDBC was not tried.
 The fix had made `current_schema()` and `current_schemas()` give the path of `Bind`. They give that
 of `Execute` again, which the first of the three tests now checks.
 
-## What remains
+## What was tried for cursors
 
-A query that has started, as a cursor or a plain bound query has, keeps the rows that it began with.
-With `FOR UPDATE` it so gives a row that its transaction has since replaced, and a volatile function
-in it does not see the later changes. Both have
-[an open case](../../tests/open_bugs/test_cursor_beside_later_changes.py). To refuse them would fail
-the ordinary loop that fetches a row and updates it.
+A query that has started keeps the rows that it began with. Where PostgreSQL's would not, the fetch
+[is refused](own-changes-are-missed.md). These ways to give its answer were weighed:
 
-No small fix was found, and these are the ways that were weighed:
-
-- *Start the cursor at its first `FETCH`, as of `DECLARE`.* Both open cases were run so, as bound
-  portals, and both got `0A000`. It also does nothing for a change between two fetches.
+- *Start the cursor at its first `FETCH`, as of `DECLARE`.* That does nothing for a change between
+  two fetches.
 - *Drop replaced rows at the gateway.* The rows there are projected or joined, and carry no key.
   With `LIMIT`, others would have to take their place.
 - *Call the function at each fetch.* Its body is part of the plan, which the workers run ahead of
   the client and with one view of the tables.
 
-Both answers are ones that a cursor may give. PostgreSQL's
-[page on `DECLARE`](https://www.postgresql.org/docs/15/sql-declare.html) leaves it to the
-implementation whether an `ASENSITIVE` cursor, the standard's default, sees its transaction's later
-changes, and describes its own cursors as not seeing them. In PostgreSQL 15 the outcome depends on
-whether the plan has already computed the row. After one `FETCH` and then an update of the second
-row, `SELECT v FROM (SELECT v FROM t FOR UPDATE) s ORDER BY v` still gives the replaced row. And
-`SELECT total() FROM t` gives the new total, but with `ORDER BY 1` the old. The cases stay open
-because for the simplest plans the answers differ from PostgreSQL's.
+In PostgreSQL 15 the outcome depends on whether the plan has already computed the row. After one
+`FETCH` and then an update of the second row, `SELECT v FROM (SELECT v FROM t FOR UPDATE) s ORDER BY
+v` still gives the replaced row. And `SELECT total() FROM t` gives the new total, but with `ORDER BY
+1` the old.

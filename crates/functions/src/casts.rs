@@ -17,6 +17,7 @@ use understudy_values::{
 use super::numbers::{check_float, narrow};
 use super::row_format::encoded_rows;
 use super::{Call, Kernel, Library, Returns};
+use crate::Failure;
 
 /// A function that gives each row another number. It only breaks the ties of a sort, which could
 /// fall either way without it. So a plan that calls it may be copied, and is bound like any other.
@@ -63,18 +64,24 @@ pub(super) fn declare(library: &mut Library) {
     library.overload(&["gen_random_uuid"], &[], SqlType::Uuid, |call| {
         call.rows(|_| Ok(Some(understudy_values::uuid::random())))
     });
-    library.internal("row_key", Returns::Always(SqlType::Bytea), row_key);
-    library
-        .add(Kernel::new(ROW_TAG.to_owned(), Returns::Always(SqlType::Int8), row_tags).volatile());
-    library.internal("unchanged", Returns::LikeFirst, |call| call.column(0));
+    library.infallible("row_key", Returns::Always(SqlType::Bytea), row_key);
+    library.add(
+        Kernel::new(ROW_TAG.to_owned(), Returns::Always(SqlType::Int8), row_tags)
+            .never_constant()
+            .failing(Failure::Never),
+    );
+    library.infallible("unchanged", Returns::LikeFirst, |call| call.column(0));
     let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
-    library
-        .add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
+    library.add(
+        Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying)
+            .never_constant()
+            .failing(Failure::Never),
+    );
     library.internal("unknown_value", Returns::LikeLast, |call| match call.length {
         0 => Ok(arrow::array::new_empty_array(call.result)),
         _ => Err(understudy_values::SqlError::unsupported(call.argument::<&str>(0)?(0))),
     });
-    library.internal("first_present", Returns::LikeFirst, |call| {
+    library.infallible("first_present", Returns::LikeFirst, |call| {
         let first = call.column(0)?;
         Ok(arrow::compute::kernels::zip::zip(
             &arrow::compute::is_not_null(&first)?,
@@ -82,7 +89,7 @@ pub(super) fn declare(library: &mut Library) {
             &call.column(1)?,
         )?)
     });
-    library.internal("or_default", Returns::LikeFirst, |call| {
+    library.infallible("or_default", Returns::LikeFirst, |call| {
         let (values, default) = (
             call.column(0)?,
             datafusion_common::ScalarValue::new_default(call.result)?.to_scalar()?,
@@ -93,6 +100,8 @@ pub(super) fn declare(library: &mut Library) {
             &default,
         )?)
     });
+    let parse = Kernel::new("value_of_text".to_owned(), Returns::LikeLast, value_of_text);
+    library.add(parse.strict().failing(Failure::Common));
     let mut strict = |name: &str, returns, run| {
         drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()))
     };
@@ -109,7 +118,6 @@ pub(super) fn declare(library: &mut Library) {
         call.rows(|row| Ok(Some(oid(row) as i32)))
     });
     strict("text_of", Returns::Always(SqlType::Text), text_of);
-    strict("value_of_text", Returns::LikeLast, value_of_text);
     strict("fit_text", Returns::LikeFirst, |call| {
         let (text, sql_type, explicit) =
             (call.argument::<&str>(0)?, named_type(call)?, call.argument::<bool>(2)?);

@@ -9,18 +9,20 @@ use understudy_values::numeric::Rounding;
 use understudy_values::{Numeric, Result, SqlError, SqlType};
 
 use super::{Call, Kernel, Library, Returns};
+use crate::Failure;
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
         "greater_scale"(one: i32, other: i32) -> i32 { one.max(other) }
     }
+    let remainder = Kernel::new("decimal_modulo".to_owned(), Returns::LikeLast, modulo);
+    library.add(remainder.strict().failing(Failure::ByDivisor));
     let mut strict = |name: &str, returns, run| {
         drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()))
     };
     strict("decimal_add", Returns::LikeLast, |call| add(call, 1));
     strict("decimal_subtract", Returns::LikeLast, |call| add(call, -1));
     strict("decimal_multiply", Returns::LikeLast, multiply);
-    strict("decimal_modulo", Returns::LikeLast, modulo);
     strict("decimal_negate", Returns::LikeFirst, |call| unary(call, |value| Ok(-value)));
     strict("decimal_abs", Returns::LikeFirst, |call| unary(call, |value| Ok(value.abs())));
     strict("decimal_from_decimal", Returns::LikeLast, |call| {

@@ -18,7 +18,7 @@ use understudy_values::decimal::Shape;
 use understudy_values::error::checkpoint_or_unwind;
 use understudy_values::{Result, SqlError, SqlType, checkpoint, held_bytes, reserve};
 
-use super::{Input, Output};
+use super::{Effects, Failure, Input, Output};
 
 /// A function may go through, or copy, a constant array for each row. It is given no more rows at a
 /// time than make this much.
@@ -45,6 +45,7 @@ pub struct Kernel {
     name: String,
     returns: Returns,
     signature: Signature,
+    pub(crate) effects: Effects,
     strict: bool,
     expands_arrays: bool,
     run: fn(&Call) -> Result<ArrayRef>,
@@ -61,6 +62,7 @@ impl Kernel {
             name,
             returns,
             signature,
+            effects: Effects { failure: Failure::Rare, ..Effects::default() },
             strict: false,
             expands_arrays: true,
             run,
@@ -83,7 +85,18 @@ impl Kernel {
         Kernel { simplify, ..self }
     }
 
+    pub fn failing(mut self, failure: Failure) -> Kernel {
+        self.effects.failure = failure;
+        self
+    }
+
     pub fn volatile(mut self) -> Kernel {
+        self.effects.is_volatile = true;
+        self.never_constant()
+    }
+
+    /// Keeps the optimizer from taking a call for a constant, although it may be copied or dropped.
+    pub fn never_constant(mut self) -> Kernel {
         self.signature.volatility = Volatility::Volatile;
         self
     }

@@ -7,11 +7,12 @@
 
 /// Declares strict functions of one row. The SQL signature follows from the Rust types; a last
 /// argument of type `TimeZone` is supplied by the planner. A body gives its type, or an `Option` of
-/// it, and may use `?`.
+/// it. It fails by means of `?`, so one without that is declared never to fail.
 macro_rules! functions {
     ($library:ident; $($($name:literal)|+ ($($argument:ident: $type:ty),*)
         -> $result:ty $body:block)*) => {$(
-        $library.overload(
+        $library.overload_failing(
+            stringify!($body).contains('?') || stringify!($body).contains("return"),
             &[$($name),+],
             &[$(<$type as $crate::Input>::TYPE),*],
             <$result as $crate::Output>::TYPE,
@@ -34,6 +35,7 @@ mod casts;
 mod columns;
 mod decimals;
 mod distinct_count;
+mod effects;
 mod exclusion;
 mod fields;
 mod gathering;
@@ -51,6 +53,7 @@ mod templates;
 mod temporal;
 mod text;
 mod total;
+mod unless_it_fails;
 mod with_value;
 
 use std::collections::BTreeMap;
@@ -65,6 +68,7 @@ pub use array_parts::sorted_array;
 pub use casts::ROW_TAG;
 use columns::{Input, Output};
 pub use distinct_count::{COUNT_TEXTS, CountTextsInSmallSets};
+pub use effects::{Declared, Effects, Failure, Sequences, can_fail, has_effect, is_volatile_call};
 pub use exclusion::{EXCLUDING, Exclusion, excluding};
 pub use fields::Field;
 pub use gathering::{GATHER, GATHER_FRAME};
@@ -74,6 +78,7 @@ pub use order_statistics::{ORDER_STATISTICS, OrderStatistic};
 pub use packing::{pack_column, packed, rounded, unknown_value, unpacked};
 pub use row_format::{encoding_bytes, for_each_encoded_row};
 pub use total::{CHECKED_COUNT, CHECKED_SUM, FOLDS, fold};
+pub use unless_it_fails::{UNLESS_IT_FAILS, quick_form, unless_it_fails};
 pub use with_value::{WITH_VALUE, is_large, variable, with_value};
 
 /// Stands for an `IN` list in a generic plan, until its parameters are known.
@@ -107,20 +112,20 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     parts.iter().for_each(|declare| declare(&mut library));
     // These only mark where a subquery stands while its statement is being planned.
     for marker in ["subquery_exists", "subquery_value"] {
-        library.internal(marker, Returns::LikeLast, |_| {
+        library.infallible(marker, Returns::LikeLast, |_| {
             Err(understudy_values::SqlError::unsupported("a subquery in this position"))
         });
     }
     // And these, the values that must be computed only once.
     for marker in ["volatile_operand", "large_operand", "once_per_row"] {
-        library.internal(marker, Returns::LikeLast, |call| call.column(1));
+        library.infallible(marker, Returns::LikeLast, |call| call.column(1));
     }
-    library.internal("null_if_refused", Returns::LikeLast, kernel::null_if_refused);
-    library.internal(PARAMETER, Returns::LikeLast, |call| call.column(1));
+    library.infallible("null_if_refused", Returns::LikeLast, kernel::null_if_refused);
+    library.infallible(PARAMETER, Returns::LikeLast, |call| call.column(1));
     let is_listed = Kernel::new(IS_LISTED.to_owned(), Returns::Always(SqlType::Bool), |_| {
         Err(understudy_values::SqlError::internal("a list was tested before its items were known"))
     });
-    library.add(is_listed.strict());
+    library.add(is_listed.strict().failing(Failure::Never));
     library
 });
 
@@ -156,8 +161,24 @@ impl Library {
         self.add(Kernel::new(name.to_owned(), returns, run));
     }
 
+    /// Likewise for one that refuses no value.
+    fn infallible(&mut self, name: &str, returns: Returns, run: fn(&Call) -> Result<ArrayRef>) {
+        self.add(Kernel::new(name.to_owned(), returns, run).failing(Failure::Never));
+    }
+
     fn overload(
         &mut self,
+        names: &[&'static str],
+        arguments: &[SqlType],
+        returns: SqlType,
+        run: fn(&Call) -> Result<ArrayRef>,
+    ) {
+        self.overload_failing(true, names, arguments, returns, run);
+    }
+
+    fn overload_failing(
+        &mut self,
+        may_fail: bool,
         names: &[&'static str],
         arguments: &[SqlType],
         returns: SqlType,
@@ -170,10 +191,16 @@ impl Library {
         if names[0] == "cast" || parameters.is_empty() {
             words.push(returns.name());
         }
-        let mut kernel = Kernel::new(words.join("_"), Returns::Always(returns), run).strict();
-        if matches!(names[0], "random" | "clock_timestamp" | "gen_random_uuid") {
-            kernel = kernel.volatile();
-        }
+        let kernel = Kernel::new(words.join("_"), Returns::Always(returns), run).strict();
+        let kernel = match names[0] {
+            "random" | "clock_timestamp" | "gen_random_uuid" => {
+                kernel.volatile().failing(Failure::Never)
+            }
+            "divide" | "modulo" => kernel.failing(Failure::ByDivisor),
+            "to_date" | "ln" | "log" | "sqrt" => kernel.failing(Failure::Common),
+            _ if may_fail => kernel,
+            _ => kernel.failing(Failure::Never),
+        };
         let (function, takes_zone) = (self.add(kernel), parameters.len() < arguments.len());
         for name in names {
             let overload = Overload {

@@ -27,7 +27,7 @@ pub(super) fn declare(library: &mut Library) {
     let kernel = |name: &str, run: fn(&Call) -> Result<ArrayRef>| {
         Kernel::new(name.to_owned(), Returns::Always(SqlType::Bool), run).strict()
     };
-    library.add(kernel(LIKE_PIECES, like_pieces));
+    library.add(kernel(LIKE_PIECES, like_pieces).failing(crate::Failure::Never));
     // A pattern may become constant later, as a parameter does.
     library.add(
         kernel(LIKE, |call| match_rows(call, false))

@@ -79,6 +79,7 @@ pub fn function<C: Cell>(
         optional,
         returns,
         body: Arc::new(ScalarUDF::new_from_impl(body)),
+        effects: None,
     }
 }
 

@@ -5,33 +5,14 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, lit};
-use understudy_functions::{is_large, variable, with_value};
+use understudy_functions::{Effects, Failure, is_large, unless_it_fails, variable, with_value};
 
-use crate::drawn_numbers::as_draw;
 use crate::lists::map_named;
-
-/// How the names begin of other functions that refuse some values. Unlike those that [`can_fail`],
-/// they are not worth changing the shape of a plan for.
-const RARER_FAILURES: [&str; 14] = [
-    "cast_int4_int2",
-    "cast_int8_int",
-    "cast_float8_int",
-    "cast_numeric_int",
-    "json_array_length",
-    "jsonb_array_length",
-    "make_date",
-    "make_time",
-    "to_timestamp_text",
-    "to_number",
-    "power_",
-    "asin_",
-    "acos_",
-    "decode_",
-];
+use crate::nodes;
 
 /// For a plan that has been optimized.
 pub fn with_tests_in_turn(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -59,10 +40,9 @@ pub fn with_tests_in_turn(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn needs_guard(part: &Expr) -> bool {
     let varies = |it: &Expr| Ok(matches!(it, Expr::Column(_) | Expr::LambdaVariable(_)));
-    let is_rarer = matches!(part, Expr::ScalarFunction(call)
-        if RARER_FAILURES.iter().any(|prefix| call.name().starts_with(prefix)));
-    as_draw(part).is_some()
-        || ((can_fail(part) || is_rarer) && part.exists(varies).unwrap_or(false))
+    let effects = Effects::of_call(part);
+    effects.draws.any()
+        || (effects.failure > Failure::Never && part.exists(varies).unwrap_or(false))
 }
 
 fn has_guarded_part(expr: &Expr) -> bool {
@@ -75,9 +55,29 @@ fn first_of(branches: impl Iterator<Item = (Expr, bool)>, otherwise: Expr) -> Ex
     Expr::Case(Case::new(Some(Box::new(lit(true))), branches.collect(), Some(Box::new(otherwise))))
 }
 
-/// Computes the right side of each `AND` and `OR`, if it can fail or draws a number, only for the
-/// rows that the left side does not decide.
+/// The careful form of a condition alone, if the quick one is likely to fail or cannot be repeated.
+fn either(quick: Expr, careful: Expr) -> Expr {
+    let effects = Effects::of(&quick);
+    match effects.is_volatile || effects.failure == Failure::Common {
+        true => careful,
+        false => unless_it_fails(quick, careful),
+    }
+}
+
+/// Sees to it that the right side of an `AND` or `OR` neither fails nor draws a number for a row
+/// that the left side decides.
 pub fn with_lazy_logic(expr: Expr) -> Result<Transformed<Expr>> {
+    expr.transform_down(|part| match &part {
+        Expr::BinaryExpr(both) if both.op.is_logic_operator() => {
+            let Transformed { data, transformed, .. } = careful_form(part.clone())?;
+            let guarded = if transformed { either(part, data) } else { part };
+            Ok(Transformed::new(guarded, transformed, TreeNodeRecursion::Jump))
+        }
+        _ => Ok(Transformed::no(part)),
+    })
+}
+
+fn careful_form(expr: Expr) -> Result<Transformed<Expr>> {
     const LEFT: &str = "left side";
     expr.transform_up(|part| match part {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })
@@ -101,23 +101,18 @@ pub fn with_lazy_logic(expr: Expr) -> Result<Transformed<Expr>> {
 fn in_turn(condition: &Expr) -> Result<Expr> {
     let (failing, safe): (Vec<_>, Vec<_>) =
         split_conjunction(condition).into_iter().cloned().partition(has_guarded_part);
-    let failing = failing.into_iter().map(|test| Ok(with_lazy_logic(test)?.data));
-    let mut failing = failing.collect::<Result<Vec<_>>>()?;
-    let mut last = failing.pop().expect("one of its tests has that part");
-    let guards = safe.iter().filter(|test| !test.is_volatile()).cloned().chain(failing);
+    let careful = failing.iter().map(|test| Ok(careful_form(test.clone())?.data));
+    let mut careful = careful.collect::<Result<Vec<_>>>()?;
+    let mut last = careful.pop().expect("one of its tests has that part");
+    let guards = safe.iter().filter(|test| !test.is_volatile()).cloned().chain(careful);
     let mut rejections = guards.map(|test| (test.is_not_true(), false)).peekable();
     if rejections.peek().is_some() {
         last = first_of(rejections, last);
     }
+    let quick = nodes::all(failing);
+    if last != quick {
+        last = either(quick, last);
+    }
     // The safe tests also stay outside, where the planner estimates by them.
     Ok(conjunction(safe.into_iter().chain([last])).expect("it has a test"))
-}
-
-/// The failures that people write a test against.
-pub fn can_fail(expr: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
-    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
-    let divides =
-        starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
-    divides || starts(&["value_of_text", "to_date_", "ln_", "log_", "sqrt_"])
 }

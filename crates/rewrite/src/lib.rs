@@ -32,5 +32,5 @@ pub use parameters::{
     Parameters, fixed_parameters, has_parameter, parameter_of, plan_with_values, with_any_values,
     with_values,
 };
-pub use repeatability::{is_repeatable, is_repeatable_expression, is_volatile_call};
+pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use shared::Shared;

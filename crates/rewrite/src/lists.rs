@@ -15,8 +15,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-
-use crate::repeatability::is_volatile_call;
+use understudy_functions::is_volatile_call;
 
 /// The constants of a longer list become one sorted array.
 pub const MAX_LISTED_ITEMS: usize = 200_000;

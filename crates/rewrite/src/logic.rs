@@ -5,8 +5,8 @@
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+use understudy_functions::can_fail;
 
-use crate::failing_predicates::can_fail;
 use crate::markers::has_subquery;
 use crate::nodes;
 

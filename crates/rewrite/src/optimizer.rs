@@ -17,18 +17,16 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use understudy_functions::{
-    ANY_ARRAY, COUNT_TEXTS, CountTextsInSmallSets, EXCLUDING, FOLDS, GATHER, GATHER_FRAME,
-    ORDER_STATISTICS, WITH_VALUE, scalar_functions,
+    ANY_ARRAY, COUNT_TEXTS, CountTextsInSmallSets, EXCLUDING, Effects, FOLDS, GATHER, GATHER_FRAME,
+    ORDER_STATISTICS, UNLESS_IT_FAILS, WITH_VALUE, can_fail, has_effect, scalar_functions,
 };
 
 use crate::Barrier;
 use crate::copied_predicates::copying_only_safe_tests;
-use crate::failing_predicates::can_fail;
 use crate::inlined_depth::LimitInlinedDepth;
 use crate::lists::keeping_lists_apart;
 use crate::logic::guarded;
 use crate::parameters::test_both_sides;
-use crate::repeatability::{has_effect, is_volatile_call};
 use crate::zeros::{node_with_equal_zeros, with_equal_zeros};
 
 /// The rules of DataFusion that run. Each has been read for what it assumes, and
@@ -58,7 +56,10 @@ const RULES: [&str; 16] = [
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());
     builder.window_functions().get_or_insert_default().extend(EXCLUDING.iter().cloned());
-    builder.higher_order_functions().get_or_insert_default().push(WITH_VALUE.clone());
+    builder
+        .higher_order_functions()
+        .get_or_insert_default()
+        .extend([WITH_VALUE.clone(), UNLESS_IT_FAILS.clone()]);
     builder.aggregate_functions().get_or_insert_default().extend(
         FOLDS
             .iter()
@@ -270,16 +271,7 @@ impl OptimizerRule for KeepJoinsOfVolatileRows {
         plan: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
-        let is_volatile = |node: &LogicalPlan| {
-            let visited = node.apply_expressions(|expr| {
-                Ok(match expr.exists(|part| Ok(is_volatile_call(part)))? {
-                    true => TreeNodeRecursion::Stop,
-                    false => TreeNodeRecursion::Continue,
-                })
-            });
-            Ok(visited? == TreeNodeRecursion::Stop)
-        };
-        if plan.exists(is_volatile)? {
+        if Effects::of_plan(&plan).is_volatile {
             Ok(Transformed::no(plan))
         } else {
             self.0.rewrite(plan, config)

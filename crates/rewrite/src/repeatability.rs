@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, TableScan, TableType, Window, WindowFrameUnits,
     WindowFunctionDefinition,
 };
-use understudy_functions::{CHECKED_SUM, ORDER_STATISTICS, ROW_TAG, is_built_in};
+use understudy_functions::{CHECKED_SUM, Effects, ORDER_STATISTICS, ROW_TAG};
 
 use crate::Barrier;
 
@@ -72,27 +72,9 @@ fn repeats(plan: &LogicalPlan, wanted: &Positions) -> bool {
     })
 }
 
-/// Whether this node of an expression is a call that can give another value for the same row.
-pub fn is_volatile_call(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarFunction(call)
-        if part.is_volatile_node() && ![VARYING, ROW_TAG].contains(&call.name()))
-}
-
-/// Whether it is a call that may change something, as `nextval` does, or that is there to raise an
-/// error. The dialect's own functions do neither.
-pub fn has_effect(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarFunction(call)
-        if is_volatile_call(part) && !is_built_in(call.name()))
-}
-
 /// Whether an expression has one value for each row, however often it is computed.
 pub fn is_repeatable_expression(expr: &Expr) -> bool {
-    let varies = |part: &Expr| {
-        let is_query =
-            matches!(part, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_));
-        Ok(is_query || is_volatile_call(part))
-    };
-    matches!(expr.exists(varies), Ok(false))
+    !Effects::of(expr).is_volatile
 }
 
 fn all_columns(plan: &LogicalPlan) -> Positions {

@@ -37,6 +37,8 @@ pub struct Arguments<'a> {
     /// `values`. It is above one only for a template, which has no parameter outside that list.
     pub repetitions: usize,
     pub context: Context,
+    /// Whether a change must list its rows, even if no constraint needs them.
+    pub lists_changes: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -276,7 +278,7 @@ impl<'a> Arguments<'a> {
     }
 
     pub fn new(values: &'a [ScalarValue], context: Context) -> Arguments<'a> {
-        Arguments { values, repetitions: 1, context }
+        Arguments { values, repetitions: 1, context, lists_changes: false }
     }
 
     /// The arguments of each repetition.

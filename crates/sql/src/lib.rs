@@ -35,6 +35,7 @@ mod interrupt;
 mod keyed;
 mod monitor;
 mod old_formats;
+mod open_rows;
 mod plan;
 mod query;
 mod results;

@@ -8,6 +8,8 @@ use futures::stream::BoxStream;
 use understudy_values::{Result, ResultColumn, SqlError, SqlState, SqlType};
 
 use crate::interrupt::Interrupt;
+use crate::open_rows::Watch;
+use crate::plan::Plan;
 
 pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -25,6 +27,9 @@ pub struct Rows {
     pub(crate) batches: Batches,
     pub(crate) tag: Tag,
     pub(crate) interrupt: Arc<Interrupt>,
+    /// The plan and whether it locks its rows, if they need a watch once they are left open.
+    pub(crate) to_watch: Option<(Arc<Plan>, bool)>,
+    pub(crate) watch: Option<Arc<Watch>>,
 }
 
 pub(crate) enum Tag {
@@ -42,6 +47,12 @@ impl Rows {
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
         let batches = &mut self.batches;
         self.interrupt.guard(async { batches.next().await.transpose() }).await
+    }
+
+    /// For the first `count` of some rows from [`next`](Self::next), just before the client is
+    /// given them.
+    pub fn check(&self, rows: &RecordBatch, count: usize) -> Result<()> {
+        self.watch.as_ref().map_or(Ok(()), |watch| watch.check(&rows.slice(0, count)))
     }
 
     /// Waits for the first rows, and keeps them. An error in their place is kept too, unless the

@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, ScalarUDF, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF, TableSource};
 use serde::{Deserialize, Serialize};
+use understudy_functions::Effects;
 use understudy_parser::ast;
 use understudy_values::{Result, SqlType};
 
@@ -97,6 +98,11 @@ pub trait Catalog {
         Ok(())
     }
 
+    /// Tells of the rows of a function's body, where it may be called for each of several rows.
+    fn use_body(&self, _function: u64, _body: &LogicalPlan) -> Result<()> {
+        Ok(())
+    }
+
     /// Any other scalar function, for a call with so many arguments.
     fn function(&self, _name: &str, _arguments: usize) -> Result<Option<ForeignFunction>> {
         Ok(None)
@@ -111,7 +117,11 @@ pub struct ForeignFunction {
     pub optional: usize,
     pub returns: SqlType,
     pub body: Arc<ScalarUDF>,
+    /// Gives the effects of a call with these arguments, if its volatility does not tell them.
+    pub effects: Option<EffectsOfCall>,
 }
+
+pub type EffectsOfCall = Box<dyn Fn(&[Expr]) -> Effects>;
 
 /// How strong a claim the built-in functions have to a call.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -26,12 +26,11 @@ use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator,
     SortExpr, lit,
 };
+use understudy_functions::{can_fail, is_volatile_call};
 use understudy_rewrite::Barrier;
-use understudy_rewrite::failing_predicates::can_fail;
 use understudy_rewrite::lists::map_named;
 use understudy_rewrite::logic::lazy_case;
 use understudy_rewrite::nodes::{self, named};
-use understudy_rewrite::repeatability::is_volatile_call;
 use understudy_rewrite::shared::Shared;
 use understudy_values::{Result, SqlError, SqlType};
 

@@ -5,6 +5,7 @@
 //! keeps its type: there are no types but ours, so its names need no catalog.
 
 use datafusion::common::ScalarValue;
+use understudy_functions::Declared;
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::casts::{Coercion, can_cast};
@@ -28,7 +29,7 @@ impl Binder<'_> {
             self.momentary = true;
             return Ok(Some(Typed::constant(value.cast_to(&sql_type.arrow())?, sql_type)));
         }
-        let Some(ForeignFunction { parameters, optional, returns, body }) =
+        let Some(ForeignFunction { parameters, optional, returns, body, effects }) =
             self.catalog.function(name, arguments.len())?
         else {
             return Ok(None);
@@ -50,7 +51,11 @@ impl Binder<'_> {
         }
         self.momentary = true;
         let exprs = pairs().map(|(given, &wanted)| Ok(self.coerce(given.clone(), wanted)?.expr));
-        let call = body.call(exprs.collect::<Result<_>>()?);
+        let exprs = exprs.collect::<Result<Vec<_>>>()?;
+        let call = match effects {
+            Some(effects) => Declared { function: body, effects: effects(&exprs) }.call(exprs),
+            None => body.call(exprs),
+        };
         // DataFusion takes any call with constant arguments for a constant, and would not sort by
         // it.
         Ok(Some(Typed::new(

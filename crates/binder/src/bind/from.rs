@@ -5,10 +5,9 @@ use datafusion::common::{ScalarValue, TableReference};
 use datafusion::logical_expr::{
     Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, cast, lit,
 };
-use understudy_functions::is_built_in;
+use understudy_functions::{has_effect, is_built_in};
 use understudy_parser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use understudy_rewrite::nodes::{self, named};
-use understudy_rewrite::repeatability::has_effect;
 use understudy_values::{Result, SqlError, SqlState, identifier};
 
 use super::catalog::KnownRelation;

@@ -12,14 +12,12 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
-use understudy_functions::is_built_in;
+use understudy_functions::{can_fail, is_built_in, is_volatile_call};
 use understudy_rewrite::barrier::is_leakproof_node;
-use understudy_rewrite::failing_predicates::can_fail;
 use understudy_rewrite::lists::map_named;
 use understudy_rewrite::logic::lazy_case;
 use understudy_rewrite::markers::{as_marker, has_subquery};
 use understudy_rewrite::nodes;
-use understudy_rewrite::repeatability::is_volatile_call;
 use understudy_rewrite::shared::Shared;
 use understudy_values::Result;
 

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, cast, lit};
-use understudy_functions::{call, evaluate};
+use understudy_functions::{call, evaluate, has_effect};
 use understudy_parser::ast;
 use understudy_rewrite::drawn_numbers::is_kept_order;
 use understudy_rewrite::markers::has_subquery;
-use understudy_rewrite::repeatability::has_effect;
 use understudy_rewrite::{Barrier, nodes};
 use understudy_values::{Result, SqlError, SqlState, SqlType};
 

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan};
+use understudy_functions::is_volatile_call;
 use understudy_rewrite::markers::has_subquery;
 use understudy_rewrite::materialization::is_safe_to_copy;
 use understudy_rewrite::nodes;
-use understudy_rewrite::repeatability::is_volatile_call;
 use understudy_rewrite::shared::Shared;
 use understudy_values::Result;
 

@@ -13,11 +13,10 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, JoinType, LogicalPlan, Operator};
-use understudy_functions::is_large;
-use understudy_rewrite::failing_predicates::can_fail;
+use understudy_functions::{can_fail, is_large, is_volatile_call};
 use understudy_rewrite::nodes;
 use understudy_rewrite::other_mentions::is_subquery;
-use understudy_rewrite::repeatability::{Positions, is_volatile_call, used_columns};
+use understudy_rewrite::repeatability::{Positions, used_columns};
 use understudy_rewrite::shared::Shared;
 use understudy_values::Result;
 

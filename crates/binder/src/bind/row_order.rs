@@ -16,14 +16,14 @@ use datafusion::logical_expr::{
     Aggregate, Expr, JoinType, Limit, LogicalPlan, SortExpr, SubqueryAlias, Unnest, Window,
     WindowFrameUnits, lit,
 };
-use understudy_functions::{EXCLUDING, GATHER, ROW_TAG};
+use understudy_functions::{EXCLUDING, GATHER, ROW_TAG, has_effect};
 use understudy_rewrite::Barrier;
 use understudy_rewrite::drawn_numbers::{KEPT_ORDER, PLACE};
 use understudy_rewrite::markers::as_marker;
 use understudy_rewrite::materialization::reads_last_round;
 use understudy_rewrite::nodes::{self, named};
 use understudy_rewrite::other_mentions::is_subquery;
-use understudy_rewrite::repeatability::{RANKINGS, has_effect};
+use understudy_rewrite::repeatability::RANKINGS;
 use understudy_rewrite::shared::Shared;
 use understudy_values::{Result, SqlType};
 

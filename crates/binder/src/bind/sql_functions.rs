@@ -170,12 +170,14 @@ impl<'a> Binder<'a> {
         arguments: Vec<Typed>,
     ) -> Result<Typed> {
         let key = (function.oid, arguments.clone());
+        let is_from = self.scope().clause == Clause::Plain("FROM");
         if let Some((_, value)) = self.scope().calls.iter().find(|(known, _)| *known == key) {
             return Ok(value.clone());
         }
         let arguments = arguments.into_iter().map(|argument| self.seen_from_within(argument));
         let arguments = arguments.collect::<Result<_>>()?;
         let Rows { plan, columns } = self.rows_of_call(function, arguments)?;
+        self.note_body(function, &plan, &columns, is_from)?;
         let volatile_before = self.volatile_calls.len();
         let value = self.value_of_call(Rows { plan: first_row(plan), columns })?;
         if self.scope().subqueries.is_some() && self.volatile_calls.len() == volatile_before {
@@ -199,6 +201,7 @@ impl<'a> Binder<'a> {
             matches!(part, Expr::OuterReferenceColumn(..))
         });
         let mut rows = self.rows_of_call(function, arguments)?;
+        self.note_body(function, &rows.plan, &rows.columns, true)?;
         if rows.columns.iter().any(|column| column.value.expr.is_volatile()) {
             rows = self.projected(rows)?;
         }
@@ -213,6 +216,25 @@ impl<'a> Binder<'a> {
         }
         let plan = nodes::filter(plan, Vec::from_iter(if_strict))?;
         self.derived(Rows { plan, columns }, Some(&function.name))
+    }
+
+    /// A call in `FROM` that refers to no row is over before its query gives the first.
+    fn note_body(
+        &self,
+        function: &SqlFunction,
+        plan: &LogicalPlan,
+        columns: &[Output],
+        is_in_from: bool,
+    ) -> Result<()> {
+        let results = columns.iter().enumerate();
+        let results = results.map(|(at, it)| it.value.expr.clone().alias(at.to_string()));
+        let body = nodes::project(plan.clone(), results.collect())?;
+        if is_in_from
+            && !nodes::plan_contains(&body, |it| matches!(it, Expr::OuterReferenceColumn(..)))
+        {
+            return Ok(());
+        }
+        self.catalog.use_body(function.oid, &body)
     }
 
     fn arguments_for(&mut self, function: &SqlFunction, given: &[Typed]) -> Result<Vec<Typed>> {

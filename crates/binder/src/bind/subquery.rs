@@ -21,16 +21,14 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit,
 };
-use understudy_functions::{self as functions, call};
+use understudy_functions::{self as functions, call, can_fail, has_effect, is_volatile_call};
 use understudy_parser::ast;
 use understudy_rewrite::drawn_numbers::COMPUTED_ONCE;
-use understudy_rewrite::failing_predicates::can_fail;
 use understudy_rewrite::is_repeatable_expression;
 use understudy_rewrite::markers::{EXISTS, VALUE, as_marker, has_subquery, marker};
 use understudy_rewrite::materialization::share;
 use understudy_rewrite::nodes::{self, named};
 use understudy_rewrite::other_mentions::ANSWER;
-use understudy_rewrite::repeatability::{has_effect, is_volatile_call};
 use understudy_rewrite::shared::Shared;
 use understudy_values::{Result, SqlError, SqlType};
 

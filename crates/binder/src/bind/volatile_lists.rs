@@ -16,9 +16,9 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use understudy_functions as functions;
+use understudy_functions::{has_effect, is_volatile_call};
 use understudy_rewrite::materialization::share;
 use understudy_rewrite::nodes;
-use understudy_rewrite::repeatability::{has_effect, is_volatile_call};
 use understudy_rewrite::shared::Shared;
 use understudy_values::Result;
 

@@ -21,10 +21,12 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use understudy_functions::{self as functions, is_large, variable, with_value};
+use understudy_functions::{
+    self as functions, has_effect, is_large, is_volatile_call, variable, with_value,
+};
 use understudy_parser::ast;
 use understudy_rewrite::nodes::{self, text};
-use understudy_rewrite::repeatability::{Positions, has_effect, is_volatile_call, used_columns};
+use understudy_rewrite::repeatability::{Positions, used_columns};
 use understudy_values::Result;
 
 use super::query::Output;

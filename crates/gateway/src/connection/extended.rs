@@ -197,7 +197,8 @@ impl Connection<'_> {
                     Box::pin(self.session.start_early(&portal.statement, values, point.as_ref()))
                         .await?;
                 check_types(&response, &portal.statement)?;
-                if let Response::Rows(rows) = response {
+                if let Response::Rows(mut rows) = response {
+                    self.session.leave_open(&mut rows);
                     let unsent = Unsent::new(rows, portal.formats.clone());
                     portal.progress = Progress::Suspended(unsent);
                 }

@@ -99,6 +99,7 @@ impl Connection<'_> {
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
+            unsent.rows.check(&batch, count)?;
             // Arrow's view arrays can repeat one long value in many rows, so a batch may encode to
             // far more than it occupies. Memory is therefore reserved one row at a time.
             let is_large = batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>()
@@ -122,6 +123,7 @@ impl Connection<'_> {
             unsent.remainder =
                 (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
         }
+        self.session.leave_open(&mut unsent.rows);
         self.outbox.put(PortalSuspended::new())?;
         Ok(Some(unsent))
     }

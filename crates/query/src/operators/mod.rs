@@ -22,15 +22,18 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr};
+use datafusion::physical_expr::{
+    EquivalenceProperties, LexOrdering, PhysicalExpr, ScalarFunctionExpr,
+};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning,
     PlanProperties, ReplaceChildrenOptions,
 };
+use understudy_functions::Effects;
 
 pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
 pub(crate) use control::barrier::Barrier;
@@ -235,6 +238,26 @@ pub(crate) fn with_like_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
     plan.clone()
         .replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?
         .reset_state()
+}
+
+/// The effects of the calls that a node itself makes.
+pub(crate) fn effects_of(node: &Plan) -> Effects {
+    let mut effects = Effects::default();
+    let visited = node.apply_expressions(&mut |expression| {
+        expression.apply(|part| {
+            if let Some(call) = part.downcast_ref::<ScalarFunctionExpr>() {
+                effects = effects | Effects::of_function(call.fun());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })
+    });
+    visited.expect("the visitor does not fail");
+    effects
+}
+
+/// Those of all the nodes of these plans, as far as their fragment goes.
+pub(crate) fn effects_within<'p>(plans: impl IntoIterator<Item = &'p Plan>) -> Effects {
+    plans.into_iter().flat_map(nodes_of).map(effects_of).sum()
 }
 
 /// Every node of one fragment, from the top down.

@@ -18,7 +18,7 @@ use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
 use parking_lot::Mutex;
-use understudy_functions::LIKE_FUNCTIONS;
+use understudy_functions::{LIKE_FUNCTIONS, quick_form};
 use understudy_rows::{Filter, TableId, TableShape, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
@@ -271,6 +271,7 @@ fn is_constant(expression: &Expression) -> bool {
 }
 
 fn passes(condition: &Expression, input: &Estimate) -> f64 {
+    let condition = quick_form(condition);
     if let Some(negation) = condition.downcast_ref::<NotExpr>() {
         return (1.0 - passes(negation.arg(), input)).max(OPAQUE_CONDITION_PASSES);
     } else if let Some(like) = condition.downcast_ref::<LikeExpr>() {

@@ -64,7 +64,7 @@ impl StoredTable {
         with_any_values(condition.clone()).map(|it| translate(self, &it)).unwrap_or_default()
     }
 
-    pub(crate) fn column_named(&self, name: &str) -> Option<&Column> {
+    pub fn column_named(&self, name: &str) -> Option<&Column> {
         self.schema.column_with_name(name).map(|(position, _)| &self.shape.columns[position])
     }
 }

@@ -11,6 +11,7 @@ use super::memory::Memory;
 use crate::access::lock_policy;
 use crate::activity::Activity;
 use crate::interrupt::Interrupt;
+use crate::open_rows::OpenRows;
 use crate::results::{Batches, Notice, Rows, Tag, one_batch};
 use crate::scope::{Environment, Identity, Moments};
 use crate::variables::{PendingSettings, Variables};
@@ -28,6 +29,7 @@ pub struct ClientState {
     pub moments: Arc<Moments>,
     pub notices: Vec<Notice>,
     pub at_commit: AtCommit,
+    pub open_rows: OpenRows,
     pub interrupt: Arc<Interrupt>,
     pub activity: Arc<Activity>,
     pub memory: Memory,
@@ -64,6 +66,7 @@ impl ClientState {
             moments: Arc::default(),
             notices: Vec::new(),
             at_commit: AtCommit::default(),
+            open_rows: OpenRows::default(),
             interrupt,
         })
     }
@@ -114,7 +117,14 @@ impl ClientState {
     }
 
     pub fn rows(&self, columns: Arc<[ResultColumn]>, batches: Batches, tag: Tag) -> Rows {
-        Rows { columns, batches, tag, interrupt: self.interrupt.clone() }
+        Rows {
+            columns,
+            batches,
+            tag,
+            interrupt: self.interrupt.clone(),
+            to_watch: None,
+            watch: None,
+        }
     }
 
     /// An answer that is given as the texts of each column.

@@ -192,7 +192,7 @@ impl Insert {
                 self.returning.as_ref().map(|it| it.batch(Inputs::Rows(&proposed), arguments));
             return Ok(Some(KeyedResult { count, rows: rows.transpose()?, changed_rows: None }));
         }
-        let mut changed_rows = table.has_cross_row_constraints().then(Vec::new);
+        let mut changed_rows = arguments.lists_changes_of(table).then(Vec::new);
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
         if matches!(&self.on_conflict, OnConflict::Update { assignments, .. }
             if assignments.may_move(shape) && HashSet::from_iter(&keys).len() < keys.len())
@@ -277,7 +277,9 @@ impl Insert {
         proposed: &[Row],
         arguments: Arguments<'_>,
     ) -> Result<Option<u64>> {
-        let Some(additions) = &self.additions else { return Ok(None) };
+        let Some(additions) = self.additions.as_ref().filter(|_| !arguments.lists_changes) else {
+            return Ok(None);
+        };
         let Some((columns, amounts)) = additions.evaluate(proposed, arguments) else {
             return Ok(None);
         };
@@ -302,10 +304,10 @@ impl Insert {
             rows_from(&self.rows[0], &inputs, arguments)?
         } else if self.may_wait {
             let (expressions, values) = (self.rows.clone(), arguments.values.to_vec());
-            let Arguments { repetitions, context, .. } = arguments;
+            let repetitions = arguments.repetitions;
             let order = self.listed_first.clone();
             run_blocking(move || {
-                let arguments = Arguments { values: &values, repetitions, context };
+                let arguments = Arguments { values: &values, ..arguments };
                 match expressions.len() * repetitions {
                     1 => rows_of(&expressions, arguments),
                     _ => rows_computed_in(&order, &expressions, arguments),

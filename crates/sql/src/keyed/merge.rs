@@ -128,7 +128,7 @@ impl Merge {
         transaction.require_storable(&table.shape, &inserted).map_err(failed)?;
 
         let mut count = inserted.len() + deleted.len();
-        let mut changed_rows = table.has_cross_row_constraints().then(|| {
+        let mut changed_rows = arguments.lists_changes_of(table).then(|| {
             let deleted = deleted.iter().map(|row| (Some(row.clone()), None));
             deleted.chain(inserted.iter().map(|row| (None, Some(row.clone())))).collect()
         });

@@ -62,7 +62,7 @@ pub enum Keyed {
 pub struct KeyedResult {
     pub count: u64,
     pub rows: Option<RecordBatch>,
-    /// Present only for a table with [cross-row constraints](Table::has_cross_row_constraints).
+    /// Present only [if they are needed](Arguments::lists_changes_of).
     pub changed_rows: Option<ChangedRows>,
 }
 
@@ -133,6 +133,12 @@ impl Keyed {
             on,
             vec![Step::new(how, "", Vec::new())],
         ))
+    }
+}
+
+impl Arguments<'_> {
+    fn lists_changes_of(self, table: &Table) -> bool {
+        self.lists_changes || table.has_cross_row_constraints()
     }
 }
 

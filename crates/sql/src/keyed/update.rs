@@ -89,24 +89,25 @@ impl Update {
         arguments: Arguments<'_>,
     ) -> Result<Option<KeyedResult>> {
         let access = Access::Lock(LockMode::Exclusive);
-        let found = if let Some(additions) = &self.additions {
-            let Some(wanted) = self.lookup.wanted(arguments)? else { return Ok(None) };
-            if let Some(operations) = self.operations(additions, &wanted, arguments)
-                && let Some(applied) = additions.send(transaction, operations).await?
-            {
-                return Ok(Some(KeyedResult {
-                    count: applied.existing,
-                    rows: None,
-                    changed_rows: None,
-                }));
-            }
-            self.lookup.fetch(transaction, access, wanted, arguments).await?
-        } else {
-            self.lookup.run(transaction, access, arguments).await?
-        };
+        let found =
+            if let Some(additions) = self.additions.as_ref().filter(|_| !arguments.lists_changes) {
+                let Some(wanted) = self.lookup.wanted(arguments)? else { return Ok(None) };
+                if let Some(operations) = self.operations(additions, &wanted, arguments)
+                    && let Some(applied) = additions.send(transaction, operations).await?
+                {
+                    return Ok(Some(KeyedResult {
+                        count: applied.existing,
+                        rows: None,
+                        changed_rows: None,
+                    }));
+                }
+                self.lookup.fetch(transaction, access, wanted, arguments).await?
+            } else {
+                self.lookup.run(transaction, access, arguments).await?
+            };
         let Some(mut rows) = found else { return Ok(None) };
         let (shape, offset) = (&self.lookup.table.shape, self.lookup.offset());
-        let mut changed_rows = self.lookup.table.has_cross_row_constraints().then(Vec::new);
+        let mut changed_rows = arguments.lists_changes_of(&self.lookup.table).then(Vec::new);
         match &self.assignments {
             Some((assignments, constraints)) => {
                 assignments

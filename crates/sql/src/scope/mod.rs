@@ -18,6 +18,7 @@ mod sql_functions;
 mod stored_sql;
 mod view_text;
 mod views;
+mod volatile_reads;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -41,6 +42,7 @@ pub use history::PastTimes;
 use sequence_functions::LastSequenceValues;
 pub use sequence_functions::{LastDraw, SequenceUses};
 pub use stored_sql::next_value_of;
+pub use volatile_reads::VolatileReads;
 
 use crate::access::RoleId;
 use crate::catalog::{
@@ -122,6 +124,7 @@ pub struct Dependencies {
     /// Whether it makes a call that must come at its proper time, such as one of `setval`. For
     /// `nextval` any time will do, since sequences promise no order.
     pub has_effects: bool,
+    pub volatile_reads: VolatileReads,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,
 }
@@ -700,6 +703,10 @@ impl binder::Catalog for Scope {
 
     fn use_function(&self, name: &[String], function: &binder::SqlFunction) -> Result<()> {
         self.bind_call(name, function)
+    }
+
+    fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
+        self.note_volatile_reads(Oid(function), body)
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {

@@ -3,10 +3,12 @@
 
 use std::sync::Arc;
 
+use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::Volatility::Volatile;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use understudy_binder::ForeignFunction;
+use understudy_functions::{Effects, Failure, Sequences};
 use understudy_introspection::{Table, function};
 use understudy_parser::parse_name;
 use understudy_values::SqlType::{Bool, Int8, Text};
@@ -101,12 +103,13 @@ impl Scope {
         let catalog = self.notes.lock().present_catalog.clone();
         let scope =
             Scope { catalog: catalog.unwrap_or_else(|| self.catalog.clone()), ..self.fork() };
+        let effects = effects_of_call(scope.fork(), name);
         let caller = Caller { scope, drawn_early, found: Mutex::default() };
         let undefined = |what| {
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
                 .error(format!("{what} is not yet defined in this session"))
         };
-        Ok(Some(match name {
+        let found = match name {
             "nextval" => {
                 function(name, (&[Text], 0), Int8, Volatile, move |it| caller.next(it.text(0)))
             }
@@ -134,7 +137,8 @@ impl Scope {
                     _ => Err(disputed("lastval")),
                 }
             })),
-        }))
+        };
+        Ok(Some(ForeignFunction { effects: Some(Box::new(effects)), ..found }))
     }
 
     /// The one row that a query finds in a sequence.
@@ -182,6 +186,22 @@ impl Scope {
             self.may_use(&relation, Privileges::UPDATE)?;
         }
         Ok(Sequence { oid: relation.oid, name: relation.name, definition })
+    }
+}
+
+/// A call whose sequence is not known until it is made may be of any.
+fn effects_of_call(scope: Scope, name: &str) -> impl Fn(&[Expr]) -> Effects + use<> {
+    let (acts, is_read) = (name == "setval", matches!(name, "currval" | "lastval"));
+    move |arguments| {
+        let named = arguments.first().and_then(|it| it.as_literal()?.try_as_str()?);
+        let found = named.and_then(|name| scope.sequence_named(name).ok());
+        let sequences = found.map_or(Sequences::ALL, |it| Sequences::one(it.oid.0));
+        let call =
+            Effects { is_volatile: true, acts, failure: Failure::Rare, ..Effects::default() };
+        match is_read {
+            true => Effects { reads: sequences, ..call },
+            false => Effects { draws: sequences, ..call },
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 //! [is not used](BodyScope). And a body given by `RETURN` [keeps its tables](FunctionReads).
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use foldhash::HashSet;
 use understudy_binder::{self as binder, BuiltInRival, KnownRelation, Returns, SqlFunction};
 use understudy_parser::SqlText;
@@ -466,6 +466,10 @@ impl binder::Catalog for BodyScope<'_> {
 
     fn use_function(&self, _: &[String], function: &SqlFunction) -> Result<()> {
         self.scope.bind_call(&[function.schema.clone(), function.name.clone()], function)
+    }
+
+    fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
+        self.scope.use_body(function, body)
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {

@@ -278,6 +278,10 @@ impl binder::Catalog for ViewScope<'_> {
         self.bodies.bound_functions(name, arguments)
     }
 
+    fn use_body(&self, function: u64, body: &LogicalPlan) -> Result<()> {
+        self.scope.use_body(function, body)
+    }
+
     fn function(&self, name: &str, arguments: usize) -> Result<Option<binder::ForeignFunction>> {
         self.scope.function(name, arguments)
     }

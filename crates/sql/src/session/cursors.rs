@@ -11,6 +11,7 @@ use understudy_query::{KeptOnDisk, Spool, UserId};
 use understudy_values::{Result, ResultColumn, SqlError, SqlState};
 
 use super::Session;
+use crate::open_rows::Watch;
 use crate::results::{Batches, Rows, Tag};
 use crate::statements::Response;
 
@@ -32,6 +33,7 @@ pub(super) struct Cursor {
 struct Unread {
     remainder: Option<RecordBatch>,
     batches: Batches,
+    watch: Option<Arc<Watch>>,
 }
 
 impl Unread {
@@ -50,7 +52,9 @@ impl Unread {
         let taken = most.min(batch.num_rows() as u64) as usize;
         self.remainder =
             (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
-        Ok(Some(batch.slice(0, taken)))
+        let batch = batch.slice(0, taken);
+        self.watch.iter().try_for_each(|watch| watch.check(&batch))?;
+        Ok(Some(batch))
     }
 }
 
@@ -63,6 +67,13 @@ impl Session {
     /// The columns of a cursor, which the protocol may describe as if it were a portal.
     pub fn cursor_columns(&self, name: &str) -> Option<Arc<[ResultColumn]>> {
         self.cursor(name).ok().map(|cursor| cursor.columns.clone())
+    }
+
+    /// For rows that stay open while other statements run.
+    pub fn leave_open(&mut self, rows: &mut Rows) {
+        if let Some((plan, locks_rows)) = rows.to_watch.take() {
+            rows.watch = Some(self.client.open_rows.watch(&plan, locks_rows));
+        }
     }
 
     pub(super) async fn declare(
@@ -95,9 +106,14 @@ impl Session {
             }
             spooled = Some((self.client.memory.keep(spool.bytes_in_memory())?, on_disk));
             rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();
+        } else {
+            self.leave_open(&mut rows);
         }
-        let unread =
-            Arc::new(Mutex::new(Unread { remainder: None, batches: rows.batches.fuse().boxed() }));
+        let unread = Arc::new(Mutex::new(Unread {
+            remainder: None,
+            batches: rows.batches.fuse().boxed(),
+            watch: rows.watch,
+        }));
         let open = self.open()?;
         open.cursors.push(Cursor {
             is_held,

@@ -90,7 +90,9 @@ pub async fn run_plan_repeatedly(
         ExecutionPath::Keyed(keyed) => {
             let (counters, identity) = (context.services.counters(), &*context.client.identity);
             let serials = SerialSource { counters, identity, moments: &context.client.moments };
-            let arguments = Arguments { values, repetitions, context: context.evaluation };
+            let lists_changes = !context.client.open_rows.is_empty();
+            let arguments =
+                Arguments { values, repetitions, context: context.evaluation, lists_changes };
             let mut result = keyed.run(context.transaction, arguments, serials).await?;
             if result.as_ref().is_some_and(|result| result.count > 0)
                 && command.change().is_some_and(Change::may_overwrite)
@@ -119,9 +121,12 @@ pub async fn run_plan_repeatedly(
                 Box::pin(lock_for_checks_within(context, change, reads)).await?;
                 let mut change = table_change(write.table(), None);
                 let written = Box::pin(write_for_checks(context, write, change.as_mut())).await?;
-                let change = change.filter(|_| written.count > 0);
-                let change = change
-                    .map(|change| change.with(written.transition).referring(written.references));
+                let change = change.filter(|_| written.count > 0).map(|change| {
+                    change.with(written.transition).referring(written.references).searching(reads)
+                });
+                if let Some(change) = change.as_ref().filter(|_| written.count > 1) {
+                    change.refuse_if_seen_by(&plan.dependencies.volatile_reads)?;
+                }
                 Box::pin(enforce_constraints(context, change)).await?;
                 Ok((written.count, written.returned))
             };
@@ -139,11 +144,15 @@ pub async fn run_plan_repeatedly(
     let tag =
         verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));
     Ok(Some(match batches.zip(plan.columns.clone()) {
-        Some((batches, columns)) => Response::Rows(context.client.rows(
-            columns,
-            batches,
-            tag.map_or(Tag::Counting("SELECT"), Tag::Fixed),
-        )),
+        Some((batches, columns)) => {
+            let tag = tag.map_or(Tag::Counting("SELECT"), Tag::Fixed);
+            let (mut rows, locks) =
+                (context.client.rows(columns, batches, tag), lock_of(command).is_some());
+            if locks || (verb.is_none() && !plan.dependencies.volatile_reads.is_empty()) {
+                rows.to_watch = Some((plan.clone(), locks));
+            }
+            Response::Rows(rows)
+        }
         None => Response::Done(tag.unwrap_or_default()),
     }))
 }

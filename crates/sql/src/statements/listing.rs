@@ -8,15 +8,16 @@ use std::sync::Arc;
 
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use foldhash::quality::RandomState;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::OnceCell;
 use understudy_binder::is_streamed;
+use understudy_functions::Effects;
 use understudy_query::{BoundPlan, Engine};
-use understudy_rewrite::{Materialization, is_volatile_call};
+use understudy_rewrite::Materialization;
 use understudy_transaction::{Catalog, Listing, ReadView};
 use understudy_values::{Result, SqlError, SqlType};
 
@@ -95,15 +96,7 @@ fn has_order(plan: &LogicalPlan) -> bool {
 }
 
 fn is_volatile(plan: &LogicalPlan) -> bool {
-    let calls = |plan: &LogicalPlan| {
-        let walk = plan.apply_with_subqueries(|node| {
-            node.apply_expressions(|expr| match expr.exists(|part| Ok(is_volatile_call(part)))? {
-                true => Ok(TreeNodeRecursion::Stop),
-                false => Ok(TreeNodeRecursion::Continue),
-            })
-        });
-        !matches!(walk, Ok(TreeNodeRecursion::Continue))
-    };
+    let calls = |plan: &LogicalPlan| Effects::of_plan(plan).is_volatile;
     calls(plan) || Materialization::all_in(plan).iter().any(|it| calls(it.plan()))
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
 use datafusion::physical_expr::{PhysicalSortExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::fmt_sql;
+use understudy_functions::quick_form;
 
 use crate::operators::Expression;
 
@@ -80,6 +81,7 @@ pub(super) fn ordering(order: &[PhysicalSortExpr], columns: &[String]) -> String
 
 /// Also says whether it needs parentheses to be an operand.
 fn written(expression: &Expression, columns: &[String]) -> (String, bool) {
+    let expression = quick_form(expression);
     let operand = |operand: &Expression| match written(operand, columns) {
         (text, true) => format!("({text})"),
         (text, false) => text,
@@ -98,7 +100,10 @@ fn written(expression: &Expression, columns: &[String]) -> (String, bool) {
         return written(cast.expr(), columns);
     } else if let Some(binary) = expression.downcast_ref::<BinaryExpr>() {
         let (sign, binds) = (binary.op(), binary.op().precedence());
-        let side = |side: &Expression| match side.downcast_ref::<BinaryExpr>().map(BinaryExpr::op) {
+        let side = |side: &Expression| match quick_form(side)
+            .downcast_ref::<BinaryExpr>()
+            .map(BinaryExpr::op)
+        {
             Some(inner) if inner.precedence() > binds => written(side, columns).0,
             Some(inner) if inner == sign && sign.is_logic_operator() => written(side, columns).0,
             _ => operand(side),

@@ -5,14 +5,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
-use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use futures::StreamExt;
 
 use crate::batches::Batches;
-use crate::operators::{Operation, Plan, nodes_of, relabel};
+use crate::operators::{Operation, Plan, effects_within, relabel};
 
 /// All partitions of all inputs, in no order. Every task runs every branch, over its own slices.
 #[derive(Debug)]
@@ -33,27 +31,13 @@ impl Operation for Concat {
                 streams.push(input.execute(partition, context.clone())?);
             }
         }
-        let batches = match draws_numbers(inputs)? {
-            // The order in which the inputs are read would show in their numbers.
+        let batches = match effects_within(inputs).is_observable() {
+            // The order in which the inputs are read would show.
             true => futures::stream::iter(streams).flatten().left_stream(),
             false => futures::stream::select_all(streams).right_stream(),
         };
         Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
     }
-}
-
-pub(crate) fn draws_numbers(plans: &[Plan]) -> Result<bool> {
-    let mut draws = false;
-    for node in plans.iter().flat_map(nodes_of) {
-        node.apply_expressions(&mut |expression| {
-            expression.apply(|part| {
-                let call = part.downcast_ref::<ScalarFunctionExpr>();
-                draws |= call.is_some_and(|call| call.name() == "pg_catalog.nextval");
-                Ok(TreeNodeRecursion::Continue)
-            })
-        })?;
-    }
-    Ok(draws)
 }
 
 impl fmt::Display for Concat {

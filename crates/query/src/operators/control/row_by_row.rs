@@ -11,53 +11,21 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
-use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::batches::Batches;
 use crate::operators::joins::loop_join::unshared;
-use crate::operators::{Expression, Operation, Plan, nodes_of, with_like_inputs};
+use crate::operators::{Operation, Plan, effects_of, effects_within, with_like_inputs};
 
 /// For a plan that is about to be run.
 pub(crate) fn with_sequence_calls_in_order(plan: &Plan) -> Result<Plan> {
-    // For each call, the sequence if it is a `nextval` of a constant.
-    let (mut calls, mut writes) = (Vec::new(), false);
-    for node in nodes_of(plan) {
-        for_each_call(node, |name, arguments| {
-            writes |= matches!(name, "nextval" | "setval");
-            let named = arguments.first().filter(|it| it.is::<Literal>());
-            calls.push(named.filter(|_| name == "nextval").cloned());
-        })?;
+    match effects_within([plan]).depends_on_order() {
+        true => Ok(rewrite(plan)?.0),
+        false => Ok(plan.clone()),
     }
-    let may_meet =
-        |(at, call): (usize, &Option<Expression>)| call.is_none() || calls[..at].contains(call);
-    if writes && calls.len() > 1 && calls.iter().enumerate().any(may_meet) {
-        Ok(rewrite(plan)?.0)
-    } else {
-        Ok(plan.clone())
-    }
-}
-
-fn for_each_call(node: &Plan, mut visit: impl FnMut(&str, &[Expression])) -> Result<()> {
-    if node.is::<ProjectionExec>() || node.is::<FilterExec>() {
-        node.apply_expressions(&mut |expression| {
-            expression.apply(|part| {
-                if let Some(call) = part.downcast_ref::<ScalarFunctionExpr>()
-                    && let Some(name @ ("nextval" | "setval" | "currval" | "lastval")) =
-                        call.name().strip_prefix("pg_catalog.")
-                {
-                    visit(name, call.args());
-                }
-                Ok(TreeNodeRecursion::Continue)
-            })
-        })?;
-    }
-    Ok(())
 }
 
 /// Also says whether the node gives single rows.
@@ -66,8 +34,8 @@ fn rewrite(plan: &Plan) -> Result<(Plan, bool)> {
     let (mut inputs, singly): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
     let mut is_single =
         singly == [true] && (plan.is::<ProjectionExec>() || plan.is::<FilterExec>());
-    let mut calls = false;
-    for_each_call(plan, |_, _| calls = true)?;
+    let calls = (plan.is::<ProjectionExec>() || plan.is::<FilterExec>())
+        && effects_of(plan).uses_sequences();
     if calls && !is_single {
         inputs[0] = RowByRow.in_place_of(&inputs[0], inputs.clone());
         is_single = true;

@@ -39,7 +39,7 @@ use super::{Estimator, Executor, PlanContext};
 use crate::operators::{
     Barrier, Concat, Exchange, Expression, Fragment, Gather, LastRound, Materialize,
     MaterializedScan, Operation, Plan, RowPartitioning, RuntimeFilter, Scan, Sink, ToFiles,
-    is_sorted, with_inputs,
+    effects_within, is_sorted, with_inputs,
 };
 use placement::{Key, Place, Placed, is_hashable};
 pub(super) use reuse::Fetch;
@@ -244,7 +244,9 @@ impl Distributor<'_> {
         for branch in node.children() {
             branches.push(self.place(branch).await?);
         }
-        if branches.iter().any(Placed::is_on_workers) {
+        // Branches at the gateway would be run at once to move them, and before those that precede.
+        let effects = effects_within(branches.iter().map(|branch| &branch.plan));
+        if branches.iter().any(Placed::is_on_workers) && !effects.depends_on_order() {
             let mut on_workers = Vec::new();
             for branch in &branches {
                 on_workers.extend(self.move_to_workers(branch).await?);

@@ -15,6 +15,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateOutputMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_functions::quick_form;
 
 use super::Distributor;
 use super::gateway_broadcasts::Fetched;
@@ -93,7 +94,8 @@ fn comparisons(node: &Plan, join: &Join) -> Vec<Comparison> {
         let is_of_side = columns_in(expression).into_iter().all(|it| source(it).side == side);
         is_of_side.then(|| substitute(expression, in_side).ok())?
     };
-    for test in split_conjunction(filter.expression()) {
+    let tests = split_conjunction(filter.expression()).into_iter();
+    for test in tests.flat_map(|it| split_conjunction(quick_form(it))) {
         let Some(test) = test.downcast_ref::<BinaryExpr>() else { continue };
         let compared = |column: &Expression, operator: Option<Operator>, value: &Expression| {
             let column = as_column(&over(JoinSide::Right, column)?, join.sides[1])?;

@@ -46,7 +46,8 @@ pub async fn run_modifying_with(
     values: &[ScalarValue],
 ) -> Result<(u64, Option<Batches>)> {
     let scope = Arc::new(context.scope());
-    let (mut writes, mut count, mut rows) = (BTreeMap::new(), 0, None);
+    let mut writes = BTreeMap::<usize, (Box<BulkWrite>, Staged)>::new();
+    let (mut count, mut rows) = (0, None);
     with.provide_stand_ins(&scope);
     let mut numbers = DrawnNumbers::new(with, &scope);
     for index in with.staging_order() {
@@ -62,7 +63,17 @@ pub async fn run_modifying_with(
             continue;
         }
         provide_inserted(&scope, with.inserts_before(index).iter().map(|it| &writes[it]))?;
-        match plan_part(context, &scope, part, types, values).await?.path {
+        let planned = plan_part(context, &scope, part, types, values).await?;
+        // A function in this part would see every row of the changes that have been staged.
+        let reads = std::mem::take(&mut scope.notes.lock().dependencies.volatile_reads);
+        let refuse_if_seen = |part: &Command, write: &BulkWrite| {
+            let change = part.change().map(|it| TableChange::of(write.table().clone(), it, None));
+            change.map_or(Ok(()), |change| change.refuse_if_seen_by(&reads))
+        };
+        for (&earlier, (write, _)) in writes.iter().filter(|(_, (_, staged))| staged.count > 0) {
+            refuse_if_seen(&parts[earlier], write)?;
+        }
+        match planned.path {
             ExecutionPath::Bulk(write) => {
                 scope.note_access_to(write.table().oid);
                 context.may_write(
@@ -70,6 +81,9 @@ pub async fn run_modifying_with(
                     Some(write.table()),
                 )?;
                 let staged = stage_rows(context, &write).await?;
+                if staged.count > 1 {
+                    refuse_if_seen(part, &write)?;
+                }
                 let is_last = index + 1 == parts.len();
                 if let Some(returning) = write.returning().filter(|_| !is_last) {
                     let plan = returned_plan(context, with, &write, returning, &staged).await?;
@@ -101,7 +115,8 @@ pub async fn run_modifying_with(
         let Some(change) = parts[index].change().filter(|_| staged.count > 0) else { continue };
         let mut table_change = TableChange::of(write.table().clone(), change, None)
             .with(write.transition(&staged.scan)?)
-            .referring(write.references(&staged.scan)?);
+            .referring(write.references(&staged.scan)?)
+            .searching(&write.query.reads);
         locate(context, &mut table_change).await?;
         note_referred(context, &write, &staged, &mut table_change).await?;
         if table_changes.iter().any(|earlier| earlier.table.oid == write.table().oid) {

@@ -96,7 +96,7 @@ impl CopyIn {
                 (count, None)
             }
         };
-        if table.has_cross_row_constraints() {
+        if table.has_cross_row_constraints() || !context.client.open_rows.is_empty() {
             context.next_statement().await?;
             enforce_constraints(context, [TableChange::inserting(table, changed_rows)]).await?;
         }

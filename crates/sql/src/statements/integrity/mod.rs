@@ -100,6 +100,7 @@ pub async fn enforce_constraints(
     let mut moved = Vec::new();
     while let Some(table_change) = table_changes.pop_front() {
         let (table, mut immediate) = (&table_change.table, Vec::new());
+        table_change.tell(&context.client.open_rows);
         if table_change.overwrites() {
             context.transaction.note_overwrite(table.shape.id);
         }

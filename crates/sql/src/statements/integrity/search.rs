@@ -417,5 +417,5 @@ pub(super) async fn run_action(
     let written = write_for_checks(context, &write, Some(&mut table_change))
         .await
         .map_err(|error| redact_detail(context, &table, error))?;
-    Ok(table_change.with(written.transition))
+    Ok(table_change.with(written.transition).searching(&write.query.reads))
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use understudy_rows::TableShape;
 use understudy_rows::{ColumnId, Filter, Row, Test, Value};
 use understudy_transaction::MAX_LISTED_VALUES;
 use understudy_values::{Result, SqlError, SqlType};
@@ -10,6 +11,8 @@ use understudy_values::{Result, SqlError, SqlType};
 use crate::catalog::{ForeignKey, Index, IndexKey, Table};
 use crate::context::{Bound, Bounds};
 use crate::keyed::ChangedRows;
+use crate::open_rows::{OpenRows, Replaced};
+use crate::scope::VolatileReads;
 use crate::syntax::{Action, Change, Effect, ReferentialAction};
 use crate::transition::{NewReferences, Transition};
 
@@ -23,6 +26,8 @@ pub struct TableChange {
     assigned: Vec<ColumnId>,
     /// The changed rows, which are known only for a keyed statement.
     rows: Option<ChangedRows>,
+    /// What all the rows passed that a bulk statement has updated or deleted.
+    search: Filter,
     /// Kept by a bulk statement if a foreign key has an action to take.
     transition: Option<Transition>,
     /// Kept by a staged change, of the columns by which its own rows refer to others.
@@ -59,6 +64,7 @@ impl TableChange {
             deletes: false,
             assigned: Vec::new(),
             rows: None,
+            search: Filter::default(),
             transition: None,
             references: None,
             written: Bounds::default(),
@@ -75,6 +81,35 @@ impl TableChange {
     /// Whether it may update or delete rows.
     pub fn overwrites(&self) -> bool {
         self.deletes || !self.assigned.is_empty()
+    }
+
+    /// Adds what a bulk statement has read.
+    pub fn searching(self, reads: &[(Arc<TableShape>, Filter)]) -> TableChange {
+        match Vec::from_iter(reads.iter().filter(|it| it.0.id == self.table.shape.id))[..] {
+            [(_, search)] => TableChange { search: search.clone(), ..self },
+            _ => self,
+        }
+    }
+
+    /// The columns that it sets, unless it adds or removes rows.
+    fn only_assigned(&self) -> Option<&[ColumnId]> {
+        (!self.inserts && !self.deletes).then_some(&self.assigned)
+    }
+
+    pub fn refuse_if_seen_by(&self, reads: &VolatileReads) -> Result<()> {
+        match reads.would_see(self.table.shape.id, self.only_assigned()) {
+            true => Err(VolatileReads::refusal("its own statement changes")),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn tell(&self, open_rows: &OpenRows) {
+        let replaced = match &self.rows {
+            _ if open_rows.is_empty() || self.rows.as_ref().is_some_and(Vec::is_empty) => return,
+            None if self.overwrites() => Replaced::Passing(&self.search),
+            rows => Replaced::Rows(rows.iter().flatten().filter_map(|it| it.0.as_ref()).collect()),
+        };
+        open_rows.note(&self.table.shape, self.only_assigned(), &replaced);
     }
 
     /// Adds what a bulk statement kept of its old rows.
