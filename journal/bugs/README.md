@@ -270,6 +270,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A long queue for one row never drained](long-queue-never-drains.md) |
 | [One bad sector in a log or a checkpoint kept a worker from starting](bad-sector-stops-a-worker.md) |
 | [One bad sector on the only current copy kept the other copy from catching up](bad-sector-stops-catch-up.md) |
 | [A `UNIQUE` array of `numeric`, `interval` or `jsonb` could not be written](arrays-of-decimals-cannot-be-compared.md) |

@@ -31,6 +31,8 @@ pub enum Bug {
     KeepProvisionalSnapshot,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
+    /// A search for deadlock stops at the blockers, even if others are waiting for the searcher.
+    SearchOneStep,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed
     /// it.
     HideReads,
@@ -81,7 +83,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 38] = [
+    pub const ALL: [Bug; 39] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -98,6 +100,7 @@ impl Bug {
         Bug::CommitOutOfTurn,
         Bug::KeepProvisionalSnapshot,
         Bug::IgnoreReadSets,
+        Bug::SearchOneStep,
         Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,
         Bug::CommitAlonePastBudget,

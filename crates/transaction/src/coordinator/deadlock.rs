@@ -12,6 +12,15 @@
 //!    first found. The edges are not gathered at one instant, so the first search may find a
 //!    phantom deadlock.
 //!
+//! Three rules keep the cost of all the searches in proportion to the number of waiters.
+//!
+//! - A waiter in a key's queue names the key's holder, and not the waiters in between. If none of
+//!   a set of transactions can go on, the holders among them form a cycle, so none is missed.
+//! - A transaction about which no search has asked is in no cycle yet. It asks only about its own
+//!   blockers, which tells them that they may be in one.
+//! - Any other looks [`USUAL_DEPTH`] steps ahead, twice as far at every second report, four times
+//!   as far at every fourth, and so on.
+//!
 //! The search leaves out gateways that do not answer. Their transactions are resolved as orphans.
 
 use std::cmp::Reverse;
@@ -20,7 +29,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
-use understudy_host::{Service, probe};
+use understudy_host::{Bug, Service, probe};
 use understudy_placement::{GatewayId, TransactionId};
 
 use super::Coordinator;
@@ -29,6 +38,7 @@ use crate::Result;
 use crate::protocol::{Advice, Blocker, GatewayRequest, Waiter};
 
 const MAX_TRANSACTIONS_FOLLOWED: usize = 10_000;
+const USUAL_DEPTH: usize = 8;
 const GATEWAY_TIMEOUT: Duration = Duration::from_millis(250);
 const KNOWN_SILENT_AFTER: Duration = Duration::from_secs(1);
 
@@ -66,15 +76,22 @@ impl Coordinator {
             return Advice::Wait;
         }
         let noted = self.registry().update(waiter, |active| {
-            let wait = Wait {
-                blockers: blockers.clone(),
-                reported: Instant::now(),
-                suspected_since: None,
+            let earlier = active.waits.get(&writer).map(|it| (it.reports, it.suspected_since));
+            let (reports, suspected_since) = earlier.unwrap_or_default();
+            let (blockers, reported, reports) = (blockers.clone(), Instant::now(), reports + 1);
+            active
+                .waits
+                .insert(writer, Wait { blockers, reported, reports, suspected_since: None });
+            let depth = match suspected_since {
+                Some(_) => usize::MAX,
+                None if active.is_followed => USUAL_DEPTH << reports.trailing_zeros(),
+                None => 1,
             };
-            active.waits.insert(writer, wait).and_then(|earlier| earlier.suspected_since)
+            (active.as_waiter(), depth, suspected_since)
         });
-        let Some(suspected_since) = noted else { return Advice::GiveUp };
-        let mut graph = self.follow_waits(waiter).await;
+        let Some((own, depth, suspected_since)) = noted else { return Advice::GiveUp };
+        let depth = if self.host().planted(Bug::SearchOneStep) { 1 } else { depth };
+        let mut graph = self.follow_waits((waiter, own), depth).await;
         let advice = choose_advice(&graph, waiter, &blockers);
         if advice == Advice::Wait {
             return advice;
@@ -96,23 +113,23 @@ impl Coordinator {
         self.registry().update(waiter, |active| active.waits.remove(&writer));
     }
 
-    async fn follow_waits(&self, start: TransactionId) -> Graph {
-        let mut graph = Graph::new();
-        let mut seen = BTreeSet::from([start]);
-        let mut frontier = vec![start];
-        while !frontier.is_empty() && seen.len() < MAX_TRANSACTIONS_FOLLOWED {
+    async fn follow_waits(&self, start: (TransactionId, Waiter), depth: usize) -> Graph {
+        let (mut graph, mut seen) = (Graph::new(), BTreeSet::from([start.0]));
+        let mut found = vec![start];
+        for step in 0.. {
             let mut by_gateway = BTreeMap::<GatewayId, Vec<_>>::new();
-            frontier.drain(..).for_each(|id| by_gateway.entry(id.gateway).or_default().push(id));
-            let asked = by_gateway.iter().map(|(&gateway, ids)| self.waiters_at(gateway, ids));
-            let waiters = join_all(asked).await;
-            for (ids, waiters) in by_gateway.values().zip(waiters) {
-                for (&id, waiter) in ids.iter().zip(waiters) {
-                    let Some(waiter) = waiter else { continue };
-                    let blockers = waiter.blockers.iter().map(|blocker| blocker.transaction);
-                    frontier.extend(blockers.filter(|&blocker| seen.insert(blocker)));
-                    graph.insert(id, waiter);
-                }
+            let blockers = found.iter().flat_map(|(_, waiter)| &waiter.blockers);
+            for id in blockers.map(|blocker| blocker.transaction).filter(|&id| seen.insert(id)) {
+                by_gateway.entry(id.gateway).or_default().push(id);
             }
+            graph.extend(found);
+            if by_gateway.is_empty() || step == depth || seen.len() > MAX_TRANSACTIONS_FOLLOWED {
+                break;
+            }
+            let asked = by_gateway.iter().map(|(&gateway, ids)| self.waiters_at(gateway, ids));
+            let answers = by_gateway.values().zip(join_all(asked).await);
+            let answers = answers.flat_map(|(ids, waiters)| ids.iter().zip(waiters));
+            found = answers.filter_map(|(&id, waiter)| Some((id, waiter?))).collect();
         }
         graph
     }
@@ -123,8 +140,7 @@ impl Coordinator {
         if self.host().node == gateway.into() {
             return self.registry().waiters(ids);
         }
-        // The waiter is not listening for its lock meanwhile, so it must not sit through a timeout
-        // at each step of each search.
+        // A timeout at each step would put off the finding of a deadlock among the others.
         if self.host().silence_of(gateway.into()) >= KNOWN_SILENT_AFTER {
             return Vec::new();
         }

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 use understudy_council::Positions;
 use understudy_placement::{SliceId, Statement, TransactionId};
@@ -150,11 +150,22 @@ impl Transaction {
         let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         let mut answered = Vec::with_capacity(requests.len());
         let (mut waiting, mut max_wait) = (None, MIN_WAIT_TIMEOUT);
+        let mut search: Option<BoxFuture<Result<Advice>>> = None;
         let began = Instant::now();
         loop {
             let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
-            let mut answers = coordinator.router().ask_all(&requests);
-            while !gives_way && let Some((slice, answer)) = answers.next().await {
+            let (mut answers, mut advice) = (coordinator.router().ask_all(&requests), Advice::Wait);
+            // The requests are out while the search runs, so that no granted lock lies idle.
+            while !gives_way && advice == Advice::Wait {
+                let next = tokio::select! {
+                    biased;
+                    next = answers.next() => next,
+                    Some(found) = OptionFuture::from(search.as_mut()) => {
+                        (advice, search) = (found?, None);
+                        continue;
+                    }
+                };
+                let Some((slice, answer)) = next else { break };
                 match answer? {
                     Answer::Waiting(more) => blockers.extend(more),
                     answer => {
@@ -182,8 +193,12 @@ impl Transaction {
                 return Err(TransactionError::LockTimeout);
             }
             waiting.get_or_insert_with(|| Waiting(&coordinator, id));
-            match coordinator.advise(id, None, blockers, began.elapsed()).await? {
-                Advice::Wait => max_wait = MAX_WAIT_TIMEOUT.min(2 * max_wait),
+            match advice {
+                Advice::Wait => {
+                    let advise = || coordinator.advise(id, None, blockers, began.elapsed()).boxed();
+                    search.get_or_insert_with(advise);
+                    max_wait = MAX_WAIT_TIMEOUT.min(2 * max_wait);
+                }
                 Advice::AskAgainSoon => max_wait = MIN_WAIT_TIMEOUT,
                 Advice::GiveUp => return Err(TransactionError::Deadlock),
                 Advice::PassBarriers => self.start_order = LockOrder::default(),

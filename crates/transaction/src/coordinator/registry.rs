@@ -45,6 +45,8 @@ pub struct ActiveTransaction {
     pub heavy: bool,
     /// A slice has said that somebody is waiting for it.
     pub is_awaited: bool,
+    /// A search for deadlock has asked about it, so it may be in a cycle.
+    pub is_followed: bool,
     /// By bulk writer, or `None` for the coordinator's own requests.
     pub waits: BTreeMap<Option<u64>, Wait>,
     pub bulk: Option<BulkStatement>,
@@ -58,9 +60,20 @@ pub struct ActiveTransaction {
     pub showings: BTreeMap<NodeId, u64>,
 }
 
+impl ActiveTransaction {
+    pub fn as_waiter(&self) -> Waiter {
+        let waits = self.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
+        let age = waits.clone().map(|wait| wait.reported.elapsed()).max().unwrap_or_default();
+        let blockers = waits.flat_map(|wait| wait.blockers.iter().copied()).collect();
+        Waiter { heavy: self.heavy, start_order: self.start_order, blockers, age }
+    }
+}
+
 pub struct Wait {
     pub blockers: Vec<Blocker>,
     pub reported: Instant,
+    /// How many times it has been reported.
+    pub reports: u32,
     /// Since when every search has found it in a cycle.
     pub suspected_since: Option<Instant>,
 }
@@ -117,6 +130,7 @@ impl Registry {
             start_order,
             heavy: false,
             is_awaited: false,
+            is_followed: false,
             waits: BTreeMap::new(),
             bulk: None,
             findings: Vec::new(),
@@ -176,35 +190,23 @@ impl Registry {
         });
     }
 
-    pub fn waiters(&self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {
-        let waiter = |&transaction: &TransactionId| {
-            let active = self.get(transaction)?;
-            let waits = active.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
-            let age = waits.clone().map(|wait| wait.reported.elapsed()).max().unwrap_or_default();
-            let blockers = waits.flat_map(|wait| wait.blockers.iter().copied()).collect();
-            Some(Waiter { heavy: active.heavy, start_order: active.start_order, blockers, age })
+    /// Answers a search that has found somebody waiting for each of these.
+    pub fn waiters(&mut self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {
+        let follow = |active: &mut ActiveTransaction| {
+            active.is_followed = true;
+            active.as_waiter()
         };
-        transactions.iter().map(waiter).collect()
+        transactions.iter().map(|&transaction| self.update(transaction, follow)).collect()
     }
 
     pub fn open_transactions(&self) -> Vec<OpenTransaction> {
-        let describe = |(&sequence, active): (&u64, &ActiveTransaction)| {
-            let waits = active.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
-            OpenTransaction {
-                id: TransactionId {
-                    gateway: self.gateway,
-                    incarnation: self.incarnation,
-                    sequence,
-                },
-                session: active.session,
-                is_heavy: active.heavy,
-                is_committing: active.phase != Phase::Open,
-                bulk_rows: active.bulk.as_ref().map(|bulk| bulk.rows),
-                blockers: waits
-                    .flat_map(|wait| &wait.blockers)
-                    .map(|blocker| blocker.transaction)
-                    .collect(),
-            }
+        let describe = |(&sequence, active): (&u64, &ActiveTransaction)| OpenTransaction {
+            id: TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence },
+            session: active.session,
+            is_heavy: active.heavy,
+            is_committing: active.phase != Phase::Open,
+            bulk_rows: active.bulk.as_ref().map(|bulk| bulk.rows),
+            blockers: active.as_waiter().blockers.iter().map(|it| it.transaction).collect(),
         };
         self.open
             .iter()

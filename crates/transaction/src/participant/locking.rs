@@ -152,8 +152,9 @@ impl SliceRequest<'_> {
         let queued = keys.iter().filter(|key| state.locks.is_queued(transaction, table.id, key));
         let ahead = |key| state.locks.ahead_of(transaction, table.id, key, is_shared);
         if let Some(next) = queued.clone().rev().find_map(|key| ahead(key).last()) {
-            let holders = queued.filter_map(|key| ahead(key).next());
-            let blockers = holders.chain([next]).map(Blocker::holder).collect();
+            // Nobody in between is named, or each search for deadlock would walk the whole queue.
+            let blockers =
+                queued.filter_map(|key| ahead(key).next()).map(Blocker::holder).collect();
             return Ok(StepResult::Blocked(Blocked::behind(&mut state, next, blockers)));
         }
         if is_shared {

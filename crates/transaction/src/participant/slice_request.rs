@@ -48,7 +48,7 @@ pub enum StepResult<T> {
 
 pub struct Blocked {
     blockers: Vec<Blocker>,
-    /// The blocker that `change` watches.
+    /// The blocker, or the waiter just ahead, that `change` watches.
     next: TransactionId,
     change: watch::Receiver<()>,
     /// The blockers that nobody has waited for yet, and that may be settled only with a batch.
@@ -71,6 +71,9 @@ impl Blocked {
         blockers.sort();
         blockers.dedup();
         let mut to_hurry = Vec::from_iter(blockers.iter().map(|blocker| blocker.transaction));
+        if !to_hurry.contains(&next) {
+            to_hurry.push(next);
+        }
         to_hurry.retain(|&it| !state.is_awaited(it));
         to_hurry.iter().for_each(|&it| drop(state.watch(it)));
         Blocked { blockers, next, change: state.watch(next), to_hurry }

@@ -12,6 +12,7 @@ mod locking;
 mod old_disks;
 mod operations;
 mod outcomes;
+mod queues;
 mod regressions;
 mod safety_rules;
 mod sick_disks;

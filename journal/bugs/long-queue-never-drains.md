@@ -1,0 +1,31 @@
+# A long queue for one row never drained
+
+**How it showed.** 1,500 connections offered 200 updates a second of one row, which the row takes
+with no queue. After one transaction had held it for 10 s, 60 to 120 a second got through, and all
+1,500 went on waiting until the clients stopped.
+
+**Cause.** Each waiter named the one just ahead of it as a blocker, so each search for deadlock
+walked the queue to its head, with a call for each step on another gateway. That is n²/2 steps a
+second. A waiter did not listen for its lock during its search, so a granted lock lay idle. The
+tests had no queue longer than twelve.
+
+**Fix.** There are four changes.
+
+- A waiter names only each key's holder. This also keeps a queue's members from being the victims of
+  a deadlock that they are merely behind.
+- A waiter about which no search has asked looks one step ahead. Otherwise a queue behind a holder
+  that is itself at the end of a chain would cost the product of their lengths.
+- Others look 8 steps ahead, and twice as far half as often. A chain of n different rows thus costs
+  about n log n, and a ring of 40 is still found, at the eighth report.
+- The request is sent again before the search starts.
+
+One search for all of a gateway's waiters was not built. With hundreds of gateways each has one or
+two of them, and the cost would be quadratic again.
+
+**Test.** The scenarios in `queues.rs` count the calls between eight gateways, and catch the planted
+bug `SearchOneStep`. In the case above, on four cores of a busy machine, the row then took 350 to
+420 updates a second, and the queue was gone after 9 s.
+
+**Cost.** A deadlock that passes through a waiter in the middle of a queue is found only once that
+waiter holds the key. Until then the others would have waited for the holder anyway. A slice still
+scans the key's queue in memory at each report.
