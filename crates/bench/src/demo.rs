@@ -21,8 +21,7 @@ use crate::report::Report;
 use crate::target::System;
 use crate::{drive, parallel};
 
-const SIZE: Size =
-    Size { stores: 50, products: 1_000, sale_lines: 500_000, skew: 1.0, districts: 1 };
+const SIZE: Size = Size::new(50, 1_000, 500_000);
 const SEED: u64 = 1;
 
 /// A few statements to paste into `psql`, each with a comment.
@@ -100,6 +99,7 @@ impl Demo {
             neighbours: Vec::new(),
             heavy_share: 1.0,
             request_timeout: Duration::from_secs(60),
+            evicts_every: None,
             rollbacks: 0,
             crashes: false,
             overload: None,

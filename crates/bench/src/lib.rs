@@ -89,7 +89,8 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
     let target = options.open_target(&plan, &say).await?;
     let server = Server::identify_at(&target.urls, options.postgres_isolation).await?;
     let grocery = Grocery::new(options.size()?, options.seed());
-    say(&format!("Generating {} sale lines from seed {}", grocery.size.sale_lines, grocery.seed));
+    let lines = grocery.size.lines_loaded();
+    say(&format!("Generating {lines} sale lines from seed {}", grocery.seed));
     let data = Arc::new(parallel::blocking(|| DataSet::new(grocery)).await);
     let loaded = load::load(&server, &data, options.loading(plan.tables())).await?;
     target.settle(&server).await?;

@@ -1,6 +1,6 @@
 //! Creating the tables and filling them, by several streams of `COPY` at once.
 //!
-//! Rows are generated as they are sent. Each table is a sequence of small units (one store's day,
+//! Rows are generated as they are sent. Each table is a sequence of small units (one store's round,
 //! one store's stock), and each `COPY` takes a long run of units, in the order in which they would
 //! have arrived.
 
@@ -21,7 +21,7 @@ use crate::check::tables;
 use crate::connection::{Connection, Server};
 use crate::error::{BenchError, Failure};
 use crate::feed::{FIRST_RECEIPT, Stream};
-use crate::grocery::calendar::{DAYS, Day, PROVISIONAL, TODAY, date};
+use crate::grocery::calendar::{Day, PROVISIONAL, TODAY, date};
 use crate::grocery::schema::{Layout, MARKER, Table};
 use crate::grocery::sums::DataSet;
 use crate::grocery::{CATEGORIES, REGIONS, region};
@@ -50,7 +50,7 @@ pub struct Loaded {
     /// The districts that the server made.
     pub multiplied_rows: u64,
     pub multiply_seconds: f64,
-    /// Indexes and statistics.
+    /// Corrections, indexes and statistics.
     pub finish_seconds: f64,
     pub reused_history: bool,
 }
@@ -96,6 +96,11 @@ pub async fn load(
         multiplied_rows += connection.set_up(&statement).await?;
     }
     let multiplied = started.elapsed();
+
+    bar.set_message("correcting");
+    for statement in data.grocery.corrections().iter().filter(|_| is_replaced(&Table::SaleLine)) {
+        connection.set_up(statement).await?;
+    }
 
     bar.set_message("indexing");
     for statement in loading.tables.iter().flat_map(|table| table.finish(server.engine)) {
@@ -190,8 +195,8 @@ pub fn units_and_rows(data: &DataSet, table: Table) -> (u64, u64) {
     match table {
         Table::Store => (size.stores as u64, size.stores as u64),
         Table::Product => (products, products),
-        Table::SaleLine => (DAYS as u64 * stores, size.district_lines()),
-        Table::Stock | Table::Delivery => (stores, stores * products),
+        Table::SaleLine => (size.rounds() as u64 * stores, size.district_lines_loaded()),
+        Table::Stock | Table::Delivery => (stores, stores * size.products_of_a_store() as u64),
         Table::DailySummary => {
             let rows = |day| {
                 (1..=size.district_stores())
@@ -303,9 +308,10 @@ fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std
         }
         Table::SaleLine => {
             let stores = grocery.size.district_stores() as u64;
-            let (day, store) = ((unit / stores) as Day, (unit % stores) as i32 + 1);
-            let sold_on = date(day).to_string();
-            grocery.lines(day, store).try_for_each(|line| {
+            let (round, store) = ((unit / stores) as i32, (unit % stores) as i32 + 1);
+            let sold_on = date(round.min(TODAY)).to_string();
+            let lines = grocery.lines_of_round(round, store);
+            lines.flat_map(|line| grocery.as_first_sent(round, line)).try_for_each(|line| {
                 let (receipt, line_no, amount) =
                     (line.receipt, line.line_no, Money(line.cents.into()));
                 writeln!(
@@ -315,12 +321,13 @@ fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std
                 )
             })
         }
-        Table::Stock => grocery.skus().try_for_each(|sku| {
+        Table::Stock => grocery.skus_of(id).into_iter().try_for_each(|sku| {
             let stock = grocery.stock(id, sku);
             writeln!(out, "{id},{sku},{},{}", stock.aisle, stock.on_hand)
         }),
         Table::Delivery => grocery
-            .skus()
+            .skus_of(id)
+            .into_iter()
             .try_for_each(|sku| writeln!(out, "{id},{sku},{}", grocery.stock(id, sku).delivery)),
         Table::DailySummary => {
             let sold_on = date(unit as Day);

@@ -29,6 +29,9 @@ pub struct Plan {
     pub request_timeout: Duration,
     pub fault: Option<FaultPlan>,
     pub overload: Option<Overload>,
+    /// How often the workers' files are dropped from the page cache.
+    #[serde(rename = "evicts_every_seconds", serialize_with = "optional_seconds")]
+    pub evicts_every: Option<Duration>,
     /// At night: how often the batch is rolled back, if it is, and whether every process is killed
     /// at the end.
     pub rollbacks: u32,
@@ -145,6 +148,13 @@ impl Plan {
         let crowd = if self.overload.is_some() { self.analysts } else { 0 };
         self.analysts + crowd + self.feeders * self.feed.len() as u32
     }
+}
+
+fn optional_seconds<S: Serializer>(
+    duration: &Option<Duration>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    duration.map(|duration| duration.as_secs_f64()).serialize(serializer)
 }
 
 fn seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {

@@ -33,6 +33,8 @@ pub enum Purpose {
     Clients,
     Faults,
     Differential,
+    Assortment,
+    Mistakes,
 }
 
 /// A stream of random values, named by a seed, a purpose and a position.

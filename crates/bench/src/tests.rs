@@ -154,6 +154,16 @@ async fn an_honest_server_passes_a_day_of_every_query() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_honest_server_passes_late_in_the_day_with_stores_that_carry_few_products() {
+    let workload = "day --duration 3s --queries-per-second 300 --fed-for 30s --carried 90";
+    let report = run_through_proxy(workload, Trick::None).await;
+    report.verdict().unwrap();
+    let json = as_json(&report);
+    assert_eq!(json["size"]["fed_rounds"], 548);
+    assert_eq!(json["tables_compared"], true);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_left_in_doubt_are_settled_and_applied_once() {
     let workload = "night --duration 1s --queries-per-second 200 --changes-per-second 8000";
     let report = run_through_proxy(workload, Trick::LoseCommits).await;

@@ -4,13 +4,17 @@ use std::time::{Duration, SystemTime};
 
 use super::{FeedShape, NightOptions, Options, ProfileName, Workload};
 use crate::error::BenchError;
-use crate::feed::Stream;
+use crate::feed::{LINES_PER_CHANGE, Stream};
+use crate::grocery::calendar::DAYS;
 use crate::grocery::schema::{Layout, Table};
 use crate::grocery::{REGIONS, Size};
 use crate::load::Loading;
 use crate::plan::{Arrivals, Batches, FaultKind, FaultPlan, Overload, Plan, Script};
 use crate::profile::Profile;
 use crate::target::Target;
+
+/// Beyond this, the numbers of today's lines and rounds would overflow.
+const MAX_FED_ROUNDS: f64 = 10e6;
 
 impl Workload {
     pub fn options(&self) -> &Options {
@@ -101,6 +105,7 @@ impl Workload {
             } else {
                 300
             })),
+            evicts_every: options.evicts_every(),
             rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
             crashes: self.extras().is_some_and(|extras| extras.crash),
             overload: load.overload.map(|factor| Overload {
@@ -143,6 +148,7 @@ impl Options {
             request_timeout: self.load.patience.unwrap_or(Duration::from_secs(300)),
             fault: None,
             overload: None,
+            evicts_every: self.evicts_every(),
             rollbacks: 0,
             crashes: false,
             processes: Vec::new(),
@@ -152,13 +158,26 @@ impl Options {
     /// Finds the server, or starts a temporary one that is large enough for `plan`.
     pub async fn open_target(&self, plan: &Plan, say: impl Fn(&str)) -> Result<Target, BenchError> {
         let connections = plan.connections() + self.loaders();
-        Target::sized(&self.target, self.profile().workers, self.size()?, connections, say).await
+        let mut target = self.target.clone();
+        // A later setting overrides this one.
+        let memory = self.profile().worker_memory.filter(|_| !target.postgres);
+        target.set.splice(..0, memory.map(|size| format!("worker_memory={size}")));
+        Target::sized(&target, self.profile().workers, self.size()?, connections, say).await
+    }
+
+    /// The profile's period is for a system whose files are within reach.
+    fn evicts_every(&self) -> Option<Duration> {
+        let has_files = self.target.url.is_empty() && !self.target.postgres;
+        self.load.evict_every.or(self.profile().evicts_every.filter(|_| has_files))
     }
 
     pub fn profile(&self) -> Profile {
         match self.profile {
             ProfileName::Small => Profile::SMALL,
             ProfileName::Box => Profile::BOX,
+            ProfileName::Late => Profile::LATE,
+            ProfileName::Deep => Profile::DEEP,
+            ProfileName::Wide => Profile::WIDE,
             ProfileName::Full => Profile::FULL,
         }
     }
@@ -170,16 +189,27 @@ impl Options {
     }
 
     pub fn size(&self) -> Result<Size, BenchError> {
-        let usual = self.profile().size;
+        let (profile, usual) = (self.profile(), self.profile().size);
         let skew = self.data.skew.unwrap_or(usual.skew);
         if !(0.0..=4.0).contains(&skew) {
             return Err(BenchError::Options("--skew must be from 0 to 4".into()));
         }
         let districts = self.data.districts.unwrap_or(usual.districts);
+        let products = self.data.products.unwrap_or(usual.products);
+        let sale_lines = self.data.sale_lines.unwrap_or(usual.district_lines() * districts as u64);
+        let fed_lines = self.data.fed_for.unwrap_or(profile.fed_for).as_secs_f64()
+            * f64::from(profile.changes_per_second)
+            * LINES_PER_CHANGE;
+        let fed_rounds = (fed_lines * f64::from(DAYS) / sale_lines as f64).ceil();
+        if fed_rounds > MAX_FED_ROUNDS {
+            return Err(BenchError::Options("--fed-for is too long for so few sale lines".into()));
+        }
         let size = Size {
             stores: self.data.stores.unwrap_or(usual.district_stores() * districts),
-            products: self.data.products.unwrap_or(usual.products),
-            sale_lines: self.data.sale_lines.unwrap_or(usual.district_lines() * districts as u64),
+            products,
+            carried: self.data.carried.or(usual.carried).filter(|carried| *carried < products),
+            sale_lines,
+            fed_rounds: fed_rounds as i32,
             skew,
             districts,
         };

@@ -88,6 +88,12 @@ enum ProfileName {
     Small,
     /// 16 workers, 100 million sale lines, 1,500 analysts, 300 queries and 50,000 changes a second.
     Box,
+    /// The box after eight hours of the feed, so that today has 720 million more lines.
+    Late,
+    /// The box with a billion lines, on workers of 256 MiB whose files keep leaving the page cache.
+    Deep,
+    /// The box's rows on 128 workers, with 20,000 stores and 200,000 products.
+    Wide,
     /// The same load on 3,200 workers, 3.2 billion sale lines and 4 billion rows of stock.
     Full,
 }
@@ -98,9 +104,15 @@ struct DataOptions {
     /// Stores in the chain.
     #[arg(long, value_name = "N", value_parser = value_parser!(i32).range(1..=100_000))]
     stores: Option<i32>,
-    /// Products. Stock has a row for each store and product.
+    /// Products. Stock has a row for each store and each product that it carries.
     #[arg(long, value_name = "N", value_parser = value_parser!(i32).range(20..=1_000_000))]
     products: Option<i32>,
+    /// How many of the products each store carries [default: all; 1,000 if wide]
+    #[arg(long, value_name = "N", value_parser = value_parser!(i32).range(20..))]
+    carried: Option<i32>,
+    /// Begin with this much of the profile's feed in today's rows, corrections included.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    fed_for: Option<Duration>,
     /// Lines of history, over two years.
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u64).range(10_000..=500_000_000_000))]
@@ -174,6 +186,10 @@ struct LoadOptions {
     /// Threads that only use up processor time while they stay, as other programs would.
     #[arg(long, value_name = "N", default_value_t = 0, requires = "overload")]
     busy_threads: u32,
+    /// Drop the workers' files from the page cache this often.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(conflicts_with_all = ["url", "postgres"])]
+    evict_every: Option<Duration>,
     /// How long a request is tried for before it has failed [default: 5m; 2h at night]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     patience: Option<Duration>,

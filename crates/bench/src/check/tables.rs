@@ -91,8 +91,9 @@ pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> R
     });
     let by_store = |row: &dyn Fn(i32, i32) -> Totals| {
         let originals = 1..=grocery.size.district_stores();
-        let originals: Vec<Totals> =
-            originals.map(|store| grocery.skus().map(|sku| row(store, sku)).sum()).collect();
+        let originals: Vec<Totals> = originals
+            .map(|store| grocery.skus_of(store).into_iter().map(|sku| row(store, sku)).sum())
+            .collect();
         grouped(grocery.stores().zip(originals.into_iter().cycle()))
     };
     match table {

@@ -18,12 +18,8 @@ use crate::random::{Purpose, Random};
 use crate::record::{Answer, Commit, NEVER, Tally, Work};
 use crate::totals::{Rows, Totals, grouped, listed};
 
-static DATA: LazyLock<DataSet> = LazyLock::new(|| {
-    DataSet::new(Grocery::new(
-        Size { stores: 12, products: 60, sale_lines: 50_000, skew: 1.0, districts: 1 },
-        9,
-    ))
-});
+static DATA: LazyLock<DataSet> =
+    LazyLock::new(|| DataSet::new(Grocery::new(Size::new(12, 60, 50_000), 9)));
 
 /// The answer from a snapshot that holds exactly these changes.
 fn scan(query: Query, visible: &[&Change]) -> Rows {

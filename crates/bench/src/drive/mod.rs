@@ -18,15 +18,18 @@ mod hostile;
 mod neighbours;
 pub mod night;
 mod overload;
+mod page_cache;
 mod pool;
 pub(crate) mod run;
 mod ticker;
 
+use std::future::pending;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
 use tokio::time::sleep;
 
+use self::page_cache::Evictor;
 use self::pool::{Order, Pool};
 use self::run::Run;
 use crate::connection::Server;
@@ -56,6 +59,14 @@ pub async fn measure(
     let crowd = plan.overload.as_ref().map(|_| analysts::connect(server, plan.analysts));
     let crowd = OptionFuture::from(crowd).await.transpose()?;
     let fault = fault::Fault::prepare(plan, system, data.grocery.seed).await?;
+    let evictor = plan.evicts_every.map(|period| Evictor::new(system, period));
+    let evictor = OptionFuture::from(evictor).await.transpose()?;
+    let evict = async {
+        match evictor {
+            Some(evictor) => evictor.run().await,
+            None => pending().await,
+        }
+    };
     let failovers_before = OptionFuture::from(system.map(System::failovers)).await.transpose()?;
 
     let run = Arc::new(Run::new(server.clone(), data.clone(), plan.clone(), quiet));
@@ -75,6 +86,7 @@ pub async fn measure(
     let (_, outcome) = tokio::select! {
         both = async { tokio::join!(load, script) } => both,
         never = neighbours::disturb(&run) => match never {},
+        never = evict => match never {},
         never = ticker::show_each_second(&run) => match never {},
     };
     let (night, trouble) = match outcome {

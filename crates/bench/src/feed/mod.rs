@@ -19,6 +19,9 @@ use crate::random::{Purpose, Random};
 /// Above every receipt of history. Each stream takes its ids from a multiple of this.
 pub const FIRST_RECEIPT: i64 = 1_000_000_000_000;
 
+/// Half of the feed's changes are sale lines, and the rest are their stock.
+pub const LINES_PER_CHANGE: f64 = 0.5;
+
 const CORRECTIONS: f64 = 0.03;
 const DELETIONS: f64 = 0.01;
 const ROLLBACKS: f64 = 0.02;
@@ -140,19 +143,20 @@ impl<'a> Transactions<'a> {
     }
 
     /// The lines of one sale. No product appears twice, so each line has a stock row of its own.
-    fn sale(&mut self) -> Vec<Line> {
+    fn sale(&mut self, store: i32) -> Vec<Line> {
         let wanted = match self.stream {
             Stream::Basket | Stream::LinesOnly => self.random.within(5..=15),
             Stream::Upload => self.random.within(3..=5) * 50,
         };
-        let count = wanted.min(self.grocery.size.products / 2) as usize;
+        let count = wanted.min(self.grocery.size.products_of_a_store() / 2) as usize;
         let mut sold = HashSet::default();
         let mut lines: Vec<Line> = Vec::with_capacity(count);
         while lines.len() < count {
             let mut sku = self.grocery.product_popularity.draw(&mut self.random);
-            while !sold.insert(sku) {
+            while !sold.insert(self.grocery.carried(store, sku)) {
                 sku = self.random.within(self.grocery.skus());
             }
+            let sku = self.grocery.carried(store, sku);
             let starts_receipt = self.stream == Stream::Upload && self.random.chance(0.1);
             let line_no = match lines.last() {
                 Some(previous) if !starts_receipt => previous.line_no + 1,
@@ -183,7 +187,7 @@ impl Iterator for Transactions<'_> {
                 (vec![old], vec![Line { quantity: old.quantity + 1, cents, ..old }])
             }
             _ => {
-                let lines = self.sale();
+                let lines = self.sale(store);
                 if !rolls_back {
                     let first_receipt =
                         lines.iter().take_while(|line| line.receipt == lines[0].receipt);

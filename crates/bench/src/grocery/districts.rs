@@ -18,7 +18,7 @@ impl Grocery {
 
     /// What a district adds to the first one's receipt ids.
     pub fn receipt_offset(&self, district: i32) -> i64 {
-        i64::from(district) * self.size.district_lines() as i64
+        i64::from(district) * self.size.district_lines_loaded() as i64
     }
 
     /// The statement that adds the other districts' rows, if there are any.

@@ -4,6 +4,7 @@
 //! the analysts and the checker agree without talking, and one receipt among a hundred million
 //! lines can be recomputed in a microsecond.
 
+mod assortment;
 pub mod calendar;
 pub mod digest;
 mod districts;
@@ -15,6 +16,8 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 
+use self::assortment::Assortment;
+use self::calendar::DAYS;
 use crate::random::{Purpose, Random, Zipf};
 
 // Both lists are in alphabetical order under any collation, so that a position can stand for a
@@ -55,7 +58,12 @@ pub const AISLES: i32 = 24;
 pub struct Size {
     pub stores: i32,
     pub products: i32,
+    /// How many of the products each store carries, if not all.
+    pub carried: Option<i32>,
+    /// The lines of two years of ordinary days.
     pub sale_lines: u64,
+    /// Today has this many further [rounds](history), as if the feed had been running for hours.
+    pub fed_rounds: i32,
     /// The exponent of Zipf's law, for stores and for products.
     pub skew: f64,
     /// How many [like parts](districts) the chain has.
@@ -63,6 +71,11 @@ pub struct Size {
 }
 
 impl Size {
+    /// One district, in which every store carries everything, early in the day.
+    pub const fn new(stores: i32, products: i32, sale_lines: u64) -> Self {
+        Self { stores, products, carried: None, sale_lines, fed_rounds: 0, skew: 1.0, districts: 1 }
+    }
+
     pub fn district_stores(&self) -> i32 {
         self.stores / self.districts
     }
@@ -71,8 +84,30 @@ impl Size {
         self.sale_lines / self.districts as u64
     }
 
+    pub fn rounds(&self) -> i32 {
+        DAYS + self.fed_rounds
+    }
+
+    /// How many of a district's lines are in the first so many rounds.
+    pub fn district_lines_in(&self, rounds: f64) -> u64 {
+        (rounds / f64::from(DAYS) * self.district_lines() as f64) as u64
+    }
+
+    /// A district's lines, with those that have been fed today.
+    pub fn district_lines_loaded(&self) -> u64 {
+        self.district_lines_in(self.rounds().into())
+    }
+
+    pub fn lines_loaded(&self) -> u64 {
+        self.district_lines_loaded() * self.districts as u64
+    }
+
+    pub fn products_of_a_store(&self) -> i32 {
+        self.carried.unwrap_or(self.products)
+    }
+
     pub fn stock_rows(&self) -> u64 {
-        self.stores as u64 * self.products as u64
+        self.stores as u64 * self.products_of_a_store() as u64
     }
 }
 
@@ -99,6 +134,7 @@ pub struct Grocery {
     /// Each store's share of its district's history.
     store_history: Zipf,
     products: Vec<Product>,
+    assortment: Option<Assortment>,
 }
 
 impl Grocery {
@@ -112,7 +148,12 @@ impl Grocery {
                 }
             })
             .collect();
+        let product_popularity =
+            Zipf::new(size.products, size.skew, Random::new(seed, Purpose::ProductRanks, 0));
+        let assortment =
+            |carried| Assortment::new(&product_popularity, size.products, carried, seed);
         Self {
+            assortment: size.carried.map(assortment),
             seed,
             size,
             store_popularity: Zipf::new(
@@ -125,11 +166,7 @@ impl Grocery {
                 size.skew,
                 Random::new(seed, Purpose::StoreRanks, 0),
             ),
-            product_popularity: Zipf::new(
-                size.products,
-                size.skew,
-                Random::new(seed, Purpose::ProductRanks, 0),
-            ),
+            product_popularity,
             products,
         }
     }
@@ -140,6 +177,17 @@ impl Grocery {
 
     pub fn skus(&self) -> RangeInclusive<i32> {
         1..=self.size.products
+    }
+
+    /// The products that the store carries, in order.
+    pub fn skus_of(&self, store: i32) -> Vec<i32> {
+        let (store, _) = self.original(store);
+        self.assortment.as_ref().map_or_else(|| self.skus().collect(), |it| it.of(store))
+    }
+
+    /// The product itself if the store carries it, and otherwise one as popular that it does.
+    pub fn carried(&self, store: i32, sku: i32) -> i32 {
+        self.assortment.as_ref().map_or(sku, |it| it.substitute(self.original(store).0, sku))
     }
 
     pub fn product(&self, sku: i32) -> Product {

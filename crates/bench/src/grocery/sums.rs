@@ -3,12 +3,14 @@
 //! One pass before the run turns a hundred million lines into some tens of megabytes, from which
 //! the right answer to nearly any query is a few thousand additions.
 
-use super::calendar::{DAYS, Day, PROVISIONAL, Period, TODAY};
+use std::ops::Range;
+
+use super::calendar::{Day, PROVISIONAL, Period, TODAY};
 use super::history::Line;
 use super::{AISLES, CATEGORIES, Grocery, REGIONS, region};
 use crate::grocery::digest;
 use crate::parallel;
-use crate::totals::{Rows, Totals};
+use crate::totals::{Rows, Totals, grouped};
 
 /// The chain together with its sums: everything that is known before a run starts.
 pub struct DataSet {
@@ -38,21 +40,18 @@ pub struct StockSums {
 
 impl DataSet {
     pub fn new(grocery: Grocery) -> Self {
-        let days = parallel::map(DAYS as usize, |day| DaySums::new(&grocery, day as Day));
+        let of_day = |day| DaySums::new(&grocery, grocery.rounds_of(day as Day), |_, _| {});
+        let mut days = parallel::map(TODAY as usize, of_day);
+        let (today, products_today) = today(&grocery);
+        days.push(today);
         let stocks = parallel::map(grocery.size.district_stores() as usize, |index| {
-            let stocks = grocery.skus().map(|sku| grocery.stock(index as i32 + 1, sku));
+            let store = index as i32 + 1;
+            let stocks = grocery.skus_of(store).into_iter().map(|sku| grocery.stock(store, sku));
             stocks.fold(StockSums::default(), |sums, stock| StockSums {
                 on_hand: sums.on_hand + i64::from(stock.on_hand),
                 delivery: sums.delivery + i64::from(stock.delivery),
             })
         });
-        let mut products_today = vec![Rows::new(); grocery.size.products as usize];
-        for store in 1..=grocery.size.district_stores() {
-            for line in grocery.lines(TODAY, store) {
-                *products_today[line.sku as usize - 1].entry(region(store).into()).or_default() +=
-                    line.totals() * grocery.size.districts.into();
-            }
-        }
         Self { grocery, days, stocks, products_today }
     }
 
@@ -83,8 +82,38 @@ impl DataSet {
     }
 }
 
+/// Today's sums, and its sales of each product by region. Late in the day it has more lines than
+/// all the other days together, so its rounds are shared among the cores.
+fn today(grocery: &Grocery) -> (DaySums, Vec<Rows>) {
+    let rounds = grocery.rounds_of(TODAY);
+    let count = parallel::cores().min(rounds.len());
+    let start = |part: usize| rounds.start + (rounds.len() * part / count) as i32;
+    let parts = parallel::map(count, |part| {
+        let mut products = vec![[Totals::ZERO; REGIONS.len()]; grocery.size.products as usize];
+        let note = |sku: i32, (region, sold): (usize, Totals)| {
+            products[sku as usize - 1][region] += sold;
+        };
+        (DaySums::new(grocery, start(part)..start(part + 1), note), products)
+    });
+    let sum = parts.into_iter().reduce(|(sums, mut products), (more, more_products)| {
+        add_each(products.as_flattened_mut(), more_products.as_flattened());
+        (sums.with(&more), products)
+    });
+    let (sums, products) = sum.expect("today has a round");
+    (sums, products.into_iter().map(|regions| grouped((0..).zip(regions))).collect())
+}
+
+fn add_each<T: Copy + std::ops::AddAssign>(sums: &mut [T], more: &[T]) {
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += *more);
+}
+
 impl DaySums {
-    fn new(grocery: &Grocery, day: Day) -> Self {
+    /// `note` is told each line's product, region and totals.
+    fn new(
+        grocery: &Grocery,
+        rounds: Range<i32>,
+        mut note: impl FnMut(i32, (usize, Totals)),
+    ) -> Self {
         let mut sums = Self {
             by_store: vec![Totals::ZERO; grocery.size.district_stores() as usize],
             by_region_and_category: Default::default(),
@@ -98,8 +127,9 @@ impl DaySums {
         let (stores, districts) = (grocery.size.district_stores(), grocery.size.districts);
         for store in 1..=stores {
             let region = region(store) as usize;
-            for line in grocery.lines(day, store) {
+            for line in rounds.clone().flat_map(|round| grocery.lines_of_round(round, store)) {
                 let totals = line.totals() * districts.into();
+                note(line.sku, (region, totals));
                 sums.by_store[store as usize - 1] += line.totals();
                 sums.by_region_and_category[region][grocery.product(line.sku).category as usize] +=
                     totals;
@@ -115,6 +145,18 @@ impl DaySums {
             }
         }
         sums
+    }
+
+    fn with(mut self, more: &Self) -> Self {
+        add_each(&mut self.by_store, &more.by_store);
+        let by_both = self.by_region_and_category.as_flattened_mut();
+        add_each(by_both, more.by_region_and_category.as_flattened());
+        add_each(&mut self.by_aisle, &more.by_aisle);
+        add_each(&mut self.receipts_by_region, &more.receipts_by_region);
+        let words = self.skus_by_region.iter_mut().flatten();
+        words.zip(more.skus_by_region.iter().flatten()).for_each(|(word, more)| *word |= more);
+        self.digest += more.digest;
+        self
     }
 
     pub fn store(&self, store: i32) -> Totals {

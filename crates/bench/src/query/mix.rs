@@ -35,13 +35,14 @@ impl<'a> Mix<'a> {
         let category = self.random.below(CATEGORIES.len() as u64) as i32;
         let kept = grocery.lines_before(FIRST_KEPT);
         let old = grocery.receipt_holding(kept + self.random.below(grocery.size.sale_lines - kept));
+        let level = |store, sku| Query::StockLevel { store, sku: grocery.carried(store, sku) };
         let receipt = |(store, receipt)| Query::Receipt { store, receipt };
 
         match self.random.below(1000) {
             0..180 => receipt(old),
             180..230 => receipt(recent.unwrap_or(old)),
-            230..350 => Query::StockLevel { store: any_store, sku: any_sku },
-            350..480 => Query::StockLevel { store, sku },
+            230..350 => level(any_store, any_sku),
+            350..480 => level(store, sku),
             480..520 => Query::StoreDays { store: any_store, period: self.closed(1..=1) },
             520..640 => Query::StoreDays { store, period: Period::ending(TODAY, 1) },
             640..680 => Query::StoreDays { store: any_store, period: self.closed(7..=7) },

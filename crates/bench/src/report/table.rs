@@ -34,7 +34,8 @@ impl fmt::Display for Report {
 impl Report {
     fn write_heading(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out, "\n{}, seed {}, on {}", self.workload, self.seed, self.version)?;
-        let (lines, stock) = (HumanCount(self.size.sale_lines), HumanCount(self.size.stock_rows()));
+        let (lines, stock) =
+            (HumanCount(self.size.lines_loaded()), HumanCount(self.size.stock_rows()));
         writeln!(out, "{lines} sale lines, {stock} stock rows, {} analysts", self.plan.analysts)?;
         if let Some(load) = &self.load {
             writeln!(

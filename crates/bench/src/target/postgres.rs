@@ -137,7 +137,7 @@ pub async fn settle(server: &Arc<Server>) -> Result<(), BenchError> {
 
 fn settings(size: Size, connections: u32) -> String {
     // Room for every table and index, but no more than the usual quarter of memory.
-    let data_mib = (size.sale_lines * 220 + size.stock_rows() * 200) >> 20;
+    let data_mib = (size.lines_loaded() * 220 + size.stock_rows() * 200) >> 20;
     let memory_mib = memory_mib().unwrap_or(4096);
     let buffers_mib = (data_mib + 256).min(memory_mib / 4);
     let cores = parallel::cores();

@@ -43,6 +43,16 @@ fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
 }
 
 #[test]
+fn a_late_day_of_stores_that_carry_few_products_is_answered_from_the_disk() {
+    let line = "bench day --seed 1 --sale-lines 100000 --fed-for 100s --carried 300 --workers 4 \
+                --evict-every 500ms --warm-up 0s --duration 3s --quiet --json";
+    let printed = succeed(understudy().args(line.split_whitespace()));
+    let report = serde_json::from_str::<serde_json::Value>(&printed).unwrap();
+    assert!(report["load"]["rows"].as_u64() > Some(200_000), "{report}");
+    assert_eq!(report["tables_compared"], true);
+}
+
+#[test]
 fn a_day_in_which_requests_are_refused_fails_although_their_retries_succeed() {
     let line = "bench day --seed 1 --sale-lines 20000 --warm-up 0s --duration 20s --quiet \
                 --workers 4 --fault kill --victim worker-0 --victim worker-1 \

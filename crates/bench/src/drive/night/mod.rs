@@ -135,9 +135,10 @@ async fn write_again(run: &Run, connection: &mut Connection) -> Result<(), Bench
     let share = |store: &i32| grocery.store_popularity.share(*store);
     let store =
         grocery.stores().min_by(|one, other| share(one).total_cmp(&share(other))).unwrap_or(1);
-    let rows = grocery.size.products.min(500);
+    let rows = grocery.size.products_of_a_store().min(500);
+    let last = grocery.skus_of(store)[rows as usize - 1];
     let write = format!(
-        "UPDATE stock SET on_hand = on_hand + 0 WHERE store_id = {store} AND sku <= {rows}"
+        "UPDATE stock SET on_hand = on_hand + 0 WHERE store_id = {store} AND sku <= {last}"
     );
     let mut attempts = Attempts::new(run, "write after rollback");
     loop {
