@@ -176,3 +176,17 @@ async fn rows_that_pass_through_relays_are_counted_once() {
         assert!(shuffles.all(|line| line.contains(": 2000 rows read")), "{plan}");
     }
 }
+
+#[tokio::test]
+async fn a_long_list_that_workers_keep_is_not_met_by_a_shuffle() {
+    let mut system = System::patient(16, 4).await;
+    let series = |rows: usize| format!("FROM (SELECT value AS n FROM generate_series(1, {rows}))");
+    let stores = format!("SELECT n AS store, 'region ' || (n % 8) AS region {}", series(20_000));
+    system.create_as("store", 1, &[0], &stores).await;
+    let sales = format!("SELECT n, n * 7 % 20000 AS store, n % 90 AS amount {}", series(60_000));
+    system.create_as("sale", 1, &[0], &sales).await;
+    let sql = "SELECT region, sum(amount) FROM sale JOIN store USING (store) GROUP BY region";
+    system.check(&system.engine, sql).await;
+    let plan = system.explain(&system.engine, sql, false).await;
+    assert!(plan.contains("broadcast from the gateway") && !plan.contains("Shuffle"), "{plan}");
+}

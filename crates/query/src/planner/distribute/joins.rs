@@ -26,6 +26,10 @@ use crate::planner::{Tuning, merge_again};
 /// hash it at the same time.
 const MAX_CACHED_COPIES: f64 = 16.0;
 
+/// Setting up an exchange costs its usual amount among this many workers, and more in proportion
+/// among more, since each of them runs a task on both of its sides.
+const WORKERS_OF_USUAL_EXCHANGE: f64 = 16.0;
+
 #[derive(Clone)]
 enum Strategy {
     /// Copies this side to every task of the other, through the gateway.
@@ -128,6 +132,8 @@ impl Distributor<'_> {
         has_left: bool,
     ) -> Vec<Strategy> {
         let Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.context.tuning;
+        let exchange_bytes =
+            exchange_bytes * (self.estimator.workers as f64 / WORKERS_OF_USUAL_EXCHANGE).max(1.0);
         let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
         let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
         if on_workers != [true, true]
@@ -141,7 +147,10 @@ impl Distributor<'_> {
             let copies =
                 2.0 * bytes[side] * self.context.tasks_for(sides[1 - side].rows, true) as f64;
             if bytes[side] <= self.gateway_broadcast_bytes(&sides[side]) {
-                let copies = if self.is_cached_by_workers(&sides[side]) {
+                // Workers keep the hash table of an unchanged table, so only its first use pays.
+                let copies = if side == 0 && self.cacheable_scan(&sides[side]).is_some() {
+                    copies.min(2.0 * bytes[side])
+                } else if self.is_cached_by_workers(&sides[side]) {
                     copies.min(2.0 * bytes[side] * MAX_CACHED_COPIES)
                 } else {
                     copies
