@@ -187,7 +187,10 @@ fn an_edit_that_would_part_nodes_from_their_data_is_refused() {
     assert!(fail(fleet.disks[0].command("up").arg("--detach")).contains("would start empty"));
     fs::write(&copy, saved).unwrap();
 
-    // A machine may change its address, and one member may move.
+    // A machine may change its address, and then a member may move. Together they are a majority.
+    fleet.start(&edited(|it| it[1].host = 6));
+    assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
+    fleet.stop(0..4);
     fleet.start(&edited(|it| (it[1].host, it[2].councils, it[3].councils) = (6, 0, 1)));
     assert_eq!(fleet.psql(CHANGE_ALL), "1000\n");
 }
