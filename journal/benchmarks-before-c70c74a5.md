@@ -298,8 +298,8 @@ journal](little-memory.md) has what was fixed, and what remains.
 
 ## Many machines, and the size of a cluster
 
-[Scale](fifty-machines.md) has the `full` profile on 50 machines, 3,200 workers on one, what fails, and the
-cost of a dead worker:
+[Scale](fifty-machines.md) has the `full` profile on 50 machines, 3,200 workers on one, what fails,
+and the cost of a dead worker:
 
 ![Extra processor time on a dead worker's peers](../docs/cluster-size.svg)
 

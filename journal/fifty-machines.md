@@ -1,8 +1,8 @@
 # The runs on fifty machines
 
 Understudy is meant for 3,200 workers on 400 machines. **400 machines were not available.** The
-largest runs put all the rows of the [bench's](../docs/benchmarks.md#the-work) `full` profile on 50 machines
-of 8 cores, first with 400 workers and then with 3,200. No answer was wrong in any run that
+largest runs put all the rows of the [bench's](../docs/benchmarks.md#the-work) `full` profile on 50
+machines of 8 cores, first with 400 workers and then with 3,200. No answer was wrong in any run that
 finished. *The day* is the bench's mix of queries and small transactions, and *the batch* is its one
 large nightly transaction.
 

@@ -19,7 +19,9 @@ pub enum PeerPlacement {
     /// any rows.
     #[default]
     Shared,
-    /// As many as may be. The load spreads thinly, and more second failures matter.
+    /// As many as may be. That cut the worst peer's extra load from 35% to 20%, but scans gained
+    /// only 4%. It is not the default because it makes losing rows about eight times as likely. Use
+    /// it only if peers cannot carry a third more load. See `journal/cluster-size.md`.
     Scattered,
 }
 
