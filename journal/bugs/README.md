@@ -11,6 +11,8 @@ issues](../../docs/known-issues.md).
 | --- |
 | [A backup of wide rows succeeded, and could not be restored](backup-of-wide-rows-cannot-be-restored.md) |
 | [A backup succeeded although an earlier attempt had removed its files](backup-succeeds-without-its-files.md) |
+| [A backup vouched for a file that the store had damaged](backup-vouches-for-damage.md) |
+| [A system could not restore the large backup of an identical one](large-backup-cannot-be-restored.md) |
 | [A CASE in an IN list was taken for its last branch](case-in-a-list-gives-its-last-branch.md) |
 | [A commit was acknowledged from one disk, and was lost with it](commit-on-one-disk.md) |
 | [One member from a copy of the system overwrote the other members' logs](copy-of-the-system-replaces-the-council.md) |

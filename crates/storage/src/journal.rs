@@ -4,6 +4,8 @@
 //! A conventional undo log copies each old value, because the new one overwrites it. Here old
 //! versions stay where they are, so the journal holds only their positions, as compressed bitmaps.
 //! That costs a few bytes for a small change, and at most one bit for each row in a bulk change.
+//! A load creates whole segments, whose positions are one range. It therefore costs nothing for
+//! each row, and less for each segment than the segment's own summary does.
 //!
 //! Until a transaction commits, its new versions are hidden and its before-images are not. Undoing
 //! a statement, or the whole transaction, is therefore just forgetting the journal's entries. It
@@ -36,8 +38,16 @@ pub(crate) fn insert_all(set: &mut RoaringBitmap, positions: &RoaringBitmap) {
     if positions.len() <= FEW_POSITIONS {
         positions.iter().for_each(|position| _ = set.insert(position))
     } else {
-        *set |= positions
+        *set |= positions;
+        // A bitmap that was put together from pieces does not notice that they meet.
+        if is_one_range(set) {
+            set.optimize();
+        }
     }
+}
+
+fn is_one_range(set: &RoaringBitmap) -> bool {
+    set.min().zip(set.max()).is_some_and(|(first, last)| u64::from(last - first) + 1 == set.len())
 }
 
 /// The intersection of two sets, of which the first is often tiny.
@@ -116,8 +126,14 @@ impl Effect {
     /// so that both copies of a slice arrive at the same figure.
     pub fn memory_bytes(&self) -> u64 {
         const OVERHEAD_BYTES: u64 = 160;
-        let bytes =
-            |set: &RoaringBitmap| (2 * set.len()).min(u64::from(set.max().unwrap_or(0)) / 8 + 2);
+        const RANGE_BYTES: u64 = 4;
+        let bytes = |set: &RoaringBitmap| {
+            let densest = match is_one_range(set) {
+                true => RANGE_BYTES,
+                false => u64::from(set.max().unwrap_or(0)) / 8 + 2,
+            };
+            (2 * set.len()).min(densest)
+        };
         OVERHEAD_BYTES + bytes(&self.created) + bytes(&self.replaced)
     }
 }
@@ -154,7 +170,8 @@ pub(crate) struct UndoJournal {
 /// One unresolved transaction's changes to one part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Entries {
-    pub by_statement: BTreeMap<Statement, Effect>,
+    /// In order. There is nearly always one, for which a map would take ten times the memory.
+    pub by_statement: SmallVec<[(Statement, Effect); 1]>,
     /// The union of the statements' effects.
     pub total: Effect,
 }
@@ -170,15 +187,19 @@ impl UndoJournal {
             common(&effect.replaced, &entries.total.replaced).is_empty(),
             "a transaction replaced a version twice"
         );
-        entries.by_statement.entry(statement).or_default().add(effect);
+        let place = entries.count_before(statement);
+        if entries.of(statement).is_none() {
+            entries.by_statement.insert(place, (statement, Effect::default()));
+        }
+        entries.by_statement[place].1.add(effect);
         entries.total.add(effect);
     }
 
     /// Forgets the entries of statement `first` and of all later ones.
     pub fn undo_from(&mut self, first: Statement) {
         self.parts.retain(|_, entries| {
-            for undone in entries.by_statement.split_off(&first).values() {
-                entries.total.subtract(undone);
+            for (_, undone) in entries.by_statement.drain(entries.count_before(first)..) {
+                entries.total.subtract(&undone);
             }
             !entries.by_statement.is_empty()
         });
@@ -188,10 +209,21 @@ impl UndoJournal {
 }
 
 impl Entries {
+    fn count_before(&self, statement: Statement) -> usize {
+        self.by_statement.partition_point(|(earlier, _)| *earlier < statement)
+    }
+
+    /// The effect of one statement.
+    pub fn of(&self, statement: Statement) -> Option<&Effect> {
+        let (found, effect) = self.by_statement.get(self.count_before(statement))?;
+        (*found == statement).then_some(effect)
+    }
+
     /// The effect of the statements before `statement`.
     pub fn before(&self, statement: Statement) -> Effect {
         let mut effect = self.total.clone();
-        self.by_statement.range(statement..).for_each(|(_, later)| effect.subtract(later));
+        let later = &self.by_statement[self.count_before(statement)..];
+        later.iter().for_each(|(_, later)| effect.subtract(later));
         effect
     }
 

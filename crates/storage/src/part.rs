@@ -94,6 +94,10 @@ impl History {
                 self.retired.get_or_insert_default().push(key.0, key.1, &effect);
             }
         }
+        // The figure is stored, and the release that added to it may have estimated more.
+        if self.commits.is_empty() {
+            self.memory_bytes = 0;
+        }
     }
 
     /// The commits after `snapshot`, oldest first.

@@ -453,6 +453,13 @@ impl SliceRows {
         self.summary_usage.of(table) < free.saturating_mul(TIMES_FREE)
     }
 
+    /// The same for rows of a backup. They must fit wherever they once did, although their tables
+    /// come in another order, and their segments have yet to be merged.
+    pub fn has_room_for_restored_summaries(&self) -> bool {
+        let limit = self.store.settings.summary_bytes;
+        self.summary_usage.total_bytes < limit.saturating_add(limit / 4)
+    }
+
     /// Whether flushes have fallen so far behind that writers to the table should wait.
     pub fn is_backlogged(&self, table: TableId) -> bool {
         let runs = self.run_indexes.range((table, PartId(0))..=(table, PartId(u64::MAX)));

@@ -71,6 +71,8 @@ pub struct BulkGrant {
     pub(crate) lists_values: bool,
     /// A larger row is refused. Raise this for rows that exist already, as those of a backup do.
     pub max_row_bytes: usize,
+    /// Set this for the rows of a backup, which may overdraw the memory for segments' summaries.
+    pub is_restoring: bool,
     pub(crate) transaction: TransactionId,
     pub(crate) statement: Statement,
     pub(crate) start_order: LockOrder,
@@ -468,6 +470,7 @@ impl BatchSender {
                 table,
                 action,
                 once_only,
+                is_restoring: self.grant.is_restoring,
                 rows,
             };
             match self.ask(slice, request).await? {

@@ -271,6 +271,7 @@ pub struct BulkRequest {
     pub table: Arc<TableShape>,
     pub action: BulkAction,
     pub once_only: bool,
+    pub is_restoring: bool,
     /// An Arrow stream.
     pub rows: Bytes,
 }

@@ -13,7 +13,8 @@
 //!
 //! The segments of an uncommitted bulk change are merged only with one another, and those that it
 //! is replacing are left alone. Whether it commits or aborts, the versions that become garbage then
-//! fill whole files, which can simply be dropped.
+//! fill whole files, which can simply be dropped. Until it commits, the full segments of different
+//! statements are not sorted together, since its journal would have to tell their rows apart.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use understudy_placement::Timestamp;
+use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Job;
@@ -158,6 +159,8 @@ struct Candidate<'a> {
     /// The weight that it would have without its garbage.
     weight: usize,
     dirty: bool,
+    /// The uncommitted statement that has changed it, if there is just one.
+    writer: Option<(TransactionId, Statement)>,
     segment: &'a Segment,
 }
 
@@ -200,11 +203,15 @@ impl<'a> TabletPolicy<'a> {
                 && !long_history
                 && segment.before_images * 2 < segment.rows;
             let obsolete = !undecided && (replaced || being_replaced * 2 > rows);
+            let mut writers = tablet.entries_of(id).flat_map(|(transaction, entries)| {
+                entries.by_statement.iter().map(move |(statement, _)| (transaction, *statement))
+            });
             if !obsolete {
                 classes[usize::from(undecided)].push(Candidate {
                     id,
                     weight: (part.weight() as u64 * (rows - garbage) / rows) as usize,
                     dirty: garbage * 4 >= rows || long_history,
+                    writer: writers.next().filter(|_| writers.next().is_none()),
                     segment,
                 });
             }
@@ -257,13 +264,15 @@ impl<'a> TabletPolicy<'a> {
 
     fn order(&self) -> Option<Vec<PartId>> {
         let mut best = (if self.quiet { QUIET_DEPTH } else { BUSY_DEPTH }, None);
-        for class in &self.classes {
+        for (class, is_committed) in self.classes.iter().zip([true, false]) {
             let grown: Vec<&Candidate<'_>> =
                 class.iter().filter(|candidate| !self.is_small(candidate)).collect();
             for group in (2..=FAN_IN).flat_map(|size| grown.windows(size)) {
                 let depth = depth(group);
                 let segments = group.iter().map(|candidate| ((), candidate.segment));
-                if depth > best.0 && self.mergeable(segments).count() == 1 {
+                let may_mix = is_committed
+                    || group.iter().all(|it| it.writer.is_some() && it.writer == group[0].writer);
+                if depth > best.0 && may_mix && self.mergeable(segments).count() == 1 {
                     best = (depth, Some(group.iter().map(|candidate| candidate.id).collect()));
                 }
             }

@@ -33,7 +33,7 @@ use understudy_rows::{Filter, TableId, TableShape};
 use super::column_union::mergeable_sets;
 use crate::archive::{Archive, write_late};
 use crate::change::paths;
-use crate::journal::Effect;
+use crate::journal::{Effect, insert_all};
 use crate::key::{self, Keys};
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
@@ -344,7 +344,7 @@ impl SliceRows {
                 .filter(|part| part.rows() as usize == moves.offsets.len())?;
             for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden))
             {
-                *Arc::make_mut(&mut output.hidden) |= hidden;
+                insert_all(Arc::make_mut(&mut output.hidden), &hidden);
             }
             // The horizon may have passed a commit that arrived while the job ran.
             let retired =
@@ -363,7 +363,7 @@ impl SliceRows {
                 in_escrow.push((key.clone(), address.expect("a job keeps every current version")));
             }
             for (transaction, journalled) in tablet.entries_of(moves.id) {
-                for (&statement, effect) in &journalled.by_statement {
+                for &(statement, ref effect) in &journalled.by_statement {
                     let moved = job.relocate_effect(moves, effect);
                     entries.extend(
                         moved.map(|(index, moved)| {

@@ -190,8 +190,7 @@ impl WriteBuilder {
     /// How many of its before-images were created by an earlier write of the same statement.
     fn rewritten(&self, tablet: &Tablet, transaction: TransactionId) -> u64 {
         let count = |((id, statement), effect): (&(PartId, Statement), &Effect)| {
-            let earlier =
-                tablet.journals.get(&transaction)?.parts.get(id)?.by_statement.get(statement)?;
+            let earlier = tablet.journals.get(&transaction)?.parts.get(id)?.of(*statement)?;
             Some(earlier.created.intersection_len(&effect.replaced))
         };
         self.entries.iter().filter_map(count).sum()

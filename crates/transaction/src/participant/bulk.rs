@@ -82,14 +82,14 @@ impl SliceRequest<'_> {
             probe!("transaction: a batch outlives its statement");
             return Err(TransactionError::Cancelled);
         }
-        Ok(record.batches.get(&request.batch).copied())
+        record.outcome_of(request.batch)
     }
 
     async fn log_batch(&self, request: &BulkRequest) -> Result<Logged> {
         self.room().await?;
         if request.action != BulkAction::Delete {
             self.participant.check_temporary_quota(request.table.id)?;
-            self.check_summary_budget(request.table.id)?;
+            self.check_summary_budget(request.table.id, request.is_restoring)?;
         }
         // A delete writes no file, and is the way to make room.
         if request.action != BulkAction::Delete && request.rows.len() >= LARGE_BATCH_BYTES {

@@ -30,7 +30,7 @@ impl SliceRequest<'_> {
         if self.is_new(&self.primary()?.transactions, caller)? {
             self.room().await?;
             if operations.rows.iter().any(|operation| operation.new_row().is_some()) {
-                self.check_summary_budget(operations.table.id)?;
+                self.check_summary_budget(operations.table.id, false)?;
             }
             if !self.await_flushes(operations.table.id, until).await? {
                 return Ok(Answer::Waiting(Vec::new()));

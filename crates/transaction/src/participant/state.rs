@@ -199,7 +199,7 @@ impl SliceState {
             }
             Step::Bulk { batch, table, change, outcome } => {
                 let record = self.transactions.record(transaction);
-                record.batches.insert(batch, outcome);
+                record.note_batch(batch, outcome);
                 record.prepared = None;
                 self.transactions.bulk_writers.insert((table, transaction));
                 self.rows.apply(&change);

@@ -38,11 +38,34 @@ pub struct TransactionRecord {
     pub applied: Option<Applied>,
     /// Bulk rows of earlier statements come too late: those have been undone, or are over.
     pub first_live_statement: Statement,
-    /// How many rows each batch changed.
-    pub batches: BTreeMap<BatchId, BatchOutcome>,
+    /// How many rows each writer's latest batch changed. A writer sends a slice no batch until the
+    /// one before has been answered, so the record need not grow with the rows.
+    batches: BTreeMap<BatchId, BatchOutcome>,
 }
 
 impl TransactionRecord {
+    /// What came of a batch, if it has been logged.
+    pub fn outcome_of(&self, batch: BatchId) -> Result<Option<BatchOutcome>> {
+        match self.latest_batch(batch.writer) {
+            Some((latest, outcome)) if latest == batch => Ok(Some(outcome)),
+            // A late copy of a request that has been answered. Nobody waits for this answer.
+            Some((latest, _)) if latest > batch => Err(TransactionError::Cancelled),
+            _ => Ok(None),
+        }
+    }
+
+    fn latest_batch(&self, writer: u64) -> Option<(BatchId, BatchOutcome)> {
+        let all = BatchId { writer, sequence: 0 }..=BatchId { writer, sequence: u64::MAX };
+        self.batches.range(all).next_back().map(|(batch, outcome)| (*batch, *outcome))
+    }
+
+    pub fn note_batch(&mut self, batch: BatchId, outcome: BatchOutcome) {
+        if let Some((earlier, _)) = self.latest_batch(batch.writer) {
+            self.batches.remove(&earlier);
+        }
+        self.batches.insert(batch, outcome);
+    }
+
     /// Notes a request that has written rows.
     pub fn note_write(&mut self, number: RequestNumber, prepare: Option<Prepared>) {
         (self.last_request, self.prepared) = (number, prepare);
@@ -141,5 +164,27 @@ impl TransactionTable {
             *finished = Finished { incarnation, ..Finished::default() };
         }
         finished
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_batch_is_kept_for_each_writer_and_none_is_logged_twice() {
+        let mut record = TransactionRecord::default();
+        let batch = |writer, sequence| BatchId { writer, sequence };
+        for sequence in 0..100 {
+            for writer in [7, 8] {
+                assert!(record.outcome_of(batch(writer, sequence)).unwrap().is_none());
+                let outcome = BatchOutcome { affected: sequence, is_after_snapshot: false };
+                record.note_batch(batch(writer, sequence), outcome);
+            }
+        }
+        assert_eq!(record.batches.len(), 2);
+        assert_eq!(record.outcome_of(batch(7, 99)).unwrap().unwrap().affected, 99);
+        assert!(record.outcome_of(batch(7, 98)).is_err());
+        assert!(record.outcome_of(batch(9, 0)).unwrap().is_none());
     }
 }

@@ -32,7 +32,7 @@ impl SliceRequest<'_> {
             for (table, edits) in &request.edits {
                 if edits.iter().any(|(_, edit)| matches!(edit, Edit::Put(_))) {
                     self.participant.check_temporary_quota(table.id)?;
-                    self.check_summary_budget(table.id)?;
+                    self.check_summary_budget(table.id, false)?;
                 }
                 if !self.await_flushes(table.id, until).await? {
                     return Ok(Answer::Waiting(Vec::new()));
@@ -70,8 +70,11 @@ impl SliceRequest<'_> {
     }
 
     /// Refuses new rows whose segments there would be no memory to keep track of.
-    pub fn check_summary_budget(&self, table: TableId) -> Result<()> {
-        match self.primary()?.rows.has_room_for_summaries(table) {
+    pub fn check_summary_budget(&self, table: TableId, is_restoring: bool) -> Result<()> {
+        let rows = &self.primary()?.rows;
+        match rows.has_room_for_summaries(table)
+            || (is_restoring && rows.has_room_for_restored_summaries())
+        {
             true => Ok(()),
             false => Err(TransactionError::SummaryBudget(self.participant.0.member.worker)),
         }

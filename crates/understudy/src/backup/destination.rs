@@ -29,6 +29,8 @@ const LOCK: &str = "lock";
 pub struct Destination {
     pub owner: Owner,
     lock: Option<Lock>,
+    /// Set once the manifest has been written, and has been read back.
+    pub is_complete: bool,
 }
 
 /// Tells one backup from any other that is written to the same directory.
@@ -61,6 +63,10 @@ impl Owner {
 }
 
 impl Destination {
+    fn of(owner: Owner, lock: Lock) -> Destination {
+        Destination { owner, lock: Some(lock), is_complete: false }
+    }
+
     /// Takes a directory that is new, or empty, or holds only what a failed backup left.
     pub fn claim(root: Location, number: u64) -> Result<Destination> {
         let owner = Owner { root: root.clone(), number };
@@ -73,7 +79,7 @@ impl Destination {
                 Err(error) => Err(error.into()),
                 Ok(()) => match root.contents().map(|all| all.iter().all(|it| it.location == lock))
                 {
-                    Ok(true) => Ok(Destination { owner, lock: Some(None) }),
+                    Ok(true) => Ok(Destination::of(owner, None)),
                     listed => {
                         lock.remove().and(listed)?;
                         Err(BackupError::Occupied(root))
@@ -100,15 +106,16 @@ impl Destination {
             remove_saved(&root).and_then(|()| root.join(UNFINISHED).remove())?;
             return Err(error).at(&root);
         }
-        Ok(Destination { owner, lock: Some(Some(lock)) })
+        Ok(Destination::of(owner, Some(lock)))
     }
 
-    /// Removes the unfinished files, and everything else unless the manifest has been written.
+    /// Removes the unfinished files, and everything else unless the backup is complete.
     pub fn close(mut self) {
         let (_lock, root) = (self.lock.take(), &self.owner.root);
         let remove = || -> Result<()> {
             self.owner.confirm()?;
-            if root.join(manifest::NAME).size()?.is_none() {
+            if !self.is_complete {
+                root.join(manifest::NAME).remove()?;
                 remove_saved(root)?;
             }
             Ok(root.join(UNFINISHED).remove()?)
@@ -124,8 +131,7 @@ impl Drop for Destination {
     fn drop(&mut self) {
         if let Some(lock) = self.lock.take() {
             let owner = self.owner.clone();
-            _ = std::thread::Builder::new()
-                .spawn(|| Destination { owner, lock: Some(lock) }.close());
+            _ = std::thread::Builder::new().spawn(|| Destination::of(owner, lock).close());
         }
     }
 }

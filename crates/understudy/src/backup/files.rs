@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use understudy_budget::free_memory_bytes;
 use understudy_files::columnar::{ParquetReader, interval_parts, join_intervals, split_intervals};
-use understudy_files::{Location, Readers, aside_with_budget, cut_by_size, written_bytes};
+use understudy_files::{Location, aside_with_budget, cut_by_size, written_bytes};
 use understudy_placement::{Epoch, SliceId};
 use understudy_query::Setbacks;
 use understudy_rows::{ColumnType, Filter, TableShape};
@@ -29,7 +29,8 @@ use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, ReadView, Transa
 use understudy_values::SqlState;
 use understudy_worker::Worker;
 
-use super::manifest::{Summary, damaged};
+use super::checksum::{CheckedFile, Summary};
+use super::manifest::damaged;
 use super::{At, BackupError, Result, aside, database_error};
 
 /// The rest of a worker's cores are left to its clients.
@@ -235,7 +236,7 @@ fn write(
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
-    let file = path.create(Readers::Owner)?;
+    let file = CheckedFile::create(path)?;
     let schema = columns.schema();
     let mut writer = ArrowWriter::try_new_with_options(file, schema.clone(), options).at(path)?;
     let mut rows = 0;
@@ -262,8 +263,7 @@ fn write(
         }
         rows += batch.num_rows() as u64;
     }
-    writer.into_inner().at(path)?.finish()?;
-    Summary::of(path.open()?, rows)
+    writer.into_inner().at(path)?.finish(rows)
 }
 
 fn size_of_rows(rows: &RecordBatch) -> usize {

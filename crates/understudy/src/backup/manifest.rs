@@ -1,19 +1,21 @@
 //! The file that makes a directory a backup. It vouches for every other file, and a checksum
 //! vouches for it.
 
-use std::collections::HashSet;
-use std::io::{BufReader, Read, Write};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::io::{BufReader, Write};
 use std::path::{Component, Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
-use understudy_files::{Location, Readers, Source, Target};
+use understudy_files::{Location, Target, aside};
 use understudy_formats::{Encoded, Format};
 use understudy_sql::Image;
 use understudy_values::SqlState;
 
+use super::checksum::{CheckedFile, Summary, hexadecimal};
 use super::{At, BackupError, Result, old_formats};
 
 pub const NAME: &str = "manifest.json";
@@ -21,6 +23,7 @@ pub const NAME: &str = "manifest.json";
 pub const TEMPORARY_NAME: &str = "manifest.json.new";
 /// More objects than any system has made. A restore must use up all the numbers below the backup's.
 const MAX_NEXT_ID: u64 = 1 << 44;
+const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Sealed {
@@ -44,13 +47,6 @@ pub struct SavedTable {
     pub name: String,
     /// By their paths within the backup.
     pub files: Vec<(PathBuf, Summary)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
-    pub rows: u64,
-    pub bytes: u64,
-    pub sha256: String,
 }
 
 impl Manifest {
@@ -86,9 +82,9 @@ impl Manifest {
         let sealed = Sealed { format: Format::CURRENT, checksum: checksum(&mut backup), backup };
         // An object in a store appears only when it is whole.
         let first = directory.join(if directory.is_local() { TEMPORARY_NAME } else { NAME });
-        let mut file = first.create(Readers::Owner)?;
+        let mut file = CheckedFile::create(&first)?;
         file.write_all(&serde_json::to_vec_pretty(&sealed).at(&first)?).map_err(Target::explain)?;
-        file.finish()?;
+        file.finish(0)?;
         if directory.is_local() {
             first.rename(&directory.join(NAME))?;
         }
@@ -125,6 +121,28 @@ impl Manifest {
         manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(&path, flaw)))
     }
 
+    /// Makes sure that every file is there, at its full size. There may be a million, so their
+    /// folders are listed, and no file is asked after.
+    pub async fn check_files(&self, directory: &Location) -> Result<()> {
+        let files = || self.tables.iter().flat_map(|table| &table.files);
+        let folders = BTreeSet::from_iter(files().filter_map(|(file, _)| file.parent()));
+        let folders = Vec::from_iter(folders.into_iter().map(|folder| within(directory, folder)));
+        let listings = stream::iter(folders).map(|folder| aside(move || folder.contents()));
+        let found = listings.buffer_unordered(LISTINGS_AT_ONCE).try_concat().await?.into_iter();
+        let sizes = BTreeMap::from_iter(found.map(|file| (file.location.to_string(), file.bytes)));
+        for (file, summary) in files() {
+            let path = within(directory, file);
+            match sizes.get(&path.to_string()) {
+                None => return Err(damaged(&path, "is missing")),
+                Some(bytes) if *bytes != summary.bytes => {
+                    return Err(damaged(&path, "has the wrong size"));
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Anybody can compute a checksum, so it shows only that there has been no accident.
     fn flaw(&self) -> Option<String> {
         let mut listed = HashSet::new();
@@ -136,34 +154,6 @@ impl Manifest {
             }
         }
         (self.next_id > MAX_NEXT_ID).then(|| format!("claims {} objects", self.next_id))
-    }
-}
-
-impl SavedTable {
-    /// Makes sure that every file is there, at its full size.
-    pub fn check_files(&self, directory: &Location) -> Result<()> {
-        for (file, summary) in &self.files {
-            let path = within(directory, file);
-            match path.size()? {
-                None => return Err(damaged(&path, "is missing")),
-                Some(bytes) if bytes != summary.bytes => {
-                    return Err(damaged(&path, "has the wrong size"));
-                }
-                Some(_) => {}
-            }
-        }
-        Ok(())
-    }
-}
-
-impl Summary {
-    pub fn of(mut file: Source, rows: u64) -> Result<Summary> {
-        let (mut hasher, mut buffer) = (Sha256::new(), vec![0; 1 << 20]);
-        file.read_ahead(1, 16 << 20);
-        while let count @ 1.. = file.read(&mut buffer).map_err(|error| file.explain(error))? {
-            hasher.update(&buffer[..count]);
-        }
-        Ok(Summary { rows, bytes: file.size(), sha256: hexadecimal(&hasher.finalize()) })
     }
 }
 
@@ -184,10 +174,6 @@ fn checksum(backup: &mut Value) -> String {
 
 pub fn digest(bytes: &[u8]) -> String {
     hexadecimal(&Sha256::digest(bytes))
-}
-
-fn hexadecimal(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@
 //! manifest is written last: a directory without one is not a backup. A restore is one transaction,
 //! so it leaves everything or nothing.
 
+mod checksum;
 mod destination;
 mod files;
 mod manifest;
@@ -28,8 +29,8 @@ use understudy_placement::WorkerId;
 use understudy_sql::{Database, TableChoice};
 use understudy_values::SqlError;
 
+pub use checksum::Summary;
 pub use files::{FileTask, FileWork};
-pub use manifest::Summary;
 
 /// A job stops when the command that started it has not asked how it is going for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
@@ -44,6 +45,8 @@ pub enum BackupError {
     Incomplete(Location),
     #[error("the backup is damaged: {path} {flaw}")]
     Damaged { path: Location, flaw: String },
+    #[error("{0} does not read back as it was written")]
+    Altered(Location),
     #[error("the backup's manifest.json has format {0}, and this program reads none after \
              {newest}", newest = Format::CURRENT)]
     Format(Format),

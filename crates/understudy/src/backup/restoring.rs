@@ -26,8 +26,7 @@ pub async fn run(
     let root = from.clone();
     let mut manifest = aside(move || Manifest::read(&root)).await?;
     manifest.tables.retain(|it| choice.is_none_or(|choice| choice.is(&it.schema, &it.name)));
-    let (root, saved) = (from.clone(), manifest.tables.clone());
-    aside(move || saved.iter().try_for_each(|table| table.check_files(&root))).await?;
+    manifest.check_files(from).await?;
     let begun = match choice {
         Some(choice) => database.begin_restore_of_table(manifest.image(from)?, choice).await,
         None => database.begin_restore(manifest.image(from)?).await,
@@ -51,6 +50,7 @@ pub async fn run(
             let (before, progress_before) = (transaction.savepoint(), *progress.lock());
             let mut grant = transaction.bulk_grant(&table.shape).await.map_err(database_error)?;
             grant.max_row_bytes = grant.max_row_bytes.saturating_mul(ROW_ALLOWANCE);
+            grant.is_restoring = true;
             let grant = &grant;
             let read = |number: usize, worker| {
                 let (file, summary) = &saved.files[number];

@@ -5,7 +5,6 @@
 //! was given up on can finish late and disturb nothing. A store cannot move a large file, so
 //! there each keeps its own name, and only the manifest says which belong to the backup.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -20,8 +19,10 @@ use understudy_transaction::ReadView;
 
 use super::destination::{Destination, Owner, TABLES, UNFINISHED};
 use super::files::{Columns, Direction};
-use super::manifest::{Manifest, SavedTable, Summary, damaged, within};
-use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
+use super::manifest::{Manifest, SavedTable, within};
+use super::{
+    BackupError, FileTask, Progress, Result, SendFileTask, Summary, aside, database_error,
+};
 
 /// A slice is given up when each copy has been tried twice, and for as long as a statement waits
 /// for a failover, with no news in the map. It is also given up if it seems to be killing them.
@@ -37,34 +38,21 @@ pub async fn run(
     progress: &Mutex<Progress>,
 ) -> Result<()> {
     let (root, number) = (to.clone(), database.host().random());
-    let destination = aside(move || Destination::claim(root, number)).await?;
+    let mut destination = aside(move || Destination::claim(root, number)).await?;
     let saved = save_tables(database, &destination.owner, send_task, progress).await;
     let root = to.clone();
     aside(move || {
         let completed = saved.and_then(|manifest| {
             root.join(TABLES).sync_folder()?;
             root.parent().sync_folder()?;
-            require_files(&manifest, &root)?;
             destination.owner.confirm()?;
             manifest.write(&root)
         });
+        destination.is_complete = completed.is_ok();
         destination.close();
         completed
     })
     .await
-}
-
-/// The first files may have been removed since they were written, which may be hours ago.
-fn require_files(manifest: &Manifest, root: &Location) -> Result<()> {
-    let found = root.join(TABLES).contents()?.into_iter();
-    let sizes = BTreeMap::from_iter(found.map(|file| (file.location.to_string(), file.bytes)));
-    for (name, summary) in manifest.tables.iter().flat_map(|table| &table.files) {
-        let path = within(root, name);
-        if sizes.get(&path.to_string()) != Some(&summary.bytes) {
-            return Err(damaged(&path, "was removed or changed after it was written"));
-        }
-    }
-    Ok(())
 }
 
 async fn save_tables(
@@ -104,6 +92,8 @@ async fn save_tables(
             files,
         });
     }
+    // The first files may have been removed since they were written, which may be hours ago.
+    manifest.check_files(to).await?;
     Ok(manifest)
 }
 
@@ -133,7 +123,7 @@ async fn save_slice(
         let task = FileTask { path: within(root, &path), columns: Columns::of(table), direction };
         attempt += 1;
         let error = match send_task(database, worker, task).await {
-            Err(error @ BackupError::Unavailable(_)) => error,
+            Err(error @ (BackupError::Unavailable(_) | BackupError::Altered(_))) => error,
             saved => return Ok(saved?.map(|summary| (path, summary))),
         };
         if losses.note(&council.map(), worker) {

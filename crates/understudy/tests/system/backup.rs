@@ -296,3 +296,29 @@ async fn a_backup_fails_if_its_first_files_are_removed_while_it_runs() {
         }
     }
 }
+
+/// The tables are filled until no more is taken, the large one first, and are restored in the other
+/// order. Each row of one transaction once took a bit of its worker's memory.
+#[tokio::test]
+async fn a_full_system_of_the_smallest_workers_is_restored_into_another_like_it() {
+    let start = || System::start(&["--workers", "2", "--set", "worker_memory=8MiB"]);
+    let (old, new, saved) = (start(), start(), TempDir::new().unwrap());
+    let client = old.connect().await;
+    rows(&client, "CREATE TABLE small (n int PRIMARY KEY)").await;
+    rows(&client, "CREATE TABLE vast (n int PRIMARY KEY)").await;
+    rows(&client, "INSERT INTO vast SELECT generate_series(-18000000, -1)").await;
+    for table in ["vast", "small"] {
+        for first in (0..).step_by(500_000) {
+            let insert =
+                format!("INSERT INTO {table} SELECT generate_series({first}, {first} + 499999)");
+            if let Err(error) = client.simple_query(&insert).await {
+                assert_eq!(error.code().unwrap().code(), "53200");
+                break;
+            }
+        }
+    }
+    succeed(&mut backup(&old, saved.path()));
+    succeed(&mut restore(&new, saved.path()));
+    let counts = "SELECT count(*) FROM small; SELECT count(*) FROM vast";
+    assert_eq!(rows(&new.connect().await, counts).await, rows(&client, counts).await);
+}

@@ -182,6 +182,7 @@ impl Transaction {
             once_only,
             tracks_keys,
             max_row_bytes: self.coordinator.max_row_bytes(),
+            is_restoring: false,
             transaction,
             statement,
             start_order,

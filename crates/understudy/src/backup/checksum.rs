@@ -1,0 +1,86 @@
+//! What a backup says of each of its files, and how it comes to say so.
+
+use std::io::{self, Read, Write};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use understudy_files::{Location, Readers, Source, Target};
+
+use super::{BackupError, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub rows: u64,
+    pub bytes: u64,
+    pub sha256: String,
+}
+
+impl Summary {
+    pub fn of(mut file: Source, rows: u64) -> Result<Summary> {
+        let (mut hasher, mut buffer) = (Sha256::new(), vec![0; 1 << 20]);
+        file.read_ahead(1, 16 << 20);
+        while let count @ 1.. = file.read(&mut buffer).map_err(|error| file.explain(error))? {
+            hasher.update(&buffer[..count]);
+        }
+        Ok(Summary { rows, bytes: file.size(), sha256: hexadecimal(&hasher.finalize()) })
+    }
+}
+
+/// A new file of a backup, which only its owner may read. Its checksum is taken from the bytes on
+/// their way out, because one taken from the file would vouch for whatever had become of them.
+pub struct CheckedFile {
+    path: Location,
+    target: Target,
+    hasher: Sha256,
+}
+
+impl CheckedFile {
+    pub fn create(path: &Location) -> Result<CheckedFile> {
+        let target = path.create(Readers::Owner)?;
+        Ok(CheckedFile { path: path.clone(), target, hasher: Sha256::new() })
+    }
+
+    /// Makes the file durable and reads it back. If it differs, it is removed.
+    pub fn finish(self, rows: u64) -> Result<Summary> {
+        let CheckedFile { path, target, hasher } = self;
+        let (bytes, sha256) = (target.finish()?, hexadecimal(&hasher.finalize()));
+        let written = Summary { rows, bytes, sha256 };
+        if Summary::of(path.open()?, rows)? != written {
+            path.remove()?;
+            return Err(BackupError::Altered(path));
+        }
+        Ok(written)
+    }
+}
+
+impl Write for CheckedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.target.write(bytes).inspect(|count| self.hasher.update(&bytes[..*count]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.target.flush()
+    }
+}
+
+pub fn hexadecimal(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_not_kept_as_it_was_written_gets_no_checksum() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let name = folder.path().join("file");
+        let path = Location::parse(name.to_str().unwrap()).unwrap();
+        for (kept, is_whole) in [("rows!", false), ("rowz", false), ("rows", true)] {
+            let mut file = CheckedFile::create(&path).unwrap();
+            file.write_all(b"rows").unwrap();
+            std::fs::write(&name, kept).unwrap();
+            assert_eq!((file.finish(1).is_ok(), name.exists()), (is_whole, is_whole), "{kept}");
+        }
+    }
+}
