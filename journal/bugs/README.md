@@ -221,6 +221,7 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [A restored view showed a column that it had hidden, and broken definitions were restored in silence](restored-view-shows-a-hidden-column.md) |
 | [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
 | [A forged backup killed workers, and could name files outside itself](forged-backup-kills-workers.md) |
 | [Hundreds of slow statements froze a gateway](slow-statements-take-every-thread.md) |

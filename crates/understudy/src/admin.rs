@@ -82,7 +82,7 @@ pub enum Reply {
     File(Result<Option<Summary>, BackupError>),
 
     Gateway,
-    Finished(Result<Progress, BackupError>),
+    Finished(Result<(Progress, Vec<String>), BackupError>),
     Progress(Progress),
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),

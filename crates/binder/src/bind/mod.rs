@@ -83,6 +83,7 @@ pub use expression::check_collation;
 pub(crate) use expression::unparenthesized;
 pub use former_columns::FORMER_COLUMNS;
 pub use listed_rows::is_list;
+pub use records::NEWER_ROW;
 pub use row_order::has_written_order;
 pub use scope::without_table;
 pub use select::column_name;

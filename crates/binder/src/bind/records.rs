@@ -13,6 +13,10 @@ use super::scope::{Clause, Scope, ScopeColumn};
 use super::table_names::FoundTable;
 use super::{Binder, Typed};
 
+/// Stands among the [fields that a query uses](Binder::fields_used) if one of its whole rows has a
+/// column that is newer than the query, or whose name is.
+pub const NEWER_ROW: &str = "a newer row";
+
 pub struct Record {
     pub fields: Vec<(String, Typed)>,
     /// False where an outer join has found no row. `None` if that cannot be told from a row of
@@ -113,6 +117,11 @@ impl Binder<'_> {
             scope.clause == Clause::SingleRow && self.literal_notes.is_some(),
             "a whole row in a check or an index",
         )])?;
+        if let Some(fields) = &self.used_fields
+            && scope.columns_of(table).any(|it| scope.names_in_rows.contains_key(&it.column))
+        {
+            fields.borrow_mut().insert(NEWER_ROW.to_owned());
+        }
         let field = |column: &ScopeColumn| {
             let own_name = (!column.hidden).then_some(&column.name);
             let name = scope.names_in_rows.get(&column.column).or(own_name)?;

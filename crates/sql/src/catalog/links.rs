@@ -72,4 +72,8 @@ impl IndexKey {
     pub fn column(&self) -> Option<ColumnId> {
         if let IndexKey::Column(id) = self { Some(*id) } else { None }
     }
+
+    pub fn expression(&self) -> Option<&SqlText> {
+        if let IndexKey::Expression(text) = self { Some(text) } else { None }
+    }
 }

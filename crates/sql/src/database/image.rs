@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use understudy_binder::RelationColumn;
-use understudy_formats::Encoded;
+use understudy_formats::{Encoded, Format};
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 use understudy_values::{Result, SqlState};
@@ -31,10 +31,19 @@ pub struct Image {
     pub next_id: u64,
 }
 
+impl Image {
+    /// Whether it is from before format 8, under whose rules some stored SQL means something else.
+    pub fn has_old_rules(&self) -> bool {
+        self.entries.iter().any(|(_, value)| value.format() < Format(8))
+    }
+}
+
 /// A transaction, and the tables whose rows are to be read or written in it.
 pub struct Tables {
     pub transaction: Transaction,
     pub tables: Vec<NamedTable>,
+    /// What the operator must be told of how the definitions were restored.
+    pub warnings: Vec<String>,
 }
 
 pub struct NamedTable {
@@ -103,6 +112,7 @@ impl Database {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }
+        let has_old_rules = image.has_old_rules();
         let restored = (RESTORED.to_owned(), Encoded::of(&next));
         for (key, value) in image.entries.into_iter().chain([restored]) {
             transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
@@ -120,7 +130,11 @@ impl Database {
             }
             catalog::store(&mut transaction, &relation);
         }
-        tables_of(transaction)
+        let warnings = match has_old_rules {
+            true => self.keep_former_rows(&mut transaction).await?,
+            false => Vec::new(),
+        };
+        Ok(Tables { warnings, ..tables_of(transaction)? })
     }
 }
 
@@ -140,5 +154,5 @@ fn tables_of(transaction: Transaction) -> Result<Tables> {
             tables.push(NamedTable::of(relation)?);
         }
     }
-    Ok(Tables { transaction, tables })
+    Ok(Tables { transaction, tables, warnings: Vec::new() })
 }

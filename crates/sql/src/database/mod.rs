@@ -2,6 +2,7 @@
 
 mod image;
 mod one_table;
+mod review;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -134,7 +134,7 @@ impl Database {
         }
         let relation = Relation { oid, schema, name, body: Body::Table(table) };
         catalog::store(&mut transaction, &relation);
-        Ok(Tables { transaction, tables: vec![NamedTable::of(relation)?] })
+        Ok(Tables { transaction, tables: vec![NamedTable::of(relation)?], warnings: Vec::new() })
     }
 }
 

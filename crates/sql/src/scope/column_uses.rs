@@ -56,7 +56,7 @@ impl Scope {
         Ok(false)
     }
 
-    fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {
+    pub(super) fn uses_field(&self, view: &ViewDefinition, field: &str) -> Result<bool> {
         // A function may have been replaced by one that does not bind. That must hide none of the
         // view's own uses, and is no reason to drop the view.
         for binds_bodies in [true, false] {

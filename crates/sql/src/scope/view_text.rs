@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use foldhash::{HashMap, HashSet};
-use understudy_binder::FORMER_COLUMNS;
+use understudy_binder::{FORMER_COLUMNS, NEWER_ROW};
 use understudy_parser::{SqlText, ast, is_table_with_clauses, name_parts};
 use understudy_rows::ColumnId;
 use understudy_values::{Result, identifier};
@@ -292,6 +292,47 @@ impl Scope {
             edits.extend(schemas.map(|span| (span, SqlText::default())));
         }
         query.replace(edits)
+    }
+
+    /// A text for a view whose whole rows have only the columns that it was made with, by the names
+    /// that they had. `None` if they have no others as it is. A star gives just those columns, so
+    /// each such table is put in a subquery.
+    pub fn with_former_rows(&self, view: &ViewDefinition) -> Result<Option<SqlText>> {
+        if !self.uses_field(view, NEWER_ROW)? {
+            return Ok(None);
+        }
+        let query = with_plain_references(&view.query)?;
+        let found = timed_references(&query)?;
+        let mut words = Words::of(query.tokens()?, &found);
+        words.count_table_names(&found);
+        let (mut edits, mut aliases) = (Vec::new(), HashSet::default());
+        for reference in found.iter().filter(|it| words.take_whole_row_of(it)) {
+            let binding = view.bindings.iter().find(|it| it.written == reference.name);
+            let (Some(binding), Some(name)) = (binding, reference.name.last()) else { continue };
+            if binding.new_column_names(&self.relation_of(binding.oid)?).is_empty() {
+                continue;
+            }
+            let (start, end) = (reference.span.start, reference.end);
+            let mut closing = SqlText::of(")");
+            if !reference.has_alias {
+                closing = closing.syntax(" AS ").name(name);
+                aliases.insert(name);
+            }
+            edits.push((Span::new(start, start), SqlText::of(" (SELECT * FROM ")));
+            edits.push((Span::new(end, end), closing));
+        }
+        let schemas = words.schemas_of_columns(&found, |name| aliases.contains(name));
+        edits.extend(schemas.map(|span| (span, SqlText::default())));
+        query.replace(edits).map(Some)
+    }
+
+    /// Whether the view writes a column with its schema, where the table's name alone would be
+    /// taken for another's.
+    pub fn needs_schemas_of_columns(&self, view: &ViewDefinition) -> Result<bool> {
+        let found = references(&view.query)?.found;
+        let words = Words::of(view.query.tokens()?, &found);
+        Ok(words.schemas_of_columns(&found, |_| true).next().is_some()
+            && !self.aliases_for_namesakes(view)?.0.is_empty())
     }
 
     fn still_names(&self, binding: &Binding, relation: &Relation) -> bool {

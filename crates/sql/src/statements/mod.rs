@@ -31,6 +31,7 @@ pub use ddl::{define, drop_temporary_relations, invented_name, remove_within, sw
 pub use execute::{execute, run_plan_repeatedly};
 pub use explain::{explain, explain_columns};
 pub use generic::{describe_shape, run_generic};
+pub use integrity::{validate_foreign_key, validate_unique_index};
 pub use maintenance::{lock_tables, maintain};
 pub use planning::{current_plan, find_plan};
 pub use response::Response;

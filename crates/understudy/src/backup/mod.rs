@@ -97,6 +97,8 @@ pub struct Progress {
     pub total_files: u64,
     pub rows: u64,
     pub bytes: u64,
+    /// A restore has committed, and its definitions and keys are being checked.
+    pub is_reviewing: bool,
 }
 
 /// Has a worker read or write one file.
@@ -120,7 +122,8 @@ impl Jobs {
         }
     }
 
-    pub async fn run(&self, database: &Database, job: Job) -> Result<Progress> {
+    /// Also gives the warnings for the operator.
+    pub async fn run(&self, database: &Database, job: Job) -> Result<(Progress, Vec<String>)> {
         let _turn = self.turn.try_lock().map_err(|_| BackupError::Busy)?;
         (*self.progress.lock(), *self.last_asked.lock()) =
             (Progress::default(), Some(Instant::now()));
@@ -131,7 +134,9 @@ impl Jobs {
         };
         let work = async {
             match &job {
-                Job::Backup(to) => saving::run(database, to, self.send_task, &self.progress).await,
+                Job::Backup(to) => saving::run(database, to, self.send_task, &self.progress)
+                    .await
+                    .map(|()| Vec::new()),
                 Job::Restore(from, choice) => {
                     restoring::run(database, from, choice.as_ref(), self.send_task, &self.progress)
                         .await
@@ -139,10 +144,11 @@ impl Jobs {
             }
         };
         let outcome = tokio::select! {
-            outcome = work => outcome.map(|()| self.progress()),
+            outcome = work => outcome.map(|warnings| (self.progress(), warnings)),
             () = abandoned => Err(BackupError::Abandoned),
         };
-        tracing::info!(?job, ?outcome, "a job ended");
+        // A warning may quote a row, which a log must not.
+        tracing::info!(?job, outcome = ?outcome.as_ref().map(|it| it.0), "a job ended");
         outcome
     }
 

@@ -16,22 +16,25 @@ use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, databa
 /// have grown by a column's default, and there is room while no other is in flight.
 const ROW_ALLOWANCE: usize = 2;
 
+/// Gives the warnings for the operator.
 pub async fn run(
     database: &Database,
     from: &Location,
     choice: Option<&TableChoice>,
     send_task: SendFileTask,
     progress: &Mutex<Progress>,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let root = from.clone();
     let mut manifest = aside(move || Manifest::read(&root)).await?;
     manifest.tables.retain(|it| choice.is_none_or(|choice| choice.is(&it.schema, &it.name)));
     manifest.check_files(from).await?;
+    let image = manifest.image(from)?;
+    let has_old_rules = image.has_old_rules();
     let begun = match choice {
-        Some(choice) => database.begin_restore_of_table(manifest.image(from)?, choice).await,
-        None => database.begin_restore(manifest.image(from)?).await,
+        Some(choice) => database.begin_restore_of_table(image, choice).await,
+        None => database.begin_restore(image).await,
     };
-    let Tables { mut transaction, tables } = begun?;
+    let Tables { mut transaction, tables, mut warnings } = begun?;
     let total_files = manifest.tables.iter().map(|table| table.files.len() as u64).sum();
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
 
@@ -80,5 +83,11 @@ pub async fn run(
             }
         }
     }
-    transaction.commit().await.map(drop).map_err(database_error)
+    transaction.commit().await.map_err(database_error)?;
+    progress.lock().is_reviewing = true;
+    let unreviewed = |error| vec![format!("the definitions could not be checked: {error}")];
+    warnings
+        .extend(database.review_restore(choice, has_old_rules).await.unwrap_or_else(unreviewed));
+    progress.lock().is_reviewing = false;
+    Ok(warnings)
 }

@@ -63,7 +63,7 @@ async fn save_tables(
 ) -> Result<Manifest> {
     let to = &owner.root;
     // The transaction holds the snapshot until the backup ends.
-    let (image, Tables { transaction: _transaction, tables }, view) =
+    let (image, Tables { transaction: _transaction, tables, .. }, view) =
         database.begin_backup().await.map_err(database_error)?;
     let (mut manifest, layout) = (Manifest::new(image), database.council().map().layout.clone());
     let total_files = (tables.len() * layout.slices().len()) as u64;

@@ -49,7 +49,8 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
     };
     bar.finish_and_clear();
     let Some(Reply::Finished(outcome)) = reply else { return Err(Error::JobLost(gateway)) };
-    let (progress, seconds) = (outcome?, started.elapsed().as_secs_f64());
+    let ((progress, warnings), seconds) = (outcome?, started.elapsed().as_secs_f64());
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let what = format!("{} tables ({})", progress.tables, amount(progress));
     match job {
         Job::Backup(to) => println!("Backed up {what} to {to} in {seconds:.1} s."),
@@ -61,7 +62,8 @@ pub async fn run(system: &System, job: Job) -> Result<()> {
 }
 
 fn amount(progress: Progress) -> String {
-    format!("{} rows, {}", HumanCount(progress.rows), ByteSize(progress.bytes))
+    let stage = if progress.is_reviewing { ", committed, checking keys" } else { "" };
+    format!("{} rows, {}{stage}", HumanCount(progress.rows), ByteSize(progress.bytes))
 }
 
 /// One on this machine if possible, since the path was typed here.

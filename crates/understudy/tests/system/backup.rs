@@ -322,3 +322,62 @@ async fn a_full_system_of_the_smallest_workers_is_restored_into_another_like_it(
     let counts = "SELECT count(*) FROM small; SELECT count(*) FROM vast";
     assert_eq!(rows(&new.connect().await, counts).await, rows(&client, counts).await);
 }
+
+/// The warnings of a restore that must succeed.
+fn warnings_of(command: &mut Command) -> Vec<String> {
+    let output = command.output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    said.lines().filter_map(|line| line.strip_prefix("warning: ")).map(str::to_owned).collect()
+}
+
+/// `tests/backups/make_awkward.py` says what the backup holds.
+#[tokio::test]
+async fn an_old_backup_shows_nothing_that_it_hid_and_says_what_no_longer_works() {
+    let (system, old) = (System::start(&["--workers", "2"]), repository().join("tests/backups"));
+    let warnings = warnings_of(&mut restore(&system, &old.join("awkward")));
+    let expected = [
+        "view public.card was rewritten",
+        "view public.cards was rewritten",
+        "view public.grouped was rewritten",
+        "view public.grouped does not work",
+        "materialized view public.kept was rewritten",
+        "table public.bill has a default for \"due\" that does not work",
+        "table public.bill has a check \"soon\" that does not work",
+        "view public.due does not work",
+        "function public.due_on(date) does not work",
+        "view public.alike may have changed its meaning",
+        "table public.reading has rows that break a key",
+    ];
+    for start in expected {
+        assert!(warnings.iter().any(|it| it.starts_with(start)), "{start}: {warnings:#?}");
+    }
+    assert_eq!(warnings.len(), expected.len(), "{warnings:#?}");
+
+    let (client, ann) = (system.connect().await, connect(&url_for(&system, "ann")).await);
+    let text = rows(&client, "SELECT pg_get_viewdef('card')").await.concat();
+    rows(&client, &format!("REFRESH MATERIALIZED VIEW kept; CREATE VIEW dumped AS {text}")).await;
+    let row = r#"{"id":1,"name":"eve"}"#;
+    assert_eq!(rows(&ann, "TABLE card; TABLE kept; TABLE plain").await, [row, row, "eve"]);
+    assert_eq!(rows(&ann, "TABLE cards").await, [format!("[{row}]")]);
+    assert_eq!(rows(&client, "TABLE dumped").await, [row]);
+    assert_eq!(refusal(&ann, "TABLE grouped").await.0, "42803");
+
+    let alone = ["--table", "reading", "--as", "again"];
+    let warnings = warnings_of(restore(&system, &old.join("awkward")).args(alone));
+    assert!(matches!(&warnings[..], [only] if only.contains("again has rows")), "{warnings:#?}");
+}
+
+#[tokio::test]
+async fn a_sound_backup_is_restored_as_it_was_and_with_no_warning() {
+    let start = || System::start(&["--workers", "2"]);
+    let (old, new, saved) = (start(), start(), TempDir::new().unwrap());
+    let earlier = repository().join("tests/backups/second-format");
+    assert_eq!(warnings_of(&mut restore(&old, &earlier)), [""; 0]);
+    let grown = "CREATE TABLE t (k int); INSERT INTO t VALUES (1);
+        CREATE VIEW v AS SELECT to_json(t)::text FROM t; ALTER TABLE t ADD later int DEFAULT 2";
+    rows(&old.connect().await, grown).await;
+    succeed(&mut backup(&old, saved.path()));
+    assert_eq!(warnings_of(&mut restore(&new, saved.path())), [""; 0]);
+    assert_eq!(rows(&new.connect().await, "TABLE v").await, [r#"{"k":1,"later":2}"#]);
+}

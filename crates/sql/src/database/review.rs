@@ -1,0 +1,263 @@
+//! Finding out what a restored definition means to this release.
+//!
+//! Stored SQL is text, so it takes the rules of whichever release reads it. A change that would
+//! show something hidden is undone before the restore commits. The rest is only reported, and only
+//! afterwards: a backup may be the last copy of its rows, and no definition is worth losing them.
+
+use understudy_binder::Binder;
+use understudy_parser::SqlText;
+use understudy_transaction::Transaction;
+use understudy_values::{Context, Result, SqlError, SqlType};
+
+use super::{DATABASE_NAME, Database, TableChoice};
+use crate::access::RoleId;
+use crate::activity::now;
+use crate::catalog::{
+    self, Body, ForeignKey, Index, IndexKey, Relation, TEMPORARY_PREFIX, Table, TableDefinition,
+    is_word,
+};
+use crate::context::{ClientState, StatementContext};
+use crate::error::failed;
+use crate::expression::Compiler;
+use crate::scope::{Identity, Needed, Purpose, Scope};
+use crate::statements::{validate_foreign_key, validate_unique_index};
+use crate::syntax::IndexKind;
+use crate::variables::Variables;
+
+/// A rule that a table's rows must keep together.
+enum Key {
+    Unique(Index),
+    Foreign(String),
+}
+
+impl Database {
+    /// Before format 8 a whole row in a view, as in `to_json(t)`, lacked the columns that were
+    /// added after the view was made. Its readers must not gain them. Gives the warnings.
+    pub(super) async fn keep_former_rows(
+        &self,
+        transaction: &mut Transaction,
+    ) -> Result<Vec<String>> {
+        let scope = self.context(transaction, &mut administrator()?).scope();
+        let rewriting = self.0.services.on_planning_thread(move || {
+            let mut rewritten = Vec::new();
+            for mut relation in catalog::relations(&scope.catalog)? {
+                if let Body::View(view) | Body::Table(TableDefinition { query: Some(view), .. }) =
+                    &mut relation.body
+                    && let Some(query) = scope.with_former_rows(view)?
+                {
+                    view.query = query;
+                    rewritten.push(relation);
+                }
+            }
+            Ok(rewritten)
+        });
+        let store = |relation: &Relation| {
+            catalog::store(transaction, relation);
+            let title = title(relation);
+            format!("{title} was rewritten, so that its whole rows gain no newer columns")
+        };
+        Ok(rewriting.await?.iter().map(store).collect())
+    }
+
+    /// Binds every definition of a restore that has committed, and tests its keys on its rows.
+    /// Gives the warnings.
+    pub async fn review_restore(
+        &self,
+        choice: Option<&TableChoice>,
+        has_old_rules: bool,
+    ) -> Result<Vec<String>> {
+        let (mut transaction, mut warnings) = (self.begin_reading().await?, Vec::new());
+        let scope = self.context(&mut transaction, &mut administrator()?).scope();
+        let mut relations = catalog::relations(transaction.catalog())?;
+        drop(transaction);
+        let is_chosen = |it: &Relation| {
+            choice.is_none_or(|choice| (&it.schema, &it.name) == (&choice.new.0, &choice.new.1))
+        };
+        relations.retain(|it| !it.is_temporary() && is_chosen(it));
+        for relation in relations {
+            let (scope, own) = (scope.fork(), relation.clone());
+            let binding = self.0.services.on_planning_thread(move || {
+                let mut found = broken_parts(&scope, &own)?;
+                if has_old_rules {
+                    found.extend(changed_meanings(&scope, &own)?);
+                }
+                Ok((found, keys_of(&scope, &own, has_old_rules)?))
+            });
+            let unchecked = |error| format!("could not be checked: {}", words(&error));
+            let (mut found, keys) =
+                binding.await.unwrap_or_else(|error| (vec![unchecked(error)], Vec::new()));
+            for key in keys {
+                match self.test_key(&relation, key).await {
+                    Ok(()) => {}
+                    Err(error) if error.state.code().starts_with("23") => {
+                        found.push(format!("has rows that break a key: {}", words(&error)));
+                    }
+                    Err(error) => found.push(format!("has a key that {}", unchecked(error))),
+                }
+            }
+            warnings.extend(found.iter().map(|it| format!("{} {it}", title(&relation))));
+        }
+        Ok(warnings)
+    }
+
+    /// Each has a transaction of its own, so that none holds an old snapshot for long.
+    async fn test_key(&self, relation: &Relation, key: Key) -> Result<()> {
+        let (mut transaction, mut client) = (self.begin_reading().await?, administrator()?);
+        let context = &mut self.context(&mut transaction, &mut client);
+        let table = context.scope().table_of(relation.oid)?;
+        match key {
+            Key::Unique(index) => validate_unique_index(context, &table, &index).await,
+            Key::Foreign(name) => validate_foreign_key(context, table.oid, name).await,
+        }
+    }
+
+    async fn begin_reading(&self) -> Result<Transaction> {
+        let mut transaction = self.0.services.coordinator().begin();
+        transaction.next_statement().await.map_err(failed)?;
+        Ok(transaction)
+    }
+
+    fn context<'s>(
+        &'s self,
+        transaction: &'s mut Transaction,
+        client: &'s mut ClientState,
+    ) -> StatementContext<'s> {
+        let (Variables { time_zone, is_day_first, .. }, now) = (client.variables.clone(), now());
+        let evaluation = Context { time_zone, is_day_first, now, statement_start: now };
+        let (services, plans) = (&self.0.services, &*self.0.plans);
+        StatementContext { services, plans, transaction, client, evaluation, can_restart: false }
+    }
+}
+
+/// Stands for a session of the first superuser.
+fn administrator() -> Result<ClientState> {
+    let role = RoleId::administrator();
+    let identity = Identity {
+        user: role.name.as_str().into(),
+        role,
+        is_superuser: true,
+        database: DATABASE_NAME.to_owned(),
+        process_id: 0,
+        last_values: Default::default(),
+        // No session has this one.
+        temporary_schema: TEMPORARY_PREFIX.into(),
+    };
+    ClientState::new(identity, &[], Default::default())
+}
+
+fn title(relation: &Relation) -> String {
+    format!("{} {}.{}", relation.kind(), relation.schema, relation.name)
+}
+
+fn words(error: &SqlError) -> String {
+    let detail = error.detail.as_ref().map_or(String::new(), |detail| format!(". {detail}"));
+    format!("{} ({}){detail}", error.message, error.state.code())
+}
+
+/// Binds each text of a relation as a statement that used it would. Nothing is evaluated.
+fn broken_parts(scope: &Scope, relation: &Relation) -> Result<Vec<String>> {
+    let checking = || scope.fork().with_purpose(Purpose::Checking).needing(Needed::Definitions);
+    let mut found = Vec::new();
+    let mut note = |part: String, outcome: Result<()>| {
+        found.extend(outcome.err().map(|error| format!("{part}does not work: {}", words(&error))));
+    };
+    if let Some(view) = relation.view() {
+        note(String::new(), checking().bind_view(&relation.name, view, &[], None).map(drop));
+    }
+    if let Some(function) = relation.function() {
+        let mut scope = checking();
+        scope.environment.search_path = [relation.schema.clone(), "public".to_owned()].into();
+        let function = scope.for_binder(relation.oid, &relation.schema, function);
+        let mut binder = Binder::new(&scope, scope.context, &[]);
+        note(String::new(), function.and_then(|function| binder.check_function(&function)));
+    }
+    if relation.table().is_some() {
+        let (table, scope) = (Table::new(relation.clone())?, checking());
+        let compiler = || Compiler::new(&scope, &[]);
+        let columns = table.definition.columns.iter().enumerate();
+        for (position, column) in columns.filter(|(_, column)| column.default.is_some()) {
+            let target = table.target(position);
+            let compile = |default| compiler().compile(&default, &[], Some(&target)).map(drop);
+            let part = format!("has a default for \"{}\" that ", column.name);
+            note(part, table.default_of(position).and_then(compile));
+        }
+        for check in &table.definition.checks {
+            let compiled = table.condition_of(check).and_then(|(condition, columns)| {
+                compiler().condition(&condition, &[table.known_as(&columns)]).map(drop)
+            });
+            note(format!("has a check \"{}\" that ", check.name), compiled);
+        }
+        for index in &table.definition.indexes {
+            let compiled = table.index_expressions(index, &table.name).and_then(|(keys, test)| {
+                let compile = |it| compiler().compile(it, &[table.called(&table.name)], None);
+                keys.iter().chain(&test).map(compile).try_for_each(|it| it.map(drop))
+            });
+            note(format!("has an index \"{}\" that ", index.name), compiled);
+        }
+    }
+    Ok(found)
+}
+
+/// What still binds, and may give other answers than it did before format 8.
+fn changed_meanings(scope: &Scope, relation: &Relation) -> Result<Vec<String>> {
+    let mut texts: Vec<&SqlText> = Vec::from_iter(relation.view().map(|view| &view.query));
+    texts.extend(relation.function().map(|function| &function.body));
+    let mut reasons = Vec::new();
+    if let Some(table) = relation.table() {
+        texts.extend(table.columns.iter().filter_map(|column| column.default.as_ref()));
+        texts.extend(table.checks.iter().map(|check| &check.condition));
+        for Index { keys, predicate, .. } in &table.indexes {
+            texts.extend(keys.iter().filter_map(IndexKey::expression).chain(predicate));
+        }
+        for ForeignKey { name, .. } in padded_keys(scope, table)? {
+            reasons.push(format!("its foreign key \"{name}\" compares char(n) as PostgreSQL does"));
+        }
+    }
+    let tokens = texts.iter().filter_map(|text| text.tokens().ok()).flatten();
+    if tokens.into_iter().any(|it| is_word(&it, &["ilike"]) || it.to_string().ends_with("~~*")) {
+        reasons.push("ILIKE folds case as lower does".to_owned());
+    }
+    if relation.view().map_or(Ok(false), |view| scope.needs_schemas_of_columns(view))? {
+        reasons.push("a column that is written with its schema is that schema's".to_owned());
+    }
+    Ok(reasons.iter().map(|reason| format!("may have changed its meaning: now {reason}")).collect())
+}
+
+/// The foreign keys between a `char(n)` and another type.
+fn padded_keys<'t>(scope: &Scope, table: &'t TableDefinition) -> Result<Vec<&'t ForeignKey>> {
+    let is_padded = |table: &TableDefinition, id| {
+        matches!(table.columns[table.position_of(id)].sql_type, SqlType::Char(_))
+    };
+    let mut found = Vec::new();
+    for key in &table.foreign_keys {
+        let parent = &scope.table_of(key.parent)?.definition;
+        let mut pairs = key.columns.iter().zip(&key.referenced);
+        if pairs.any(|(&own, &other)| is_padded(table, own) != is_padded(parent, other)) {
+            found.push(key);
+        }
+    }
+    Ok(found)
+}
+
+/// The keys that storing the rows has not proved.
+fn keys_of(scope: &Scope, relation: &Relation, has_old_rules: bool) -> Result<Vec<Key>> {
+    let Some(table) = relation.table().filter(|it| it.is_populated) else { return Ok(Vec::new()) };
+    let unique = table.indexes.iter().filter(|index| index.is_unique()).cloned();
+    let mut keys = Vec::from_iter(unique.map(Key::Unique));
+    if has_old_rules {
+        keys.extend(padded_keys(scope, table)?.iter().map(|key| Key::Foreign(key.name.clone())));
+        // Storage tells arrays apart by their text, and `{0}` now equals `{-0}`.
+        let is_array = |&id| table.columns[table.position_of(id)].sql_type.element().is_some();
+        if let Some(name) = table.key_name.clone().filter(|_| table.key.iter().any(is_array)) {
+            keys.push(Key::Unique(Index {
+                name,
+                kind: IndexKind::UniqueConstraint,
+                keys: table.key.iter().copied().map(IndexKey::Column).collect(),
+                predicate: None,
+                columns: table.key.clone(),
+                nulls_are_distinct: true,
+            }));
+        }
+    }
+    Ok(keys)
+}
