@@ -120,8 +120,8 @@ async fn an_incomplete_or_damaged_backup_leaves_nothing() {
         ("manifest.json", flip, "damaged"),
         (
             "manifest.json",
-            |bytes| Some(String::from_utf8(bytes).ok()?.replacen(": 1", ": 9", 1).into()),
-            "format 9",
+            |bytes| Some(String::from_utf8(bytes).ok()?.replacen(": 9", ": 99", 1).into()),
+            "format 99",
         ),
         ("manifest.json", |_| None, "no complete backup"),
     ];
