@@ -44,6 +44,7 @@ use crate::journal::{Addition, Amounts, Effect, UndoJournal};
 use crate::key::{IndexKey, Keys};
 use crate::part_id::PartId;
 use crate::recent::SharedRow;
+use crate::timeline::{Entry, Timeline};
 
 /// What a pending or a late addition is taken to cost, beside its row.
 const ADDITION_BYTES: u64 = 160;
@@ -56,9 +57,21 @@ pub(crate) type Address = (PartId, u32);
 pub(crate) struct Escrow {
     #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
     pub rows: OrdMap<IndexKey, Arc<EscrowRow>>,
-    /// By the timestamp at which they were folded.
-    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
-    late: OrdMap<(Timestamp, TransactionId, Statement, IndexKey), Arc<LateAddition>>,
+    late: Timeline<Folding>,
+}
+
+/// A late addition, after the timestamp at which it was folded, its transaction, its statement and
+/// its row's key.
+type Folding = ((Timestamp, TransactionId, Statement, IndexKey), Arc<LateAddition>);
+
+impl Entry for Folding {
+    fn at(&self) -> Timestamp {
+        self.0.0
+    }
+
+    fn since(&self) -> Timestamp {
+        self.1.committed_at
+    }
 }
 
 /// For each column that a statement adds to, the values on which its answer relies.
@@ -223,26 +236,24 @@ impl Escrow {
                 let late =
                     LateAddition { committed_at, addition: addition.clone(), row: row.clone() };
                 let name = (at, adder, addition.statement, addition.key.clone());
-                self.late.insert(name, Arc::new(late));
+                self.late.push((name, Arc::new(late)));
             }
         }
         folded
     }
 
-    /// The late additions that the stored versions show only after `snapshot`.
-    pub fn folded_after(&self, snapshot: Timestamp) -> impl Iterator<Item = &LateAddition> {
-        let latest_first = self.late.iter().rev();
-        latest_first.take_while(move |((at, ..), _)| *at > snapshot).map(|(_, late)| &**late)
+    /// The late additions that the stored versions show only after `after`, of those that had
+    /// committed by `upto`.
+    pub fn late(&self, after: Timestamp, upto: Timestamp) -> impl Iterator<Item = &LateAddition> {
+        let found = (self.late.len() > 0).then(|| self.late.overlapping(after, upto));
+        found.into_iter().flatten().map(|(_, late)| &**late)
     }
 
     /// Gives the late additions that the horizon has passed, each after the time of its fold.
     pub fn trim(&mut self, horizon: Timestamp) -> Vec<(Timestamp, Arc<LateAddition>)> {
-        let mut passed = Vec::new();
-        while let Some((name, _)) = self.late.get_min().filter(|((at, ..), _)| *at <= horizon) {
-            let name = name.clone();
-            passed.extend(self.late.remove(&name).map(|late| (name.0, late)));
-        }
-        passed
+        let mut passed = self.late.trim(horizon);
+        passed.sort_by(|(one, _), (other, _)| one.cmp(other));
+        passed.into_iter().map(|((at, ..), late)| (at, late)).collect()
     }
 
     pub fn late_bytes(&self) -> u64 {

@@ -20,11 +20,12 @@
 //! checkpoints make durable.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use understudy_placement::Statement;
+use understudy_placement::{Statement, Timestamp};
 use understudy_rows::ColumnId;
 
 use crate::key::IndexKey;
@@ -101,6 +102,14 @@ impl Effect {
         &self.created | &self.replaced
     }
 
+    pub fn len(&self) -> u64 {
+        self.created.len() + self.replaced.len()
+    }
+
+    pub fn touches(&self, positions: &RoaringBitmap) -> bool {
+        [&self.created, &self.replaced].iter().any(|set| !common(positions, set).is_empty())
+    }
+
     /// Those of `positions` that were created or replaced.
     pub fn touched_among<'a>(
         &'a self,
@@ -136,6 +145,57 @@ impl Effect {
         };
         OVERHEAD_BYTES + bytes(&self.created) + bytes(&self.replaced)
     }
+}
+
+/// Adds up many effects. Adding each to the total in turn would copy the total each time.
+pub(crate) struct Union<'e> {
+    /// If it is given, the result need be right only for these positions.
+    among: Option<&'e RoaringBitmap>,
+    small: Effect,
+    large: Vec<&'e Effect>,
+}
+
+impl<'e> Union<'e> {
+    pub fn among(positions: Option<&'e RoaringBitmap>) -> Union<'e> {
+        let among = positions.filter(|positions| positions.len() <= FEW_POSITIONS);
+        Union { among, small: Effect::default(), large: Vec::new() }
+    }
+
+    pub fn add(&mut self, effect: &'e Effect) {
+        match self.among {
+            Some(among) => self.small.add(&Effect {
+                created: common(among, &effect.created),
+                replaced: common(among, &effect.replaced),
+            }),
+            None if effect.len() <= FEW_POSITIONS => self.small.add(effect),
+            None => self.large.push(effect),
+        }
+    }
+
+    /// The sum so far of small effects, to which single positions may be added.
+    pub fn small(&mut self) -> &mut Effect {
+        &mut self.small
+    }
+
+    pub fn finish(self) -> Effect {
+        if self.large.is_empty() {
+            return self.small;
+        }
+        let all = || self.large.iter().copied().chain([&self.small]);
+        Effect {
+            created: all().map(|effect| &effect.created).union(),
+            replaced: all().map(|effect| &effect.replaced).union(),
+        }
+    }
+}
+
+/// What one commit did to one part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub at: Timestamp,
+    /// How many commits had arrived at the part before it.
+    pub arrival: u64,
+    pub effect: Arc<Effect>,
 }
 
 /// By how much some columns change. A numeric's amount is in units of its last digit.

@@ -17,7 +17,7 @@
 //! version starts in that set. Commit takes the transaction's new versions out of it, puts the
 //! before-images in, and keeps both sets in the part's *history* under the commit timestamp.
 //! Rollback only forgets the journal. A reader at an older snapshot starts from the hidden set and
-//! undoes the later commits.
+//! undoes the later commits, which a `timeline` gives it as a few sums.
 //!
 //! ```text
 //!                        position 0    position 1    hidden    journal or history
@@ -93,6 +93,7 @@ mod store;
 mod tablet;
 mod tablet_index;
 mod temporary_usage;
+mod timeline;
 mod write;
 mod zone_map;
 

@@ -2,7 +2,7 @@
 //! set.
 //!
 //! `hidden` describes the newest committed state. A reader reaches an older snapshot by undoing the
-//! commits after it. Nearly every snapshot is recent, and so has almost nothing to undo.
+//! commits after it, at a cost that hardly depends on their number: see [`crate::timeline`].
 //!
 //! The history is what remains of the undo journals of committed transactions. It is trimmed at the
 //! horizon. When the part is rewritten, its history moves out of memory and into the new file, as
@@ -11,21 +11,20 @@
 //! A hidden version is therefore one of three things: an uncommitted version, a before-image that
 //! some snapshot may still read, or garbage.
 
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::Column;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::journal::Effect;
+use crate::journal::{Commit, Effect};
 use crate::recent::Run;
 use crate::retired::Retired;
 use crate::segment::Segment;
 use crate::settings::weight;
+use crate::timeline::{Outline, Timeline};
 
 /// Where a part's versions are stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,10 +44,7 @@ pub(crate) struct Part {
 /// What each commit ahead of the horizon did to one part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
-    /// Ordered by timestamp and then by arrival, since commits arrive only roughly in the order of
-    /// their timestamps.
-    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
-    commits: OrdMap<(Timestamp, u64), Arc<Effect>>,
+    pub commits: Timeline<Commit>,
     /// How many commits have ever arrived.
     pub arrivals: u64,
     /// A sum of hashes of every commit that has ever arrived, which tells one set of commits from
@@ -66,10 +62,11 @@ impl History {
         if effect.is_empty() {
             return;
         }
-        self.fingerprint = self.fingerprint.wrapping_add(fingerprint_of(at));
         self.before_images += effect.replaced.len();
         self.memory_bytes += effect.memory_bytes();
-        self.commits.insert((at, self.arrivals), Arc::new(effect));
+        let commit = Commit { at, arrival: self.arrivals, effect: Arc::new(effect) };
+        self.fingerprint = self.fingerprint.wrapping_add(Outline::of(&commit).fingerprint);
+        self.commits.push(commit);
         self.arrivals += 1;
     }
 
@@ -79,19 +76,18 @@ impl History {
 
     /// Whether advancing the horizon to `horizon` would trim anything.
     pub fn reaches_back_to(&self, horizon: Timestamp) -> bool {
-        self.commits.get_min().is_some_and(|((at, _), _)| *at <= horizon)
+        self.commits.reaches_back_to(horizon)
     }
 
     /// Commits that are ahead of `history_horizon` are retired, and the others are forgotten.
     pub fn trim(&mut self, horizon: Timestamp, history_horizon: Timestamp) {
-        while let Some((key, effect)) =
-            self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned()
-        {
-            self.before_images -= effect.replaced.len();
-            self.memory_bytes -= effect.memory_bytes();
-            self.commits.remove(&key);
-            if key.0 > history_horizon {
-                self.retired.get_or_insert_default().push(key.0, key.1, &effect);
+        let mut trimmed = self.commits.trim(horizon);
+        trimmed.sort_by_key(|commit| (commit.at, commit.arrival));
+        for commit in trimmed {
+            self.before_images -= commit.effect.replaced.len();
+            self.memory_bytes -= commit.effect.memory_bytes();
+            if commit.at > history_horizon {
+                self.retired.get_or_insert_default().push(&commit);
             }
         }
         // The figure is stored, and the release that added to it may have estimated more.
@@ -100,29 +96,16 @@ impl History {
         }
     }
 
-    /// The commits after `snapshot`, oldest first.
-    pub fn after(&self, snapshot: Timestamp) -> impl Iterator<Item = (Timestamp, &Effect)> {
-        let any = self.commits.get_max().is_some_and(|((at, _), _)| *at > snapshot);
-        let later = any
-            .then(|| self.commits.range((Bound::Excluded((snapshot, u64::MAX)), Bound::Unbounded)));
-        later.into_iter().flatten().map(|((at, _), effect)| (*at, &**effect))
-    }
-
     /// The commits that were recorded after [`arrivals`](Self::arrivals) had the given value.
     pub fn arrived_since(&self, arrivals: u64) -> impl Iterator<Item = (Timestamp, &Effect)> {
-        let newer = self.commits.iter().filter(move |((_, arrival), _)| *arrival >= arrivals);
-        newer.map(|((at, _), effect)| (*at, &**effect))
+        let newer = self.commits.iter().filter(move |commit| commit.arrival >= arrivals);
+        newer.map(|commit| (commit.at, &*commit.effect))
     }
 
     /// The fingerprint of the commits that `snapshot` sees.
     pub fn fingerprint_at(&self, snapshot: Timestamp) -> u64 {
-        self.after(snapshot)
-            .fold(self.fingerprint, |sum, (at, _)| sum.wrapping_sub(fingerprint_of(at)))
+        self.fingerprint.wrapping_sub(self.commits.outline_after(snapshot).fingerprint)
     }
-}
-
-fn fingerprint_of(at: Timestamp) -> u64 {
-    xxh3_64(&at.0.to_le_bytes())
 }
 
 impl Part {
@@ -198,6 +181,13 @@ impl Part {
     /// Whether its file records commits after `snapshot`.
     pub fn has_stamps_after(&self, snapshot: Timestamp) -> bool {
         self.segment().is_some_and(|segment| segment.newest_stamp > snapshot)
+    }
+
+    /// Whether finding what `snapshot` sees of it may take much longer than opening it does.
+    pub fn is_far_ahead_of(&self, snapshot: Timestamp) -> bool {
+        const FEW_COMMITS: usize = 256;
+        self.newest_change() > snapshot
+            || self.history.commits.outline_after(snapshot).len > FEW_COMMITS
     }
 
     /// Whether this is a segment that holds no undo information, and that no advance of the horizon

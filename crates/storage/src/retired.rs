@@ -3,12 +3,12 @@
 
 use std::sync::Arc;
 
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 
-use crate::journal::Effect;
+use crate::journal::{Commit, Effect, Union};
 use crate::segment::Stamps;
+use crate::timeline::{Entry, HasEffect, Timeline};
 
 /// The commits to one part that are behind the horizon and ahead of the history horizon.
 ///
@@ -17,9 +17,8 @@ use crate::segment::Stamps;
 /// this memory is bounded by the size of the table however long history is kept.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Retired {
-    events: Vector<Event>,
-    /// Each with its timestamp and its number of arrival.
-    large: Vector<(Timestamp, u64, Arc<Effect>)>,
+    events: Timeline<Event>,
+    large: Timeline<Commit>,
     pub newest: Timestamp,
 }
 
@@ -36,7 +35,7 @@ struct Event {
 impl Event {
     fn effect(&self) -> Effect {
         let mut effect = Effect::default();
-        self.add_to(&mut effect);
+        self.insert_in(&mut effect);
         effect
     }
 
@@ -44,9 +43,24 @@ impl Event {
         self.arrival_and_kind % 2 == 1
     }
 
-    fn add_to(&self, effect: &mut Effect) {
+    fn insert_in(&self, effect: &mut Effect) {
         let set = if self.is_replacement() { &mut effect.replaced } else { &mut effect.created };
         set.insert(self.position);
+    }
+}
+
+impl Entry for Event {
+    /// A span's own memory is then small beside that of its events.
+    const IN_A_SPAN: usize = 128;
+
+    fn at(&self) -> Timestamp {
+        self.at
+    }
+}
+
+impl HasEffect for Event {
+    fn add_to<'e>(&'e self, union: &mut Union<'e>) {
+        self.insert_in(union.small());
     }
 }
 
@@ -58,42 +72,38 @@ impl Retired {
         self.events.len() + self.large.len()
     }
 
-    pub fn push(&mut self, at: Timestamp, arrival: u64, effect: &Effect) {
+    pub fn push(&mut self, &Commit { at, arrival, ref effect }: &Commit) {
         self.newest = self.newest.max(at);
-        if effect.created.len() + effect.replaced.len() > Retired::MAX_EVENTS_OF_A_COMMIT {
-            let mut effect = effect.clone();
+        if effect.len() > Retired::MAX_EVENTS_OF_A_COMMIT {
+            let mut effect = Effect::clone(effect);
             _ = (effect.created.optimize(), effect.replaced.optimize());
-            return self.large.push_back((at, arrival, Arc::new(effect)));
+            return self.large.push(Commit { at, arrival, effect: Arc::new(effect) });
         }
         for (kind, positions) in (0..).zip([&effect.created, &effect.replaced]) {
             let arrival_and_kind = 2 * arrival as u32 + kind;
-            self.events.extend(positions.iter().map(|position| Event {
-                at,
-                position,
-                arrival_and_kind,
-            }));
+            for position in positions {
+                self.events.push(Event { at, position, arrival_and_kind });
+            }
         }
     }
 
     /// The first commit that is kept. They come in nearly the order of their timestamps.
     pub fn oldest(&self) -> Option<Timestamp> {
-        let small = self.events.front().map(|event| event.at);
-        small.into_iter().chain(self.large.front().map(|(at, ..)| *at)).min()
+        let small = self.events.iter().next().map(|event| event.at);
+        small.into_iter().chain(self.large.iter().next().map(|commit| commit.at)).min()
     }
 
     pub fn expire(&mut self, horizon: Timestamp) {
-        while self.events.front().is_some_and(|event| event.at <= horizon) {
-            self.events.pop_front();
+        if self.events.reaches_back_to(horizon) {
+            self.events = self.events.iter().skip_while(|it| it.at <= horizon).copied().collect();
         }
-        self.large.retain(|(at, ..)| *at > horizon);
+        self.large.trim(horizon);
     }
 
-    /// Adds to `sum` the commits that are later than `snapshot`.
-    pub fn add_after(&self, snapshot: Timestamp, sum: &mut Effect) {
-        if self.newest > snapshot {
-            self.events.iter().filter(|it| it.at > snapshot).for_each(|event| event.add_to(sum));
-            self.large.iter().filter(|(at, ..)| *at > snapshot).for_each(|(.., it)| sum.add(it));
-        }
+    /// Adds the effects of the commits later than `after` and no later than `upto`.
+    pub fn add_between<'r>(&'r self, after: Timestamp, upto: Timestamp, union: &mut Union<'r>) {
+        self.events.add_between(after, upto, union);
+        self.large.add_between(after, upto, union);
     }
 
     /// Sets the stamps that are later than `horizon`, in a list by position.
@@ -102,7 +112,7 @@ impl Retired {
             let Stamps { created, replaced } = &mut stamps[event.position as usize];
             *if event.is_replacement() { replaced } else { created } = event.at;
         }
-        for (at, _, effect) in self.large.iter().filter(|(at, ..)| *at > horizon) {
+        for Commit { at, effect, .. } in self.large.iter().filter(|commit| commit.at > horizon) {
             effect.created.iter().for_each(|position| stamps[position as usize].created = *at);
             effect.replaced.iter().for_each(|position| stamps[position as usize].replaced = *at);
         }
@@ -112,8 +122,8 @@ impl Retired {
     pub fn arrived_since(&self, arrivals: u64) -> impl Iterator<Item = (Timestamp, Effect)> {
         let small = self.events.iter();
         let small = small.filter(move |event| u64::from(event.arrival_and_kind / 2) >= arrivals);
-        let large = self.large.iter().filter(move |(_, arrival, _)| *arrival >= arrivals);
+        let large = self.large.iter().filter(move |commit| commit.arrival >= arrivals);
         (small.map(|event| (event.at, event.effect())))
-            .chain(large.map(|(at, _, effect)| (*at, Effect::clone(effect))))
+            .chain(large.map(|commit| (commit.at, Effect::clone(&commit.effect))))
     }
 }

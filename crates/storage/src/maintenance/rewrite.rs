@@ -33,7 +33,7 @@ use understudy_rows::{Filter, TableId, TableShape};
 use super::column_union::mergeable_sets;
 use crate::archive::{Archive, write_late};
 use crate::change::paths;
-use crate::journal::{Effect, insert_all};
+use crate::journal::{Commit, Effect, insert_all};
 use crate::key::{self, Keys};
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
@@ -266,7 +266,8 @@ impl Rewrite {
         }
         stamps.resize(part.rows() as usize, Stamps::default());
         part.history.retired.iter().for_each(|retired| retired.stamp(horizon, &mut stamps));
-        for (at, effect) in part.history.after(horizon) {
+        let commits = part.history.commits.overlapping(horizon, Timestamp(u64::MAX));
+        for &Commit { at, ref effect, .. } in commits {
             effect.created.iter().for_each(|position| stamps[position as usize].created = at);
             effect.replaced.iter().for_each(|position| stamps[position as usize].replaced = at);
         }

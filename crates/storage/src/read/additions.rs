@@ -7,7 +7,7 @@
 //! A reader may thus see values that no stored version ever holds. So whenever a filter is compared
 //! with a row in escrow, its conditions on the columns that are added to are taken to be met.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use understudy_placement::{Statement, Timestamp};
@@ -88,17 +88,22 @@ impl TableView {
         let snapshot = self.reader.snapshot;
         let learned = self.reader.learned.iter().filter(|(at, _)| *at > after);
         let mut learned = learned.flat_map(|(_, journal)| self.additions_in(journal, None));
-        let late = || self.escrow.folded_after(after).filter(|late| late.row.may_pass(filter));
+        let late = |upto| self.escrow.late(after, upto).filter(|late| late.row.may_pass(filter));
         if learned.any(|(_, row)| row.may_pass(filter))
-            || late().any(|late| after < late.committed_at && late.committed_at <= snapshot)
+            || late(snapshot).any(|late| after < late.committed_at)
         {
             return Ok(true);
         }
         // The reader may have seen such a row pass with amounts that its stored versions lack.
         let in_escrow = self.escrow.rows.values().map(Arc::as_ref);
-        for row in in_escrow.chain(late().map(|late| &late.row)) {
+        let mut searched = BTreeSet::new();
+        for row in in_escrow.chain(late(Timestamp(u64::MAX)).map(|late| &late.row)) {
             let is_tested = filter.conditions.iter().any(|it| row.pending_in(it.column).is_some());
-            if is_tested && row.may_pass(filter) && self.stored_changed(&key_filter(row), after)? {
+            if is_tested
+                && row.may_pass(filter)
+                && searched.insert(row.shape.key_of(&row.values))
+                && self.stored_changed(&key_filter(row), after)?
+            {
                 return Ok(true);
             }
         }
@@ -122,7 +127,7 @@ impl TableView {
         });
         let own = self.reader.own.iter();
         let own = own.flat_map(|(journal, before)| self.additions_in(journal, Some(*before)));
-        let late = self.escrow.folded_after(snapshot).filter(move |it| it.committed_at <= snapshot);
+        let late = self.escrow.late(snapshot, snapshot);
         let others = own.chain(late.map(|late| (&late.addition, &late.row)));
         learned.chain(others.map(|(addition, row)| Unfolded { addition, row, is_on_newest: false }))
     }

@@ -30,7 +30,8 @@ pub struct Allowance {
     pub rows: usize,
     /// The values that they may compare with a filter.
     pub tests: usize,
-    /// If false, they give up at the first piece of a segment that is not in the cache.
+    /// If false, they give up at the first piece of a segment that is not in the cache, and at
+    /// the first part in which they would have many commits to undo.
     pub may_read_disk: bool,
 }
 
@@ -46,7 +47,7 @@ pub enum Few {
     },
     /// The allowance ran out.
     TooMany,
-    /// The read needs the disk, and may not use it.
+    /// The read needs the disk or has many commits to undo, and is not allowed to take that long.
     Cold,
 }
 

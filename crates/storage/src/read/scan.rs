@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 use understudy_rows::{Column, ColumnId, Filter, TableShape, Test};
 
 use super::block::{Block, Blocks};
+use super::view::Scope;
 use super::visible::{Chosen, Visible};
 use super::{PartView, select};
 use crate::column::{missing_value_bytes, missing_values, pinned_bytes, take};
@@ -57,7 +58,8 @@ pub(crate) struct ScanPlan {
     prefixes: Option<(Keys, usize)>,
     /// The values that the filter lists for each column that has a secondary index.
     indexed_values: Vec<(Column, Keys)>,
-    /// Whether to fail with [`StorageError::NotCached`] instead of reading the disk.
+    /// Whether to fail with [`StorageError::NotCached`] instead of reading the disk, or undoing
+    /// many commits.
     pub(super) cached_only: bool,
 }
 
@@ -168,18 +170,17 @@ impl ScanPlan {
         Ok(Cursor::new(self, part, Visible::Only(positions))?.advance(self)?.is_some())
     }
 
-    /// The versions that pass, hidden or not.
-    pub fn positions(&self, part: &Arc<Part>) -> Result<RoaringBitmap> {
-        let mut cursor = Cursor::new(self, part, Visible::AllBut(Arc::default()))?;
+    /// The versions within `scope` that pass, hidden or not.
+    pub(super) fn positions(&self, part: &Arc<Part>, scope: &Scope<'_>) -> Result<RoaringBitmap> {
+        let among = scope
+            .candidates
+            .cloned()
+            .map_or_else(|| Visible::AllBut(Arc::default()), Visible::Only);
+        let mut cursor = Cursor::new(self, part, among)?;
+        cursor.unread = overlap(cursor.unread, scope.span.clone());
         let mut positions = RoaringBitmap::new();
         while let Some((block, chosen)) = cursor.advance(self)? {
-            let start = block.positions().start;
-            match chosen {
-                Chosen::Range(rows) => positions.extend(rows.map(|row| start + row as u32)),
-                Chosen::Listed(rows) => {
-                    positions.extend(rows.values().iter().map(|row| start + row))
-                }
-            }
+            chosen.insert_in(&mut positions, block.positions().start);
         }
         Ok(positions)
     }
@@ -206,27 +207,36 @@ impl ScanPlan {
     }
 
     pub(super) fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
-        let candidates = match view.part().segment() {
-            _ if !self.may_match(view.part()) => return Ok(None),
-            Some(_) if self.cached_only && view.needs_stamps() => {
-                return Err(StorageError::NotCached);
-            }
-            Some(segment) if self.cached_only => {
-                self.candidates::<CacheOnly>(segment, view.is_located)?
-            }
-            Some(segment) => self.candidates::<CacheOrDisk>(segment, view.is_located)?,
-            None => None,
-        };
+        if !self.may_match(view.part()) {
+            return Ok(None);
+        }
+        let candidates = self.candidates_in(view.part(), view.is_located)?;
         if candidates.as_ref().is_some_and(RoaringBitmap::is_empty) {
             return Ok(None);
         }
-        let visible = view.visible(candidates)?;
-        let mut cursor = Cursor::new(self, view.part(), visible)?;
-        cursor.unread = overlap(cursor.unread, view.positions.clone());
-        Ok(Some(cursor))
+        if self.cached_only && view.is_far_behind() {
+            return Err(StorageError::NotCached);
+        }
+        let (blocks, span) = self.blocks_and_span(view.part())?;
+        let unread = overlap(span, view.positions.clone());
+        Ok(Some(Cursor { blocks, visible: view.visible(unread.clone(), candidates)?, unread }))
     }
 
     /// The only positions that can pass, if an index knows.
+    pub(super) fn candidates_in(
+        &self,
+        part: &Part,
+        is_located: bool,
+    ) -> Result<Option<RoaringBitmap>> {
+        match part.segment() {
+            Some(segment) if self.cached_only => {
+                Ok(self.candidates::<CacheOnly>(segment, is_located)?)
+            }
+            Some(segment) => self.candidates::<CacheOrDisk>(segment, is_located),
+            None => Ok(None),
+        }
+    }
+
     fn candidates<R: ReadMode>(
         &self,
         segment: &Segment,
@@ -256,6 +266,14 @@ impl ScanPlan {
             examined += self.search(block, &everything)?.map_or(0, |(rows, _)| rows.len());
         }
         Ok(examined >= enough)
+    }
+
+    /// Its blocks, and the positions of those that the columns in ascending order allow.
+    fn blocks_and_span(&self, part: &Arc<Part>) -> Result<(Blocks, Range<u32>)> {
+        let blocks = self.blocks(part)?;
+        let spans = self.tests.iter().map(|(column, test)| blocks.span_for(column, test));
+        let span = spans.fold(0..part.rows(), overlap);
+        Ok((blocks, span))
     }
 
     fn blocks(&self, part: &Arc<Part>) -> Result<Blocks> {
@@ -371,9 +389,7 @@ pub(super) struct Cursor {
 
 impl Cursor {
     fn new(query: &ScanPlan, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
-        let blocks = query.blocks(part)?;
-        let spans = query.tests.iter().map(|(column, test)| blocks.span_for(column, test));
-        let unread = spans.fold(0..part.rows(), overlap);
+        let (blocks, unread) = query.blocks_and_span(part)?;
         Ok(Cursor { blocks, visible, unread })
     }
 

@@ -31,7 +31,7 @@ use super::{Scan, ScanPlan, Visible};
 use crate::archive::Archive;
 use crate::escrow::Escrow;
 use crate::file::FileId;
-use crate::journal::{Effect, UndoJournal, common};
+use crate::journal::{Effect, UndoJournal, Union, common};
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::parts::Parts;
@@ -223,8 +223,16 @@ impl TableView {
                 return Ok(true);
             }
         }
-        for (_, part, _) in query.possible_among(&self.parts) {
-            if query.matches_any(part, commits_between(store, part, after, *snapshot)?.touched())? {
+        for (_, part, is_located) in query.possible_among(&self.parts) {
+            // Testing a few changed versions is quicker than a search of the key index.
+            let candidates = match part.is_far_ahead_of(after) {
+                true => query.candidates_in(part, is_located)?,
+                false => None,
+            };
+            let scope = Scope { span: 0..part.rows(), candidates: candidates.as_ref() };
+            let touched = commits_between(store, part, &scope, after, *snapshot)?.touched();
+            let touched = candidates.iter().fold(touched, |touched, it| common(it, &touched));
+            if query.matches_any(part, touched)? {
                 return Ok(true);
             }
         }
@@ -316,7 +324,9 @@ impl PartView {
         };
         let chunk = run.chunk_containing(self.positions.start);
         let chunk = chunk.filter(|chunk| chunk.rows == self.positions.len())?;
-        let Ok(Visible::AllBut(hidden)) = self.visible(None) else { return None };
+        let Ok(Visible::AllBut(hidden)) = self.visible(self.positions.clone(), None) else {
+            return None;
+        };
         let mut hasher = Xxh3::new();
         hidden.range(self.positions.clone()).for_each(|at| hasher.update(&at.to_le_bytes()));
         Some(PartIdentity(Identity::Chunk(chunk.serial, hasher.digest128())))
@@ -383,23 +393,33 @@ impl PartView {
     }
 
     /// Whether its file must be read to find out which rows are visible.
-    pub(super) fn needs_stamps(&self) -> bool {
+    fn needs_stamps(&self) -> bool {
         self.part.has_stamps_after(self.reader.snapshot)
+    }
+
+    /// Whether the reader has much to undo in it.
+    pub(super) fn is_far_behind(&self) -> bool {
+        self.part.is_far_ahead_of(self.reader.snapshot)
     }
 
     pub(super) fn part(&self) -> &Arc<Part> {
         &self.part
     }
 
-    /// The versions that the reader sees, limited to `candidates` if those are given.
-    pub(super) fn visible(&self, candidates: Option<RoaringBitmap>) -> Result<Visible> {
+    /// The versions that the reader sees, limited to `candidates` if those are given. It is right
+    /// only within `span`, which is whole blocks.
+    pub(super) fn visible(
+        &self,
+        span: Range<u32>,
+        candidates: Option<RoaringBitmap>,
+    ) -> Result<Visible> {
         let Reader { store, snapshot, .. } = &*self.reader;
         let mut hidden = match &candidates {
             Some(candidates) => Arc::new(common(candidates, &self.part.hidden)),
             None => self.part.hidden.clone(),
         };
-        let mut too_new = commits_between(store, &self.part, *snapshot, Timestamp(u64::MAX))?;
-        self.part.history.retired.iter().for_each(|it| it.add_after(*snapshot, &mut too_new));
+        let scope = Scope { span, candidates: candidates.as_ref() };
+        let too_new = commits_between(store, &self.part, &scope, *snapshot, Timestamp(u64::MAX))?;
         if !too_new.is_empty() {
             too_new.undo(Arc::make_mut(&mut hidden));
         }
@@ -428,25 +448,36 @@ impl PartView {
     }
 }
 
+/// The only versions of a part that matter to a read.
+pub(super) struct Scope<'s> {
+    /// Whole blocks.
+    pub span: Range<u32>,
+    pub candidates: Option<&'s RoaringBitmap>,
+}
+
 /// The combined effect on a part of the commits later than `after` and no later than `upto`, from
-/// its history and from its file's stamps.
+/// its history, its retired commits and its file's stamps. It is right only within `scope`.
 fn commits_between(
     store: &Arc<Store>,
     part: &Arc<Part>,
+    scope: &Scope<'_>,
     after: Timestamp,
     upto: Timestamp,
 ) -> Result<Effect> {
-    let mut sum = Effect::default();
+    let (stamped, mut union);
+    union = Union::among(scope.candidates);
     if part.has_stamps_after(after) {
         let stamp = |at: Timestamp| Value::Integer(i64::try_from(at.0).unwrap_or(i64::MAX));
         let between = Test::Between(Bound::Excluded(stamp(after)), Bound::Included(stamp(upto)));
-        let stamped =
-            |column: Column| ScanPlan::testing(store, column, between.clone()).positions(part);
-        sum = Effect { created: stamped(CREATED)?, replaced: stamped(REPLACED)? };
+        let passing = |column: Column| {
+            ScanPlan::testing(store, column, between.clone()).positions(part, scope)
+        };
+        stamped = Effect { created: passing(CREATED)?, replaced: passing(REPLACED)? };
+        union.add(&stamped);
     }
-    part.history
-        .after(after)
-        .take_while(|(at, _)| *at <= upto)
-        .for_each(|(_, effect)| sum.add(effect));
-    Ok(sum)
+    part.history.commits.add_between(after, upto, &mut union);
+    if let Some(retired) = &part.history.retired {
+        retired.add_between(after, upto, &mut union);
+    }
+    Ok(union.finish())
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::BooleanBuffer;
+use arrow::util::bit_util::set_bit;
 use roaring::RoaringBitmap;
 
 /// The versions of a part that a scan may return.
@@ -24,6 +25,25 @@ impl Chosen {
         match self {
             Chosen::Range(rows) => rows.len(),
             Chosen::Listed(rows) => rows.len(),
+        }
+    }
+
+    /// Adds them to a set of positions, if their block begins at `start`.
+    pub fn insert_in(&self, positions: &mut RoaringBitmap, start: u32) {
+        /// For more rows than this, it is quicker to set plain bits and convert them all at once.
+        const FEW_ROWS: usize = 64;
+        match self {
+            Chosen::Range(rows) => {
+                positions.insert_range(start + rows.start as u32..start + rows.end as u32);
+            }
+            Chosen::Listed(rows) if rows.len() <= FEW_ROWS => {
+                positions.extend(rows.values().iter().map(|row| start + row))
+            }
+            Chosen::Listed(rows) => {
+                let mut bits = vec![0; rows.value(rows.len() - 1) as usize / 8 + 1];
+                rows.values().iter().for_each(|&row| set_bit(&mut bits, row as usize));
+                *positions |= RoaringBitmap::from_lsb0_bytes(start, &bits);
+            }
         }
     }
 

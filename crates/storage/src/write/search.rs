@@ -17,7 +17,7 @@ use understudy_rows::TableId;
 use super::bounds::KeyBounds;
 use crate::escrow::EscrowRow;
 use crate::file::FileId;
-use crate::journal::common;
+use crate::journal::{Commit, common};
 use crate::key::Keys;
 use crate::part::Part;
 use crate::part_id::PartId;
@@ -282,8 +282,8 @@ impl FoundVersions {
                 hits.iter().filter(|hit| hit.stamp > snapshot).map(|hit| (hit.key, hit.stamp)),
             );
         }
-        for (committed, effect) in part.history.after(snapshot) {
-            self.changed.extend(effect.touched_among(positions).map(|at| (key_at(at), committed)));
+        for Commit { at: committed, effect, .. } in part.history.commits.near(positions, snapshot) {
+            self.changed.extend(effect.touched_among(positions).map(|at| (key_at(at), *committed)));
         }
     }
 }

@@ -33,13 +33,34 @@ const STEPS: usize = 600;
 
 #[test]
 fn storage_behaves_like_a_versioned_map() {
-    let seeds = std::env::var("STORAGE_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    for_each_seed(40, |seed, disk| {
+        let mut history = History::new(seed, disk, |_| {});
+        (0..STEPS).for_each(|_| history.step());
+        history.wind_down();
+    });
+}
+
+/// Parts here last for hundreds of commits, which are gathered into spans of several heights.
+#[test]
+fn it_does_so_with_long_histories() {
+    for_each_seed(3, |seed, disk| {
+        let mut history = History::new(seed, disk, |settings| {
+            (settings.flush_rows, settings.segment_rows, settings.block_rows) = (1500, 3000, 300)
+        });
+        for _ in 0..6 {
+            history.commit_many(200);
+            (0..STEPS / 6).for_each(|_| history.step());
+        }
+        history.wind_down();
+    });
+}
+
+fn for_each_seed(usual_seeds: u64, run: impl Fn(u64, Arc<dyn Disk>)) {
+    let seeds = std::env::var("STORAGE_SEEDS").map_or(usual_seeds, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
         let directory = tempfile::tempdir().unwrap();
-        let mut history = History::new(seed, real::disk(directory.path()));
-        (0..STEPS).for_each(|_| history.step());
-        history.wind_down();
+        run(seed, real::disk(directory.path()));
     }
 }
 
@@ -63,13 +84,14 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64, disk: Arc<dyn Disk>) -> History {
+    fn new(seed: u64, disk: Arc<dyn Disk>, adjust: fn(&mut Settings)) -> History {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut settings = Settings::tiny();
         settings.flush_rows = [16, 200][random.random_range(0..2)];
         settings.block_rows = [8, 70][random.random_range(0..2)];
         settings.cache_bytes = [1, 64 << 10, 8 << 20][random.random_range(0..3)];
         settings.segment_rows = [16, 64][random.random_range(0..2)];
+        adjust(&mut settings);
         let store = support::store(&disk, 1, settings);
         History {
             shape: Arc::new(random::shape(&mut random)),
@@ -116,6 +138,16 @@ impl History {
             }
             97 => self.alter_table(),
             _ => self.restore_and_swap(),
+        }
+    }
+
+    fn commit_many(&mut self, commits: usize) {
+        for _ in 0..commits {
+            self.clock += 2;
+            let transaction = support::transaction(self.clock);
+            self.oracle.open.insert(transaction, Vec::new());
+            self.edit(transaction);
+            self.resolve(transaction, true);
         }
     }
 
