@@ -12,12 +12,16 @@
 //! A plan that holds the current time, or a fact about one session, as a constant is not cached.
 //! Results are not cached here either.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::sync::watch;
 use understudy_budget::{measured, uncounted};
 use understudy_values::{Result, SqlType};
 
@@ -70,7 +74,22 @@ pub struct PlanCache {
     plans: Cache<PlanKey, Arc<Plan>, ByBytes>,
     /// The hashes of keys that were recently looked for and not found.
     missed: Cache<u64, ()>,
+    /// By the hashes of their keys, the plans that some session is making.
+    under_way: Mutex<HashMap<u64, watch::Receiver<()>>>,
     hasher: foldhash::fast::RandomState,
+}
+
+/// Keeps other sessions from making the same plan, until it is dropped.
+pub struct Making<'c> {
+    cache: &'c PlanCache,
+    hash: u64,
+    _until_done: watch::Sender<()>,
+}
+
+impl Drop for Making<'_> {
+    fn drop(&mut self) {
+        uncounted(|| drop(self.cache.under_way.lock().remove(&self.hash)));
+    }
 }
 
 impl PlanCache {
@@ -92,6 +111,7 @@ impl PlanCache {
             shapes: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
             plans: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
             missed: Cache::new(KEYS_REMEMBERED),
+            under_way: Mutex::default(),
             hasher: Default::default(),
         }
     }
@@ -200,6 +220,27 @@ impl PlanCache {
 
     pub fn get(&self, key: &PlanKey) -> Option<Arc<Plan>> {
         self.plans.get(key)
+    }
+
+    /// Claims the making of a plan, or else waits for the session that has. Nobody waits twice,
+    /// since that session's plan may be one that cannot be shared.
+    pub async fn claim_or_wait(&self, key: &PlanKey) -> Option<Making<'_>> {
+        let hash = self.hasher.hash_one(key);
+        let claim = uncounted(|| match self.under_way.lock().entry(hash) {
+            Entry::Occupied(other) => Err(other.get().clone()),
+            Entry::Vacant(vacant) => {
+                let (until_done, done) = watch::channel(());
+                vacant.insert(done);
+                Ok(Making { cache: self, hash, _until_done: until_done })
+            }
+        });
+        match claim {
+            Ok(making) => Some(making),
+            Err(mut done) => {
+                _ = done.changed().await;
+                None
+            }
+        }
     }
 
     pub fn insert(&self, key: &PlanKey, plan: Plan) -> Arc<Plan> {

@@ -18,7 +18,7 @@ use understudy_binder::{Binder, BuiltInRival, Catalog, NoTables, Relation, SqlFu
 use understudy_values::{Result, SqlError, SqlType};
 
 use super::execute::run_plan;
-use super::planning::{cached_plan, find_plan, plan_for_key};
+use super::planning::{cached_plan, find_plan, keyed_in_place, plan_for_key};
 use super::response::Response;
 use crate::context::StatementContext;
 use crate::plan::{ExecutionPath, Plan, PlanKey};
@@ -103,7 +103,11 @@ pub async fn describe_shape(
                     Plan::keyed(scope, &command, &key.declared).map_or_else(general, Ok),
                 )
             };
-            Box::pin(plan_for_key(context, key, describe)).await?
+            let keyed = keyed_in_place(context, &lifted.shape.statement, &key);
+            match keyed.filter(|plan| !plan.dependencies.is_single_use) {
+                Some(plan) => context.plans.insert(&key, plan),
+                None => Box::pin(plan_for_key(context, key, describe)).await?,
+            }
         }
     };
     if matches!(plan.path, ExecutionPath::Rejected) {

@@ -43,8 +43,7 @@ pub async fn find_plan(
     let command = statement.command.clone();
     let (may_be_keyed, is_short) =
         (values.is_none(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
-    let keyed = || Plan::keyed(&context.scope(), &command, &key.declared).ok_or(());
-    if let Some(Ok(plan)) = (may_be_keyed && is_short).then(|| Plan::measured(keyed)) {
+    if let Some(plan) = may_be_keyed.then(|| keyed_in_place(context, statement, &key)).flatten() {
         return Ok(context.plans.insert(&key, plan));
     }
     let make = move |scope: &Scope, key: &PlanKey| {
@@ -56,17 +55,33 @@ pub async fn find_plan(
     plan_for_key(context, key, make).await
 }
 
+/// The plan of a short statement on the keyed path. It needs no planning thread, and so does not
+/// wait behind the queries that do.
+pub fn keyed_in_place(
+    context: &StatementContext<'_>,
+    statement: &Parsed,
+    key: &PlanKey,
+) -> Option<Plan> {
+    let keyed = || Plan::keyed(&context.scope(), &statement.command, &key.declared).ok_or(());
+    (statement.text.len() <= MAX_INLINE_TEXT_BYTES).then(|| Plan::measured(keyed).ok())?
+}
+
 /// The plan that is cached under this key, if it is valid.
 pub fn cached_plan(context: &StatementContext<'_>, key: &PlanKey) -> Option<Arc<Plan>> {
     context.plans.get(key).filter(|plan| plan.dependencies.are_valid_in(context.transaction))
 }
 
-/// Calls `make` on a planning thread, and caches its plan.
+/// Calls `make` on a planning thread, and caches its plan. If a crowd of sessions wants the same
+/// plan at once, one makes it for all.
 pub async fn plan_for_key(
     context: &mut StatementContext<'_>,
     key: PlanKey,
     make: impl FnOnce(&Scope, &PlanKey) -> Result<Plan> + Send + 'static,
 ) -> Result<Arc<Plan>> {
+    let _making = context.plans.claim_or_wait(&key).await;
+    if let Some(plan) = cached_plan(context, &key) {
+        return Ok(plan);
+    }
     let scope = context.scope();
     let planning = move || Ok((Plan::measured(|| make(&scope, &key))?, key));
     let (plan, key) = context.services.on_planning_thread(planning).await?;

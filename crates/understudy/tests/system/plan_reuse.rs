@@ -72,6 +72,22 @@ async fn a_shape_that_has_been_seen_is_not_planned_again() {
 }
 
 #[tokio::test]
+async fn a_crowd_that_sends_one_new_statement_has_it_planned_once() {
+    let system = System::start(&["--workers", "2"]);
+    let crowd = futures::future::join_all((0..50).map(|_| system.connect())).await;
+    rows(&crowd[0], TABLES).await;
+    for client in &crowd {
+        rows(client, "SET plan_cache_mode = force_custom_plan").await;
+    }
+    let report = |sum| format!("SELECT region, {sum}(amount) FROM labelled GROUP BY 1");
+    let [before, _] = plans_made(&system);
+    rows(&crowd[0], &report("min")).await;
+    let ([after_one, _], report) = (plans_made(&system), report("max"));
+    futures::future::join_all(crowd.iter().map(|client| rows(client, &report))).await;
+    assert_eq!(plans_made(&system)[0] - after_one, after_one - before);
+}
+
+#[tokio::test]
 async fn a_plan_is_reused_only_while_its_user_has_the_privileges() {
     let system = System::start(&["--workers", "2"]);
     let root = system.connect().await;
