@@ -7,14 +7,18 @@
 //! take its own copy of the run by copying a few pointers.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use arrow::array::ArrayRef;
 use arrow::compute::concat;
+use arrow::datatypes::ToByteSlice;
 use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_rows::{Column, Row, TableShape, Value, array_of};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::column::{check_types, row_bytes, stored_value};
 use crate::key::{self, IndexKey};
@@ -44,6 +48,9 @@ pub(crate) struct Chunk {
     pub columns: Arc<[Column]>,
     pub arrays: Vec<ArrayRef>,
     pub zone_maps: Vec<ZoneMap>,
+    /// The last set that was [hashed](Self::hash_of), and its hash. A set that has a weak reference
+    /// moves when it is changed, so its address stands for its contents.
+    last_hashed: Mutex<(Weak<RoaringBitmap>, u128)>,
 }
 
 fn next_serial() -> u64 {
@@ -95,6 +102,7 @@ impl Run {
             columns: self.tail_columns.clone(),
             zone_maps: arrays.iter().map(|array| ZoneMap::of(array)).collect(),
             arrays,
+            last_hashed: Mutex::default(),
         };
         self.tail.clear();
         while let Some(earlier) = self.chunks.pop_if(|earlier| earlier.should_absorb(&chunk)) {
@@ -139,6 +147,20 @@ pub(crate) fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize
 }
 
 impl Chunk {
+    /// A hash of those of its positions that are in `hidden`.
+    pub fn hash_of(&self, hidden: &Arc<RoaringBitmap>) -> u128 {
+        if let (set, hash) = &*self.last_hashed.lock()
+            && std::ptr::eq(set.as_ptr(), Arc::as_ptr(hidden))
+        {
+            return *hash;
+        }
+        let own = self.start..self.start + self.rows as u32;
+        let mut positions = vec![0; hidden.range_cardinality(own.clone()) as usize];
+        let hash = xxh3_128(hidden.range(own).next_many(&mut positions).to_byte_slice());
+        *self.last_hashed.lock() = (Arc::downgrade(hidden), hash);
+        hash
+    }
+
     fn should_absorb(&self, next: &Chunk) -> bool {
         self.rows < 2 * next.rows
             && self.rows + next.rows <= MAX_CHUNK_ROWS
@@ -150,6 +172,7 @@ impl Chunk {
             concat(&[ours, theirs]).expect("the types are equal")
         };
         Chunk {
+            last_hashed: Mutex::default(),
             serial: next_serial(),
             start: self.start,
             rows: self.rows + next.rows,
@@ -260,5 +283,27 @@ mod tests {
         assert!(decodes(&[Value::Integer(1), Value::Integer(2)]));
         assert!(!decodes(&[Value::Integer(1)]));
         assert!(!decodes(&[Value::Integer(1), Value::Text("two".into())]));
+    }
+
+    #[test]
+    fn a_chunk_hashes_exactly_its_own_hidden_positions_and_follows_their_changes() {
+        let column =
+            Column { id: ColumnId(0), column_type: ColumnType::Int32, missing: Value::Null };
+        let mut run = Run::default();
+        for rows in [7001, 3003] {
+            run.append(std::slice::from_ref(&column), &vec![[Value::Null].into(); rows]);
+        }
+        let (chunk, own) = (&run.chunks[1], 7001..10_004);
+        for step in [1, 2, 9] {
+            let mut hidden = Arc::new(RoaringBitmap::from_iter((0..12_000).step_by(step)));
+            Arc::make_mut(&mut hidden).optimize();
+            for changed in [0, 7001, 8000, 10_003, 10_004] {
+                let positions = Vec::from_iter(hidden.iter().filter(|it| own.contains(it)));
+                let expected = xxh3_128(positions.to_byte_slice());
+                assert_eq!([chunk.hash_of(&hidden), chunk.hash_of(&hidden)], [expected; 2]);
+                let hidden = Arc::make_mut(&mut hidden);
+                _ = hidden.remove(changed) || hidden.insert(changed);
+            }
+        }
     }
 }

@@ -25,7 +25,6 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
-use xxhash_rust::xxh3::Xxh3;
 
 use super::{Scan, ScanPlan, Visible};
 use crate::archive::Archive;
@@ -327,9 +326,7 @@ impl PartView {
         let Ok(Visible::AllBut(hidden)) = self.visible(self.positions.clone(), None) else {
             return None;
         };
-        let mut hasher = Xxh3::new();
-        hidden.range(self.positions.clone()).for_each(|at| hasher.update(&at.to_le_bytes()));
-        Some(PartIdentity(Identity::Chunk(chunk.serial, hasher.digest128())))
+        Some(PartIdentity(Identity::Chunk(chunk.serial, chunk.hash_of(&hidden))))
     }
 
     /// Views that between them show the same rows. A run as a whole changes with every commit, but
