@@ -57,9 +57,29 @@ could do. Their recovery is slow partly by arithmetic, since 3,000 connections m
 waiting. Whether throughput stays at 80% of its peak could not be judged in this noise, and no
 overload lasted the full ten minutes.
 
-**Still wrong.** A few percent of dashboards wait as long as reports do, so the planner's estimate
-must be classing them as large. We have not found why. Keyed reads are never queued. With an earlier
-limit, one run of 128 workers evicted a worker whose commit thread did nothing for seconds.
+Keyed reads are never queued. With an earlier limit, one run of 128 workers evicted a worker whose
+commit thread did nothing for seconds.
+
+## Small queries that were taken for large ones
+
+A few percent of dashboards waited as long as reports did. The planner takes every value to be the
+commonest, so one of 1,470 rows was estimated at 225,626, and waited 800 ms for a slot.
+
+| option, of which only the last was built | |
+| --- | --- |
+| Estimate from the actual value | A sample knows only the commonest few, and a reused plan keeps its first estimate. |
+| Run it as a short query, and start again if it reads too much | Each real report would waste a plan's start and 30,000 rows on every worker, just when they are busy. |
+| **Count its rows while it waits** | It costs nothing when a slot is free, and otherwise one bounded read of no columns. |
+
+On four workers and four cores, in debug builds, a dashboard of 1,280 rows was estimated at 335,938.
+Beside 80 clients running large joins, its median wait fell from 1,617 ms to 139, and alone it takes
+23. Our first version counted only plans without a shuffle and gained nothing there, because the
+same estimate had given this one a shuffle. A scan that must test over half a million values on a
+worker is still not counted, however few rows pass.
+
+Short queries of each width now have a line of their own. After a backlog of 50 wide queries, a
+narrow one gets the next free slot, where it got the 51st. The price is that in a stampede the wide
+ones hold the whole backlog: with 1,500 analysts, dashboards had a p50 of 86 ms and a p99 of 4.9 s.
 
 ## Thousands of workers on one machine
 

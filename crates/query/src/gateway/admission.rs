@@ -5,6 +5,9 @@
 //! of more than one slice waits here for a *slot*, and only behind others of about its size. There
 //! are enough slots to keep the workers busy, and an overload then lengthens only these queues.
 //!
+//! Short queries share their slots, but those of each *width*, or number of workers, wait in a line
+//! of their own. So a backlog of queries that visit every worker holds up none that visits a few.
+//!
 //! Short queries come first. A large one that has its slot must also wait its turn behind them, and
 //! large ones do that one at a time. So the longer short queries wait, the fewer large ones start,
 //! and yet none starves.
@@ -75,6 +78,9 @@ pub(crate) struct Admission {
 }
 
 struct Queues {
+    /// For each power of two of workers visited. Each is as large as `short` and is passed before
+    /// it, so the backlog forms here.
+    widths: Vec<FairQueue>,
     short: FairQueue,
     /// Lets one large query at a time wait its turn in `short`.
     turnstile: FairQueue,
@@ -146,8 +152,10 @@ impl Admission {
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
         ];
         let queue = |(demand, slots)| (demand, FairQueue::new(slots as usize, SLOT_TIMEOUT));
+        let short = || FairQueue::new((short * workers) as usize, SHORT_SLOT_TIMEOUT);
         let queues = || Queues {
-            short: FairQueue::new((short * workers) as usize, SHORT_SLOT_TIMEOUT),
+            widths: (0..=workers.ilog2()).map(|_| short()).collect(),
+            short: short(),
             turnstile: FairQueue::new(1, SLOT_TIMEOUT),
             large: large.map(queue).into(),
         };
@@ -191,7 +199,10 @@ impl Admission {
                 (both.iter().flat_map(|all| all.large.values().rev()).collect(), Claim::Exclusive)
             }
             (_, Demand::Negligible) => return AdmissionSlot(Vec::new()),
-            (_, Demand::Short(workers)) => (vec![&queues.short], Claim::Slots(workers)),
+            (_, Demand::Short(workers)) => {
+                let width = (workers.ilog2() as usize).min(queues.widths.len() - 1);
+                (vec![&queues.widths[width], &queues.short], Claim::Slots(workers))
+            }
             (MemoryMode::Spilling, Demand::Steady) => (vec![&queues.large[&Demand::Heavy]], one),
             _ => (vec![&queues.large[&demand]], one),
         };
@@ -210,9 +221,25 @@ impl Admission {
         }
         if demand >= Demand::Scanning {
             let _turn = queues.turnstile.acquire(user, one).await;
-            drop(queues.short.acquire(user, one).await);
+            for queue in queues.widths.iter().chain([&queues.short]) {
+                drop(queue.acquire(user, one).await);
+            }
         }
         AdmissionSlot(permits)
+    }
+}
+
+#[cfg(test)]
+impl super::Engine {
+    /// Holds every slot for large readers, until the result is dropped.
+    pub(crate) fn take_large_slots(&self) -> impl Sized + use<> {
+        use futures::FutureExt;
+        let take = |queue: &FairQueue| {
+            tokio::task::unconstrained(queue.acquire(UserId::default(), Claim::Slots(1)))
+                .now_or_never()
+        };
+        let queues = self.gateway.admission.for_readers.large.values();
+        Vec::from_iter(queues.flat_map(|queue| std::iter::from_fn(move || take(queue))))
     }
 }
 
@@ -268,6 +295,21 @@ mod tests {
             let running = std::iter::from_fn(|| unconstrained(enter()).now_or_never());
             assert_eq!(Vec::from_iter(running).len(), admitted);
         }
+    }
+
+    #[tokio::test]
+    async fn a_query_of_a_few_workers_does_not_wait_for_a_backlog_of_wide_ones() {
+        let (admission, queueing) =
+            (Admission::for_workers(400, 1 << 30, 0.25), Queueing::default());
+        let enter = |visited| {
+            unconstrained(admission.enter(Demand::Short(visited), MemoryMode::InMemory, &queueing))
+        };
+        let mut running = Vec::from_iter(std::iter::from_fn(|| enter(400).now_or_never()));
+        let mut waiting =
+            Vec::from_iter([400; 50].into_iter().chain([4]).map(|it| enter(it).boxed()));
+        assert!(waiting.iter_mut().all(|entering| entering.now_or_never().is_none()));
+        running.pop();
+        assert!(waiting.pop().and_then(FutureExt::now_or_never).is_some());
     }
 
     #[tokio::test]

@@ -23,10 +23,10 @@ use crate::operators::{
 };
 use crate::planner::{Estimator, Executor, PlanContext};
 use crate::pools::{PriorityPool, leave_caller, take_processor_time};
-use crate::transport::{QueryId, RowCounts, StepId};
+use crate::transport::{FragmentId, QueryId, RowCounts, StepId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
-const STEADY_WORK: f64 = 30_000.0;
+pub(super) const STEADY_WORK: f64 = 30_000.0;
 const HEAVY_WORK: f64 = 2_000_000.0;
 
 /// A task that reads this many rows is sure to use up its time in the quick pool.
@@ -61,6 +61,8 @@ struct Progress {
     gathered: Vec<Fragment>,
     /// The nodes that the gateway has run and measured.
     steps: Steps,
+    /// The rows that some fragments are known to take in.
+    counted: Vec<(FragmentId, f64)>,
     admitted: Option<(Demand, AdmissionSlot)>,
 }
 
@@ -128,7 +130,7 @@ impl Attempt {
         self.pool_for(self.context.expected_work())
     }
 
-    fn pool_for(&self, work: f64) -> PriorityPool {
+    pub(super) fn pool_for(&self, work: f64) -> PriorityPool {
         match work / self.context.layout.worker_count() as f64 {
             HEAVY_WORK.. => PriorityPool::Heavy,
             STEADY_WORK.. => PriorityPool::Steady,
@@ -136,11 +138,25 @@ impl Attempt {
         }
     }
 
-    /// The fragment, with its estimate corrected by cardinality feedback. The rows that it reads
-    /// this time are recorded when the attempt ends.
+    /// The fragment, with its estimate corrected. The rows that it reads this time are recorded
+    /// when the attempt ends.
     pub(super) fn as_expected(&self, fragment: &Fragment) -> Fragment {
         self.progress.lock().gathered.push(fragment.clone());
-        Fragment { rows: self.gateway.feedback.rows_of(fragment), ..fragment.clone() }
+        Fragment { rows: self.rows_of(fragment), ..fragment.clone() }
+    }
+
+    /// The fragment's estimate, lowered by cardinality feedback or by a count.
+    pub(super) fn rows_of(&self, fragment: &Fragment) -> f64 {
+        let expected = self.gateway.feedback.rows_of(fragment);
+        self.counted_rows_of(fragment).map_or(expected, |counted| counted.min(expected))
+    }
+
+    pub(super) fn counted_rows_of(&self, fragment: &Fragment) -> Option<f64> {
+        self.progress.lock().counted.iter().find(|(id, _)| *id == fragment.id).map(|it| it.1)
+    }
+
+    pub(super) fn note_counted(&self, fragment: &Fragment, rows: f64) {
+        self.progress.lock().counted.push((fragment.id, rows));
     }
 
     /// Tasks that are sure to outlast the quick pool stay out of it. There they would all start at
@@ -157,30 +173,8 @@ impl Attempt {
         }
     }
 
-    /// The class of admission slot that the plan needs.
-    fn demand_of(&self, plan: &Plan) -> Demand {
-        let layout = &self.context.layout;
-        let of_reading = |Gather { fragment, .. }: &Gather| {
-            let slices = fragment.slices(layout).len();
-            let rows = self.gateway.feedback.rows_of(fragment);
-            let workers = slices.clamp(1, layout.worker_count());
-            match self.gateway.admission.demand_of_reading(rows, workers) {
-                Demand::Short(_) if slices == 1 => Demand::Negligible,
-                demand => demand,
-            }
-        };
-        let fragments = nodes_of(plan).filter_map(Gather::of).map(|gather| &gather.fragment);
-        match self.pool_for(
-            self.context.expected_work() * self.gateway.feedback.uncached_share(fragments),
-        ) {
-            PriorityPool::Quick => nodes_of(plan)
-                .filter_map(Gather::of)
-                .map(of_reading)
-                .max()
-                .unwrap_or(Demand::Negligible),
-            PriorityPool::Steady => Demand::Steady,
-            PriorityPool::Heavy | PriorityPool::Bulk => Demand::Heavy,
-        }
+    pub(super) async fn enter(&self, demand: Demand) -> AdmissionSlot {
+        self.gateway.admission.enter(demand, self.retry_state.memory_mode, &self.queueing).await
     }
 
     /// Starts a plan whose top runs at the gateway, once there is room for the work expected so
@@ -200,11 +194,11 @@ impl Attempt {
             if memory_mode == MemoryMode::InMemory && !self.retry_state.has_failures() {
                 admission.check_backlog(demand, &self.queueing)?;
             }
-            let slot = admission.enter(demand, memory_mode, &self.queueing).await;
+            let admitted = self.admit(plan, demand).await;
             if let Some(pause) = memory_mode.pause(|| self.node().host.random()) {
                 tokio::time::sleep(pause).await;
             }
-            self.progress.lock().admitted = Some((demand, slot));
+            self.progress.lock().admitted = Some(admitted);
         }
         let node = self.node();
         let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));

@@ -43,7 +43,7 @@ const PLAN_CACHE_SHARE: usize = 32;
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
 pub struct Engine {
-    gateway: Arc<Gateway>,
+    pub(super) gateway: Arc<Gateway>,
     queueing: Queueing,
     reuse: Reuse,
 }

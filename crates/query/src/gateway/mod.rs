@@ -25,6 +25,7 @@
 mod admission;
 mod attempt;
 mod delivery;
+mod demand;
 mod direct;
 mod engine;
 mod explain;

@@ -56,7 +56,7 @@ const OVERESTIMATE: f64 = 32.0;
 const MAX_DECLINING: usize = 4;
 
 /// Longer lists of values are not worth sending twice.
-const MAX_SCAN_BYTES: usize = 16 << 10;
+pub(super) const MAX_SCAN_BYTES: usize = 16 << 10;
 
 /// These only pass on one of their arguments, whatever its type.
 const LIGHT_FUNCTIONS: [&str; 2] = ["unchanged", "first_present"];

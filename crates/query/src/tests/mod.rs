@@ -5,6 +5,7 @@
 //! These tests are inside the crate so that the switches that they need exist in no other
 //! build.
 
+mod admission;
 mod answers;
 mod failures;
 mod limits;

@@ -70,6 +70,7 @@ impl TableView {
         query.use_indexes(indexed);
         query.cached_only = !allowance.may_read_disk;
         let mut found = Found {
+            count: 0,
             blocks: 0,
             arrays: Vec::with_capacity(USUAL_BLOCKS * projection.len()),
             rows: Vec::with_capacity(USUAL_ROWS),
@@ -90,17 +91,18 @@ impl TableView {
             }
         };
         let columns = projection.iter().enumerate().map(gather).collect();
-        Ok(Few::Found { rows: found.rows.len(), columns })
+        Ok(Few::Found { rows: found.count, columns })
     }
 }
 
 /// Where the rows are that have been found so far.
 struct Found {
+    count: usize,
     /// How many blocks have had some.
     blocks: usize,
     /// For each of those blocks in turn, an array for each projected column.
     arrays: Vec<ArrayRef>,
-    /// For each row, the number of its block and its index there.
+    /// For each row, the number of its block and its index there, unless rows are only counted.
     rows: Vec<(usize, usize)>,
 }
 
@@ -127,6 +129,10 @@ impl Found {
                 let Some(()) = spend(&mut allowance.tests, tests) else { return Ok(None) };
                 let Some(chosen) = query.test(block, visible, rows, open)? else { continue };
                 let Some(()) = spend(&mut allowance.rows, chosen.len()) else { return Ok(None) };
+                self.count += chosen.len();
+                if projection.is_empty() {
+                    continue;
+                }
                 for column in projection.iter().map(|&position| &view.shape().columns[position]) {
                     self.arrays.push(match block.index_of(column) {
                         Some(index) => query.array(block, index)?,

@@ -1,0 +1,155 @@
+//! Which class of [admission slot](super::admission) a plan needs.
+//!
+//! The planner's estimate comes first. It takes every value to be its column's most common one, so
+//! a dashboard of a thousand rows may be estimated at a hundred thousand. A query that would have to
+//! wait among the large ones therefore has its rows *counted*. It keeps its place in their queue,
+//! takes a short slot, and asks each worker how many rows its scans give. If they prove to be few,
+//! it runs in that slot.
+//!
+//! A count is a [bounded read](understudy_storage::Allowance) of no columns at the query's own
+//! snapshot. So it costs a large query little, and a query that it lets in reads no more rows than
+//! any other short one may.
+
+use futures::TryStreamExt;
+use understudy_host::codec;
+
+use super::Attempt;
+use super::admission::{AdmissionSlot, Demand};
+use super::attempt::STEADY_WORK;
+use super::groups::in_groups;
+use super::pushback::{MAX_SCAN_BYTES, is_light, suits_gateway};
+use crate::dispatch::Scatter;
+use crate::memory::MemoryMode;
+use crate::operators::{
+    Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, Scan, nodes_of,
+};
+use crate::pools::PriorityPool;
+use crate::transport::{Read, Scanned};
+
+/// Light operators over no more rows than this are no work to speak of.
+const LOOKUP_ROWS: f64 = 1024.0;
+
+impl Attempt {
+    pub(super) fn demand_of(&self, plan: &Plan) -> Demand {
+        let layout = &self.context.layout;
+        let of_reading = |fragment: &Fragment| {
+            let slices = fragment.slices(layout).len();
+            let workers = slices.clamp(1, layout.worker_count());
+            match self.gateway.admission.demand_of_reading(self.rows_of(fragment), workers) {
+                Demand::Short(_) if slices == 1 => Demand::Negligible,
+                demand => demand,
+            }
+        };
+        let work = self.context.expected_work() * self.share_of_work(plan);
+        match self.pool_for(work) {
+            // The work that has been noted is then that of the plan for which this is fetched.
+            PriorityPool::Steady | PriorityPool::Heavy if is_lookup(plan) => {}
+            PriorityPool::Quick => {}
+            PriorityPool::Steady => return Demand::Steady,
+            PriorityPool::Heavy | PriorityPool::Bulk => return Demand::Heavy,
+        }
+        fragments_of(plan).map(of_reading).max().unwrap_or(Demand::Negligible)
+    }
+
+    /// How much of the planner's estimate is left by what is cached, or by what has been counted.
+    fn share_of_work(&self, plan: &Plan) -> f64 {
+        let uncached = self.gateway.feedback.uncached_share(fragments_of(plan));
+        let estimated: f64 = fragments_of(plan).map(|fragment| fragment.rows).sum();
+        match fragments_of(plan).map(|it| self.counted_rows_of(it)).sum::<Option<f64>>() {
+            Some(counted) if estimated > 0.0 => uncached.min(counted / estimated),
+            _ => uncached,
+        }
+    }
+
+    /// Waits for a slot for `demand`, or for a lesser one if the plan proves to need no more.
+    pub(super) async fn admit(&self, plan: &Plan, demand: Demand) -> (Demand, AdmissionSlot) {
+        if demand < Demand::Scanning || self.retry_state.memory_mode != MemoryMode::InMemory {
+            return (demand, self.enter(demand).await);
+        }
+        tokio::select! {
+            biased;
+            slot = self.enter(demand) => (demand, slot),
+            Some(admitted) = Box::pin(self.admit_if_short(plan)) => admitted,
+        }
+    }
+
+    async fn admit_if_short(&self, plan: &Plan) -> Option<(Demand, AdmissionSlot)> {
+        let layout = &self.context.layout;
+        let fragments = Some(all_fragments(plan)).filter(|_| reads_only_tables(plan))?;
+        let slices = fragments.iter().map(|fragment| fragment.slices(layout).len()).max()?;
+        let slot = self.enter(Demand::Short(slices.clamp(1, layout.worker_count()))).await;
+        let mut counts = Vec::with_capacity(fragments.len());
+        for fragment in &fragments {
+            counts.push(self.count(fragment).await?);
+        }
+        // The rows that pass between fragments are taken to shrink as those that are read do.
+        let exchanged = |it: &Fragment| it.exchanges().map(|exchange| exchange.rows).sum::<f64>();
+        let estimated: f64 = fragments.iter().map(|it| it.rows - exchanged(it)).sum();
+        let share = counts.iter().sum::<f64>() / estimated.max(1.0);
+        for (fragment, count) in fragments.into_iter().zip(counts) {
+            self.note_counted(fragment, count + share * exchanged(fragment));
+        }
+        let demand = self.demand_of(plan);
+        (demand < Demand::Scanning).then_some((demand, slot))
+    }
+
+    /// The rows of the fragment's scans and gateway broadcasts. It is `None` if they are many, and
+    /// after a failure, which the query itself will meet and deal with.
+    async fn count(&self, fragment: &Fragment) -> Option<f64> {
+        let broadcasts = nodes_of(&fragment.plan).filter_map(GatewayBroadcast::of);
+        let broadcast = broadcasts.map(|it| Some(it.rows.as_ref()?.num_rows()));
+        let broadcast = broadcast.sum::<Option<usize>>()?;
+        let slices = fragment.slices(&self.context.layout);
+        if slices.is_empty() {
+            return Some(broadcast as f64);
+        }
+        let scans = nodes_of(&fragment.plan).filter_map(Scan::of);
+        let scans = Vec::from_iter(scans.map(|it| Scan { projection: Vec::new(), ..it.clone() }));
+        let scans = Some(codec::encode(&scans)).filter(|it| it.len() <= MAX_SCAN_BYTES)?;
+        let assignments = self.retry_state.assign(self.node(), &self.node().council.map(), slices);
+        let (view, max_rows) = (self.view.clone(), STEADY_WORK as usize);
+        let read = Read { view, scans, max_rows, workers: assignments.len() };
+        let requests = in_groups(self, assignments, Ok).ok()?;
+        let answers = Scatter::start(self.caller.clone(), read, None, requests, &self.retry_state);
+        let scanned = answers.try_concat().await.ok()?.into_iter().map(|answer| match answer {
+            Scanned::Rows(_, scans) => Some(scans.iter().map(|scan| scan.rows).sum::<usize>()),
+            Scanned::TooMany(..) => None,
+        });
+        Some((scanned.sum::<Option<usize>>()? + broadcast) as f64)
+    }
+}
+
+fn fragments_of(plan: &Plan) -> impl Iterator<Item = &Fragment> {
+    nodes_of(plan).filter_map(Gather::of).map(|gather| &gather.fragment)
+}
+
+/// Those that the plan gathers, and those beneath them.
+fn all_fragments(plan: &Plan) -> Vec<&Fragment> {
+    let (mut all, mut visited) = (Vec::from_iter(fragments_of(plan)), 0);
+    while let Some(&fragment) = all.get(visited) {
+        all.extend(fragment.exchanges().map(|exchange| &exchange.fragment));
+        visited += 1;
+    }
+    all
+}
+
+/// The nodes of a plan and of all its fragments, apart from the gathers.
+fn all_nodes(plan: &Plan) -> impl Iterator<Item = &Plan> {
+    let at_gateway = nodes_of(plan).filter(|node| Gather::of(node).is_none());
+    at_gateway.chain(all_fragments(plan).into_iter().flat_map(|fragment| nodes_of(&fragment.plan)))
+}
+
+/// Whether all of its rows come from scans and gateway broadcasts.
+fn reads_only_tables(plan: &Plan) -> bool {
+    all_nodes(plan).filter(|node| node.children().is_empty()).all(|leaf| {
+        Scan::of(leaf).is_some()
+            || GatewayBroadcast::of(leaf).is_some()
+            || Exchange::of(leaf).is_some()
+    })
+}
+
+/// Whether it does little with few rows, as when a join's small side is fetched.
+fn is_lookup(plan: &Plan) -> bool {
+    fragments_of(plan).map(|fragment| fragment.rows).sum::<f64>() <= LOOKUP_ROWS
+        && all_nodes(plan).all(|node| suits_gateway(node) && is_light(node))
+}

@@ -1,0 +1,41 @@
+//! A query waits among the large ones only if it is large.
+
+use futures::{FutureExt, TryStreamExt};
+
+use super::shop;
+use super::system::{System, eventually, text_of};
+use crate::{Queueing, Tuning};
+
+/// A third of the lines have product 7, and the planner expects as many of any other.
+const SHAPES: [&str; 3] = [
+    "SELECT count(*), max(n) FROM (SELECT rank() OVER (ORDER BY receipt, number) AS n FROM line \
+     WHERE sku = $)",
+    "SELECT region, sum(amount) FROM line JOIN store USING (store) WHERE sku = $ GROUP BY 1",
+    "SELECT count(DISTINCT note || receipt) FROM line WHERE sku = $",
+];
+
+#[tokio::test]
+async fn a_query_that_is_only_estimated_to_be_large_passes_those_that_are() {
+    let mut system = System::patient(2, 2).await;
+    shop::stock(&mut system, 400_000).await;
+    let engine = &system.engine.tuned(Tuning { gather_rows: 50_000.0, ..Tuning::default() });
+    system.assert_shuffles(engine, &SHAPES[2].replace('$', "31"), 1).await;
+    for shape in SHAPES {
+        let (queueing, large) = (Queueing::default(), shape.replace('$', "7"));
+        let slots = engine.take_large_slots();
+        let (rows, _transaction) = system.open(&engine.watched(&queueing), &large).await;
+        let mut answer = tokio::spawn(rows.try_collect::<Vec<_>>());
+        eventually("the large query waits", async || queueing.is_waiting()).await;
+        // The later runs reuse the plan.
+        for _ in 0..3 {
+            system.check(engine, &shape.replace('$', "31")).await;
+        }
+        assert!(queueing.is_waiting() && (&mut answer).now_or_never().is_none(), "{shape}");
+        drop(slots);
+        let (mut found, mut expected) =
+            (text_of(&answer.await.unwrap().unwrap()), system.expected(&large).await);
+        found.sort();
+        expected.sort();
+        assert_eq!(found, expected);
+    }
+}
