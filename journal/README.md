@@ -59,6 +59,7 @@ the chosen option was built, so that no measurement decided it.
 
 | question | choice | deciding figure | does it stand? |
 | --- | --- | --- | --- |
+| [How does an old snapshot undo later commits?](old-snapshots.md) | By spans, each summed once by its first reader | A dashboard 25,000 commits behind: 81 times a fresh one before, 1.4 after | Yes |
 | [What does the undo journal hold?](before-images-by-reference.md) | The addresses of old versions, never copies | Rollback of 416,000 rows: 0.05 ms, against 77 by value | Yes |
 | [What is in a segment?](segment-format-and-key-index.md) | Parquet columns in blocks of 8,192 rows, our own directory, and a sorted key index | A cold point read: 0.36 ms, against 2.2 with blocks of 65,536 | Yes |
 | [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
@@ -92,7 +93,7 @@ the chosen option was built, so that no measurement decided it.
 | [What do messages and syncs cost?](cost-of-messages.md) | Fewer hand-offs: the commit thread syncs the log, and callers write their own frames | A sync: 85 processor µs through another thread, 37 in place | Yes |
 | [How is the batch kept from slowing dashboards?](pacing-the-batch.md) | It is confined to half of the cores | Dashboard p99 beside it: 26 ms before, 11 after | Yes |
 | [How do users share a node?](fair-shares.md) | The busiest user is not counted against the others | A join beside another user's 30: 10,149 ms before, 47 to 81 after | Yes |
-| [What happens in an overload?](overload.md) | Short queries queue at the gateway too, by the workers' cores, and large ones behind them | The feed beside 1,500 analysts: 16% of it before, and in most runs all of it after | Partly: some dashboards wait with the reports, and the machine was noisy |
+| [What happens in an overload?](overload.md) | Short queries queue at the gateway too, by the workers' cores, and large ones behind them | The feed beside 1,500 analysts: 16% of it before, and in most runs all of it after | Yes. A query is now counted before it waits among the large ones |
 | [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
 | [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
 | [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |

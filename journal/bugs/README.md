@@ -274,6 +274,8 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [A long queue for one row never drained](long-queue-never-drains.md) |
+| [A long queue of queries beside a feed made each of them dearer](old-snapshots-collapse-queries.md) |
+| [A read by key waited over a minute while a crowd planned one statement](crowd-plans-one-statement.md) |
 | [One bad sector in a log or a checkpoint kept a worker from starting](bad-sector-stops-a-worker.md) |
 | [One bad sector on the only current copy kept the other copy from catching up](bad-sector-stops-catch-up.md) |
 | [A `UNIQUE` array of `numeric`, `interval` or `jsonb` could not be written](arrays-of-decimals-cannot-be-compared.md) |

@@ -191,11 +191,26 @@ impl<'e> Union<'e> {
 
 /// What one commit did to one part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredCommit", into = "StoredCommit")]
 pub(crate) struct Commit {
     pub at: Timestamp,
     /// How many commits had arrived at the part before it.
     pub arrival: u64,
     pub effect: Arc<Effect>,
+}
+
+type StoredCommit = (Timestamp, u64, Arc<Effect>);
+
+impl From<StoredCommit> for Commit {
+    fn from((at, arrival, effect): StoredCommit) -> Commit {
+        Commit { at, arrival, effect }
+    }
+}
+
+impl From<Commit> for StoredCommit {
+    fn from(Commit { at, arrival, effect }: Commit) -> StoredCommit {
+        (at, arrival, effect)
+    }
 }
 
 /// By how much some columns change. A numeric's amount is in units of its last digit.

@@ -91,7 +91,7 @@ impl History {
             }
         }
         // The figure is stored, and the release that added to it may have estimated more.
-        if self.commits.is_empty() {
+        if self.commits.len() == 0 {
             self.memory_bytes = 0;
         }
     }

@@ -1,10 +1,10 @@
 //! Which class of [admission slot](super::admission) a plan needs.
 //!
 //! The planner's estimate comes first. It takes every value to be its column's most common one, so
-//! a dashboard of a thousand rows may be estimated at a hundred thousand. A query that would have to
-//! wait among the large ones therefore has its rows *counted*. It keeps its place in their queue,
-//! takes a short slot, and asks each worker how many rows its scans give. If they prove to be few,
-//! it runs in that slot.
+//! a dashboard of a thousand rows may be estimated at a hundred thousand. A query that would have
+//! to wait among the large ones therefore has its rows *counted*. It keeps its place in their
+//! queue, takes a short slot, and asks each worker how many rows its scans give. If they prove to
+//! be few, it runs in that slot.
 //!
 //! A count is a [bounded read](understudy_storage::Allowance) of no columns at the query's own
 //! snapshot. So it costs a large query little, and a query that it lets in reads no more rows than

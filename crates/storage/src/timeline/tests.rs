@@ -139,11 +139,12 @@ fn no_read_at_an_old_snapshot_visits_every_later_commit() {
         let outcome = Outcome::Committed(Timestamp(at));
         rows.apply(&Change::Resolve { transaction: transaction(at), outcome });
     }
-    // The first reader adds up the spans, for itself and for the others.
+    // The first reader adds up the spans, for itself and for the others. They still look at each
+    // entry of the tail and of one span, which for retired commits may be 128 each.
     let check = |what: &str, read: &dyn Fn()| {
         read();
         let steps = steps_of(read);
-        assert!((1..200).contains(&steps), "{what} took {steps} steps");
+        assert!((1..350).contains(&steps), "{what} took {steps} steps");
     };
     let key = vec![Value::Integer(5)];
     let (everything, by_key) = (Filter::default(), Filter::for_key(&shape, &key));
