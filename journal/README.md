@@ -67,6 +67,7 @@ the chosen option was built, so that no measurement decided it.
 | [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |
 | [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
 | [How are earlier rows kept for `AS OF`?](as-of.md) | A second horizon, and an archive that current reads never open | Workers use 1.5% more processor time, and 20 bytes of disk for each change | Yes; measured for 11 minutes at most |
+| [How does one time always give the same rows?](time-in-timestamps.md) | Timestamps carry the council's clock, and grants and conversions are dated by their commits | A busy hour is exact to the microsecond, in under 1 KiB | Yes |
 
 ## Queries
 

@@ -33,6 +33,8 @@ nobody could name the earliest time that works.
 
 ## From a time to a timestamp
 
+The readings, and the use of today's privileges, [have since been replaced](time-in-timestamps.md).
+
 Timestamps are counters, and correctness depends on no clock. Making them hybrid clocks would have
 changed the oracle for the sake of one feature. Instead the leader notes its time in each log entry,
 which costs no message and no sync. The council's whole state is written out every thousand entries,

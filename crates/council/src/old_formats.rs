@@ -4,8 +4,11 @@
 //! replay old commands from different snapshots, so what a released command does must never change.
 //! The catalog's values keep their own formats, and are read by the SQL layer.
 
+use serde::Deserializer;
+use understudy_formats::{Format, changed_in};
+
 use crate::member::image::{Frame, Image, Record};
-use crate::state::{Mark, State};
+use crate::state::{Mark, Scale, State};
 
 understudy_formats::stored_types! {
     "frame" => Frame,
@@ -13,4 +16,12 @@ understudy_formats::stored_types! {
     "record" => Record,
     "state" => State,
     "mark" => Mark,
+}
+
+pub fn scale<'de, D: Deserializer<'de>>(from: D) -> Result<Scale, D::Error> {
+    changed_in(Format(9), from, Scale::Uneven)
+}
+
+pub fn answered_after<'de, D: Deserializer<'de>>(from: D) -> Result<Option<(i64, i64)>, D::Error> {
+    changed_in(Format(9), from, |()| None)
 }

@@ -30,6 +30,9 @@ pub(crate) const HOLD_PER_WATCHER: Duration = Duration::from_millis(1);
 const LOGGED_BYTES_PER_SECOND: f64 = 8e6;
 /// How often a gateway sends a [`Question::Report`].
 pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(500);
+/// How far a client's clock may be ahead of the council's, in microseconds. A question about such a
+/// time waits until it has come.
+pub(crate) const MAX_SKEW: i64 = 2_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -87,6 +90,8 @@ pub(crate) enum Question {
     CanBackdate(TransactionId, Timestamp),
     /// Gives a `Result<Timestamp, Unreadable>` for a time of day.
     TimestampAt(i64),
+    /// Gives an `Option<i64>`, which is a time of day.
+    TimeOf(Timestamp),
     /// Gives a `Result<(Option<CatalogEntry>, Timestamp), CouncilError>`.
     TableEntryAt(String, Timestamp, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.

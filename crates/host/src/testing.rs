@@ -80,10 +80,15 @@ pub enum Bug {
     HearAbsentMembers,
     /// A commit does not wait for a copy that was evicted before its gateway heard of the decision.
     ExcuseByLaterMap,
+    /// The council answers for a time of day although a commit may yet be dated before it.
+    AnswerOpenTime,
+    /// A read of the past allows for backdated commits before it has ended its table's
+    /// reservations.
+    CorrectBeforeDeclaring,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 39] = [
+    pub const ALL: [Bug; 41] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipBacklog,
@@ -123,6 +128,8 @@ impl Bug {
         Bug::AcknowledgeAcrossEpochs,
         Bug::HearAbsentMembers,
         Bug::ExcuseByLaterMap,
+        Bug::AnswerOpenTime,
+        Bug::CorrectBeforeDeclaring,
     ];
 }
 

@@ -81,7 +81,13 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             // it.
             let kept_rows = check::unchanged(&history, &system.unchanged.lock());
             let answers = check::answers(&history, &system.past_reads.lock(), lived.is_ok());
-            answers.and(kept_rows).and(lived).and(check::service(
+            let past = check::past(
+                &history,
+                &system.past_answers.lock(),
+                &system.plan,
+                &system.stalls.lock(),
+            );
+            answers.and(past).and(kept_rows).and(lived).and(check::service(
                 &history,
                 &system.plan,
                 &system.stalls.lock(),

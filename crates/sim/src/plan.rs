@@ -103,6 +103,8 @@ pub struct Plan {
     pub missed_change_budget: u64,
     pub undo_budget: u64,
     pub history_retention: Duration,
+    /// The clocks of the council's members are set back and forth.
+    pub has_wrong_clocks: bool,
     pub scrub_rest: Duration,
 }
 
@@ -112,7 +114,7 @@ impl Plan {
     pub fn of_seed(seed: u64, dice: &Dice) -> Plan {
         // No history, history that expires during the run, or all of it.
         let history_retention = Duration::from_secs([0, 10, 3_600][(seed % 3) as usize]);
-        let plan = Plan { history_retention, ..Plan::draw(dice) };
+        let plan = Plan { history_retention, has_wrong_clocks: seed % 9 == 8, ..Plan::draw(dice) };
         if seed < FIRST_LOSSY_SEED {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
@@ -213,6 +215,7 @@ impl Plan {
                 Plan::AMPLE_BYTES
             },
             history_retention: Duration::ZERO,
+            has_wrong_clocks: false,
             scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
         }
     }

@@ -20,7 +20,7 @@ use understudy_placement::{
 use understudy_transaction::Coordinator;
 use understudy_worker::Worker;
 
-use crate::check::{Stalls, Unchanged, Violation};
+use crate::check::{PastAnswer, Stalls, Unchanged, Violation};
 use crate::dice::Dice;
 use crate::history::{History, PastRead};
 use crate::outages::{SAMPLE_PERIOD, Sample};
@@ -44,6 +44,7 @@ pub struct System {
     pub stalls: Mutex<Stalls>,
     pub unchanged: Mutex<Vec<Unchanged>>,
     pub past_reads: Mutex<Vec<PastRead>>,
+    pub past_answers: Mutex<Vec<PastAnswer>>,
     /// An operator's line to the council.
     pub operator: Client,
     start_clients: StartClients,
@@ -64,6 +65,7 @@ impl System {
             stalls: Mutex::default(),
             unchanged: Mutex::default(),
             past_reads: Mutex::default(),
+            past_answers: Mutex::default(),
             operator: Client::new(&world.boot(NodeId::Operator), plan.council()),
             workers: Mutex::default(),
             gateways: Mutex::default(),

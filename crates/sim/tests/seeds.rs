@@ -84,6 +84,16 @@ fn catches_backdating_a_commit_past_a_read() {
 }
 
 #[test]
+fn catches_answering_for_a_time_before_it_is_final() {
+    catches(Bug::AnswerOpenTime);
+}
+
+#[test]
+fn catches_backdating_a_commit_past_a_planned_read_of_the_past() {
+    catches(Bug::CorrectBeforeDeclaring);
+}
+
+#[test]
 fn catches_skipping_one_undo() {
     catches(Bug::SkipOneUndo);
 }

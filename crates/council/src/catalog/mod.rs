@@ -58,6 +58,10 @@ impl CatalogChange {
     /// As a key to be checked, this stands for every change that [is listed](Self::is_listed).
     pub const LISTING: &str = "?";
 
+    /// An entry whose key begins with this is *dated*. Its commit replaces the first eight bytes of
+    /// its value with the timestamp of its decision, little-endian, which the writer cannot know.
+    pub const DATED: &str = "dated/";
+
     /// Whether it concerns a reader of `key`. A key that ends in `*` stands for all that begin as
     /// it does.
     pub fn affects(&self, key: &str) -> bool {
@@ -298,11 +302,18 @@ impl Catalog {
         &mut self,
         timestamp: Timestamp,
         visible_from: Timestamp,
-        changes: Vec<CatalogChange>,
+        mut changes: Vec<CatalogChange>,
         author: Author,
     ) {
         if !changes.is_empty() {
             assert!(timestamp > self.latest.newest, "catalog commits come in timestamp order");
+            for change in changes.iter_mut().filter(|it| it.key.starts_with(CatalogChange::DATED)) {
+                if let Some(CatalogEntry { value, .. }) = &mut change.entry {
+                    let rest = value.bytes().get(size_of::<u64>()..).unwrap_or_default();
+                    let dated = [&timestamp.0.to_le_bytes(), rest].concat();
+                    *value = Encoded::in_format(value.format(), dated.into());
+                }
+            }
             let version = CatalogVersion(self.version().0 + 1);
             self.push(Commit { timestamp, visible_from, changes: changes.into(), author, version });
         }

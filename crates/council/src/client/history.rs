@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use understudy_host::Bug;
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use super::Client;
 use crate::protocol::Question;
 use crate::state::{Command, Unreadable};
-use crate::{CatalogEntry, CouncilError, HistoryAccount};
+use crate::{CatalogEntry, CouncilError, HistoryAccount, Resource};
 
 impl Client {
     /// What the council's clock showed at some moment of this call, in microseconds since 1970.
@@ -16,7 +17,8 @@ impl Client {
         self.ask(Question::TimeOfDay).await
     }
 
-    /// The timestamp that shows what had been committed by `time`, in microseconds since 1970.
+    /// The timestamp that shows what had been committed by `time`, in microseconds since 1970. It
+    /// shows the same commits whenever it is asked for. A time that is just ahead is waited for.
     pub async fn timestamp_at(
         &self,
         time: i64,
@@ -24,9 +26,17 @@ impl Client {
         self.ask(Question::TimestampAt(time)).await
     }
 
+    /// The first time at which `AS OF` shows the commits of this snapshot, or this commit. For a
+    /// snapshot, that is when the system's last commit before it was made. `None` if no history is
+    /// kept, and the earliest time that is kept if the timestamp is older.
+    pub async fn time_of(&self, timestamp: Timestamp) -> Result<Option<i64>, CouncilError> {
+        self.ask(Question::TimeOf(timestamp)).await
+    }
+
     /// An entry for `key` that owns the rows which the key had at `timestamp`. If the key had none
     /// then, it is the first that it had later. It comes with the timestamp at which to read those
     /// rows, which is an earlier one if a commit to them has since been backdated past `timestamp`.
+    /// No further commit can be, once this has returned.
     ///
     /// The caller found the key in the catalog of `seen_at`. It gets no entry if the key was
     /// removed in between, since the earlier rows are then another table's.
@@ -36,7 +46,24 @@ impl Client {
         timestamp: Timestamp,
         seen_at: Timestamp,
     ) -> Result<(Option<CatalogEntry>, Timestamp), CouncilError> {
-        self.ask(Question::TableEntryAt(key, timestamp, seen_at)).await?
+        type Answer = Result<(Option<CatalogEntry>, Timestamp), CouncilError>;
+        let mut declared = None;
+        loop {
+            let question = Question::TableEntryAt(key.clone(), timestamp, seen_at);
+            let (entry, corrected) = self.ask::<Answer>(question).await??;
+            let table = entry.as_ref().and_then(|entry| entry.table);
+            let Some(table) = table.filter(|&table| declared != Some(table)) else {
+                return Ok((entry, corrected));
+            };
+            if self.link.host.planted(Bug::CorrectBeforeDeclaring) {
+                return Ok((entry, corrected));
+            }
+            // The answer holds only if it was given after the table's reservations had ended. A new
+            // timestamp brings those that could reach back past the old one.
+            self.timestamp().await?;
+            self.declare_reads(None, &[Resource::table(table)], timestamp).await?;
+            declared = Some(table);
+        }
     }
 
     /// No history below this will be read, as far as this client has heard.

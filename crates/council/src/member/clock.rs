@@ -6,15 +6,18 @@
 //! one. Followers keep it too, since they are elected just when another member has gone.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use understudy_host::Host;
+use understudy_placement::Timestamp;
 
 use super::MemberContext;
 use super::peers::Message;
+use crate::state::EntryTime;
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -63,6 +66,24 @@ impl MemberContext {
             None => self.compare_clocks().await,
         };
         if is_own(agreed) { self.host.time_of_day() } else { self.clock.uptime() + agreed }
+    }
+
+    /// The time of the next log entry, once that would not date its commits after their answers.
+    /// `noted_at` holds this member's uptime at its last entry.
+    pub(super) async fn time_for_entry(&self, noted_at: &AtomicI64) -> EntryTime {
+        loop {
+            let (now, uptime) = (self.time_of_day().await, self.clock.uptime());
+            let time = EntryTime { now, elapsed: uptime - noted_at.load(Ordering::SeqCst) };
+            let earliest = {
+                let state = self.machine.state();
+                state.history.earliest_entry(time, Timestamp(state.timestamps.ceiling))
+            };
+            if earliest <= now {
+                noted_at.store(uptime, Ordering::SeqCst);
+                return time;
+            }
+            sleep(Duration::from_micros((earliest - now) as u64)).await;
+        }
     }
 
     pub(super) async fn keep_time(self: Arc<MemberContext>) {

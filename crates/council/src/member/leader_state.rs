@@ -16,7 +16,8 @@
 //! 3. A timestamp arrives with every change that was made below it to the map, the catalog and the
 //!    list of unsettled transactions.
 //!
-//! The oracle uses no lease and no clock, so a timestamp says nothing about the time of day.
+//! None of these rests on a lease or a clock. While history is kept, timestamps also carry the time
+//! of day, but that only makes them skip ahead: see `state::chronology`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,14 +42,12 @@ use super::peers::Message;
 use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
 use crate::indirect::{Hearsay, second_opinion};
-use crate::protocol::{Question, REPORT_PERIOD, Reply, TimestampReply, TimestampRequest};
+use crate::protocol::{MAX_SKEW, Question, REPORT_PERIOD, Reply, TimestampReply, TimestampRequest};
 use crate::raft::{Commands, Vote, on_host};
 use crate::state::updates::{Cursor, Subscription};
-use crate::state::{Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE, Unreadable, Witness};
+use crate::state::{Command, GatewayProcess, State, Unreadable, Witness};
 use crate::{Change, ChangeResult, CouncilError, Refusal, Suspicion};
 
-/// How far a client's clock may be ahead of the council's, in microseconds.
-const MAX_SKEW: i64 = 2_000_000;
 /// On how many machines a worker is asked to call a gateway that refuses the leader.
 const MACHINES_ASKED: usize = 4;
 
@@ -282,13 +281,10 @@ impl LeaderState {
                 Some(encode(&machine.state().usage.can_backdate(transaction, snapshot)))
             }
             Question::TimeOfDay => Some(encode(&self.context.time_of_day().await)),
-            Question::TimestampAt(time) => {
+            Question::TimestampAt(time) => Some(encode(&self.timestamp_at(time).await?)),
+            Question::TimeOf(timestamp) => {
                 self.confirmations.call(()).await?;
-                let now = self.context.time_of_day().await;
-                Some(encode(&match time > now + MAX_SKEW {
-                    true => Err(Unreadable::InFuture),
-                    false => machine.state().history.timestamp_at(time, now),
-                }))
+                Some(encode(&machine.state().history.time_of(timestamp)))
             }
             Question::TableEntryAt(ref key, timestamp, seen_at) => {
                 self.confirmations.call(()).await?;
@@ -316,6 +312,34 @@ impl LeaderState {
                 };
                 let answer = self.proposals.call(command.clone()).await?;
                 Some(encode(&(answer, machine.state().update(Subscription::MapAndCatalog, known))))
+            }
+        }
+    }
+
+    /// See [`Client::timestamp_at`](crate::Client::timestamp_at).
+    async fn timestamp_at(&self, time: i64) -> Option<Result<Timestamp, Unreadable>> {
+        let MemberContext { host, machine, .. } = &*self.context;
+        self.confirmations.call(()).await?;
+        loop {
+            let now = self.context.time_of_day().await;
+            let (answer, is_final) = {
+                let history = &machine.state().history;
+                (history.timestamp_at(time, now), history.is_final(time, now))
+            };
+            if let Err(Unreadable::TooEarly { .. }) = answer {
+                return Some(answer);
+            } else if time > now + MAX_SKEW {
+                // It has an answer if the clock has been there before.
+                return Some(answer.map_err(|_| Unreadable::InFuture));
+            } else if is_final {
+                return Some(answer);
+            } else if host.planted(Bug::AnswerOpenTime) {
+                return Some(answer.or(Ok(Timestamp(machine.state().timestamps.floor))));
+            } else if time >= now {
+                sleep(Duration::from_micros((time - now + 1) as u64)).await;
+            } else {
+                probe!("council: a time is made final");
+                self.proposals.call(Command::FixTime(time)).await?;
             }
         }
     }
@@ -353,7 +377,7 @@ impl LeaderState {
         let advance =
             |last: u64| Some(last.max(range.floor) + count).filter(|&last| last <= range.ceiling);
         let before = self.last_issued.fetch_update(Ordering::SeqCst, Ordering::SeqCst, advance);
-        if self.last_issued(state).0 + count > range.floor + TIMESTAMP_RANGE_SIZE / 2 {
+        if self.last_issued(state).0 + count > range.middle() {
             self.running_low.notify_one();
         }
         Some(Timestamp(before.ok()?.max(range.floor) + 1))
@@ -478,9 +502,7 @@ async fn append(
 ) -> Vec<Bytes> {
     let count = commands.len();
     if !context.retention.is_zero() {
-        let (now, uptime) = (context.time_of_day().await, context.clock.uptime());
-        let elapsed = uptime - noted_at.swap(uptime, Ordering::SeqCst);
-        commands.push(Command::NoteTime { now, elapsed });
+        commands.push(Command::DateEntry(context.time_for_entry(&noted_at).await));
     }
     match raft.client_write(Commands(commands)).await {
         Ok(mut written) if written.log_id.leader_id == vote.leader_id => {

@@ -1,7 +1,7 @@
 //! What the council keeps for `FOR SYSTEM_TIME AS OF`: a clock beside the timestamps, the *history
 //! horizon*, and the tables that have been replaced since that.
 //!
-//! The [readings](super::readings) of the clock only choose which timestamp a user means, so the
+//! The [chronology](super::chronology) only chooses which timestamp a user means, so the
 //! rows are always those of one point in the serial order. History expires by the leaders'
 //! monotonic clocks, so that no wrong time of day can discard any. It does not age while the
 //! council is down.
@@ -11,7 +11,7 @@
 //!
 //! The invariants are these:
 //!
-//! 1. No reading is below the history horizon.
+//! 1. No time stands for a timestamp below the history horizon.
 //! 2. The history horizon never falls.
 //! 3. A former table is dropped only once the history horizon or its key's cut has passed its
 //!    replacement, or its successor has been dropped.
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use super::readings::{AGE_PER_GAP, Readings, Unreadable};
+use super::chronology::{AGE_PER_GAP, Chronology, EntryTime, Unreadable};
 use crate::{CatalogEntry, CouncilError, HistoryAccount, fair_cuts};
 
 /// The history horizon moves this many times in the period of retention. Each move costs a log
@@ -49,13 +49,13 @@ pub(crate) struct History {
     pub retention: Duration,
     /// `AS OF` reads no timestamp below this.
     pub horizon: Timestamp,
-    readings: Readings,
+    pub(super) chronology: Chronology,
     /// The microseconds for which the council has had a leader, by their monotonic clocks.
     age: i64,
     /// Where the horizon will move to, each with the `age` at which it was the last timestamp.
     stops: VecDeque<(i64, Timestamp)>,
     /// Tables that backdated commits wrote, from each commit's timestamp to that of its decision.
-    backdated: Vec<(TableId, Range<Timestamp>)>,
+    pub(super) backdated: Vec<(TableId, Range<Timestamp>)>,
     /// In order of replacement, each with its number in that order.
     former: VecDeque<(u64, FormerTable)>,
     /// How many former tables there have ever been.
@@ -69,15 +69,43 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// Notes that `issued` is the last timestamp at the time `now`, `elapsed` after the leader's
-    /// last note, and lets old history go. Gives the tables that may be dropped.
-    pub fn note_time(&mut self, now: i64, elapsed: i64, issued: Timestamp) -> Vec<TableId> {
+    /// Notes a log entry, as [`Chronology::note`] does, and lets old history go. Gives the tables
+    /// that may be dropped.
+    pub fn note_time(
+        &mut self,
+        time: EntryTime,
+        first: Timestamp,
+        last: Timestamp,
+    ) -> Vec<TableId> {
+        if self.retention.is_zero() {
+            return Vec::new();
+        }
+        self.chronology.note(time, first, last);
+        let Some(stop) = self.grow_older(time.elapsed, last, 0) else { return Vec::new() };
+        // A time at the horizon is read at an earlier timestamp in a table that was being filled.
+        let written = self.backdated.iter().filter(|(_, undecided)| undecided.contains(&stop));
+        let needed = written.map(|&(table, _)| {
+            std::iter::successors(Some(stop), |&at| self.before_backdated(table, at)).last()
+        });
+        self.forget_before(needed.flatten().min().unwrap_or(stop))
+    }
+
+    /// The same for an entry of format 8, after which `issued` was the last timestamp.
+    pub fn note_reading(&mut self, time: EntryTime, issued: Timestamp) -> Vec<TableId> {
         if self.retention.is_zero() || issued < self.horizon {
             return Vec::new();
         }
-        if self.readings.note(now, elapsed, issued) {
-            self.backdated.retain(|(_, undecided)| self.readings.has_any(undecided));
+        if self.chronology.note_reading(time, issued) {
+            self.backdated.retain(|(_, undecided)| self.chronology.has_reading_in(undecided));
         }
+        // The earliest time that can be read needs a reading before it, which has been thinned.
+        let margin = 2 * self.retention.as_micros() as i64 / AGE_PER_GAP;
+        let stop = self.grow_older(time.elapsed, issued, margin);
+        stop.map_or(Vec::new(), |horizon| self.forget_before(horizon))
+    }
+
+    /// Gives where the horizon may move to, if a stop is older than the retention by `margin`.
+    fn grow_older(&mut self, elapsed: i64, issued: Timestamp, margin: i64) -> Option<Timestamp> {
         self.age += elapsed;
         let (age, retention) = (self.age, self.retention.as_micros() as i64);
         let is_due = |&(at, stop): &(i64, Timestamp)| {
@@ -86,15 +114,14 @@ impl History {
         if self.stops.back().is_none_or(is_due) {
             self.stops.push_back((age, issued));
         }
-        // The earliest time that can be read needs a reading before it, which has been thinned.
-        let oldest = age - retention - 2 * retention / AGE_PER_GAP;
-        let passed = std::iter::from_fn(|| self.stops.pop_front_if(|(at, _)| *at <= oldest)).last();
-        passed.map_or(Vec::new(), |(_, horizon)| self.forget_before(horizon))
+        let oldest = age - retention - margin;
+        let passed = std::iter::from_fn(|| self.stops.pop_front_if(|(at, _)| *at <= oldest));
+        passed.last().map(|(_, stop)| stop)
     }
 
     /// Whether it is worth a log entry to note that this many microseconds have passed.
     pub fn should_age(&self, elapsed: i64) -> bool {
-        self.readings.newest() > Some(self.horizon)
+        self.chronology.newest() > Some(self.horizon)
             && elapsed > self.retention.as_micros() as i64 / MOVES_PER_RETENTION
     }
 
@@ -122,7 +149,7 @@ impl History {
     pub fn forget_before(&mut self, horizon: Timestamp) -> Vec<TableId> {
         self.horizon = self.horizon.max(horizon);
         let horizon = self.horizon;
-        self.readings.forget_before(horizon);
+        self.chronology.forget_before(horizon);
         self.backdated.retain(|(_, undecided)| undecided.end > horizon);
         self.cuts.retain(|_, before| *before > horizon);
         self.table_cuts.retain(|_, (_, before)| *before > horizon);
@@ -156,7 +183,7 @@ impl History {
     pub fn check_cut(&self, key: &str, timestamp: Timestamp) -> Result<(), CouncilError> {
         match self.cut_of(key) {
             cut if timestamp >= cut => Ok(()),
-            cut => Err(CouncilError::HistoryCut { earliest: self.readings.first_from(cut) }),
+            cut => Err(CouncilError::HistoryCut { earliest: self.chronology.first_from(cut) }),
         }
     }
 
@@ -209,14 +236,30 @@ impl History {
         tables
     }
 
-    /// The timestamp that shows what had been committed by `time`.
+    /// The timestamp that shows what had been committed by `time`, which must be
+    /// [final](Self::is_final) unless the clock has gone back since.
     pub fn timestamp_at(&self, time: i64, now: i64) -> Result<Timestamp, Unreadable> {
-        let first = self.readings.earliest();
+        let first = self.chronology.earliest();
         let earliest = first.map(|first| first.max(now - self.retention.as_micros() as i64));
         if earliest.is_none_or(|earliest| time < earliest) {
             return Err(Unreadable::TooEarly { earliest });
         }
-        self.readings.at(time, now).ok_or(Unreadable::Ambiguous)
+        self.chronology.at(time).ok_or(Unreadable::Ambiguous)
+    }
+
+    /// See [`Chronology::is_final`].
+    pub fn is_final(&self, time: i64, now: i64) -> bool {
+        self.chronology.is_final(time, now)
+    }
+
+    /// See [`Chronology::time_of`].
+    pub fn time_of(&self, timestamp: Timestamp) -> Option<i64> {
+        self.chronology.time_of(timestamp)
+    }
+
+    /// See [`Chronology::earliest_entry`].
+    pub fn earliest_entry(&self, time: EntryTime, ceiling: Timestamp) -> i64 {
+        self.chronology.earliest_entry(time, ceiling)
     }
 
     /// The entry that `key` had at `timestamp`, if its table has been replaced since.
@@ -234,38 +277,10 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use understudy_host::codec;
-
     use super::*;
-
-    const HOUR: i64 = 3_600_000_000;
 
     fn keeping_an_hour() -> History {
         History { retention: Duration::from_secs(3600), ..History::default() }
-    }
-
-    #[test]
-    fn a_busy_hour_stays_small_and_no_time_is_read_late() {
-        // Each timestamp is its own time, and there is one every millisecond.
-        let (mut history, now) = (keeping_an_hour(), 2 * HOUR);
-        (0..=now)
-            .step_by(1000)
-            .for_each(|time| drop(history.note_time(time, 1000, Timestamp(time as u64))));
-        let encoded = codec::encode(&history);
-        assert!(encoded.len() < 128 << 10, "{}", encoded.len());
-        let history: History = codec::decode(&encoded).unwrap();
-        for time in (HOUR..now).step_by(999_983) {
-            let early = time - history.timestamp_at(time, now).unwrap().0 as i64;
-            assert!(
-                (0..if now - time < 8_000_000 { 1000 } else { (now - time) / 1000 })
-                    .contains(&early)
-            );
-        }
-        assert_eq!(
-            history.timestamp_at(HOUR - 1, now),
-            Err(Unreadable::TooEarly { earliest: Some(HOUR) })
-        );
-        assert!((HOUR - HOUR / 30..=HOUR).contains(&(history.horizon.0 as i64)));
     }
 
     #[test]
@@ -283,36 +298,5 @@ mod tests {
         assert!(history.check_cut("quiet", Timestamp(0)).is_ok());
         assert!(history.check_cut("busy", Timestamp(59)).is_err());
         assert!(history.check_cut("busy", Timestamp(60)).is_ok());
-    }
-
-    /// Each note has the time of day and the true time, in seconds, and a timestamp.
-    fn read(notes: &[(i64, i64, u64)], times: &[i64]) -> Vec<Option<u64>> {
-        let (mut history, mut last) = (keeping_an_hour(), 0);
-        for &(shown, truly, issued) in notes {
-            let elapsed = truly - std::mem::replace(&mut last, truly);
-            history.note_time(shown * 1_000_000, elapsed * 1_000_000, Timestamp(issued));
-        }
-        let at = |time: &i64| history.timestamp_at(time * 1_000_000, last * 1_000_000);
-        times.iter().map(|time| at(time).ok().map(|timestamp| timestamp.0)).collect()
-    }
-
-    #[test]
-    fn a_clock_that_goes_back_hides_no_commit() {
-        let notes = [(10, 10, 1), (1000, 18, 2), (20, 20, 2), (30, 30, 3)];
-        assert_eq!(read(&notes, &[15, 25, 35]), [1, 2, 3].map(Some));
-    }
-
-    #[test]
-    fn a_clock_that_is_wrong_for_a_moment_spoils_only_the_times_of_that_moment() {
-        for error in [-60, 48 * 3600] {
-            let wrong = [(100 + error, 100, 4), (102 + error, 102, 5)];
-            let notes = [(10, 10, 1), (50, 50, 2), (90, 90, 3), wrong[0], wrong[1], (104, 104, 6)];
-            let twice = (error > 0).then_some(1);
-            assert_eq!(
-                read(&notes, &[20, 41, 60, 95, 105]),
-                [Some(1), twice, Some(2), Some(3), Some(6)]
-            );
-            assert_eq!(read(&notes, &[103]), [None]);
-        }
     }
 }

@@ -75,7 +75,10 @@ impl Lineage {
     pub fn count(&mut self, command: &Command) {
         let is_routine = matches!(
             command,
-            Command::AdvanceHorizon(..) | Command::NoteTime { .. } | Command::ForgetHistory(..)
+            Command::AdvanceHorizon(..)
+                | Command::NoteTime { .. }
+                | Command::DateEntry(..)
+                | Command::ForgetHistory(..)
         );
         // That counts itself, once the tenure before it has ended.
         let begins_tenure = matches!(command, Command::BeginTenure(_));

@@ -5,22 +5,23 @@
 //! or meaningless changes nothing, and its answer says so.
 
 mod changes;
+mod chronology;
 mod counters;
 mod decisions;
 mod dropped;
 mod history;
 mod lineage;
 mod nodes;
+mod past_tables;
 mod positions;
 mod proposals;
-mod readings;
 mod slices;
 mod timestamps;
 mod unsettled;
 pub(crate) mod updates;
 mod usage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ use understudy_placement::{
 use understudy_rows::TableId;
 
 use self::changes::Changes;
+pub use self::chronology::Unreadable;
+pub(crate) use self::chronology::{EntryTime, Scale};
 pub use self::counters::Counter;
 use self::counters::Counters;
 use self::decisions::Decisions;
@@ -50,10 +53,8 @@ pub use self::positions::{Claim, Positions};
 pub use self::proposals::{
     Change, ChangeResult, CommitDecision, Decision, Proposal, Refusal, Settled, When,
 };
-pub use self::readings::Unreadable;
 use self::slices::Slices;
-pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
-use self::timestamps::TimestampRange;
+use self::timestamps::{TIMED_RANGE_SIZE, TIMESTAMP_RANGE_SIZE, TimestampRange};
 use self::unsettled::Listed;
 pub(crate) use self::unsettled::{ListUpdate, SliceMask, Unsettled};
 pub use self::unsettled::{Outcomes, Stamp};
@@ -61,7 +62,7 @@ use self::updates::{Cursor, Subscription, Update};
 pub use self::usage::Resource;
 use self::usage::Usage;
 pub(crate) use self::usage::{MAX_RESOURCES, Reservation, forget_older_half};
-use crate::catalog::{Catalog, CatalogChange, CatalogEntry, Replacement};
+use crate::catalog::{Catalog, CatalogChange, Replacement};
 use crate::quarantine::Quarantine;
 use crate::{CouncilError, HistoryAccount};
 
@@ -112,8 +113,7 @@ pub(crate) enum Command {
         expired: bool,
     },
     AdvanceHorizon(Timestamp),
-    /// Ends each entry while history is kept. It has the council's time of day, and the
-    /// microseconds since this leader's last entry by its monotonic clock.
+    /// Ended each entry of format 8 while history was kept.
     NoteTime {
         now: i64,
         elapsed: i64,
@@ -132,6 +132,10 @@ pub(crate) enum Command {
     Hear(Witness),
     /// Gives up the history of each table, and of those that it replaced, below a timestamp.
     CutHistory(Vec<(TableId, Timestamp)>),
+    /// Ends each entry while history is kept, and dates the timestamps that the entry issues.
+    DateEntry(EntryTime),
+    /// Makes the answer for a time of day final, if this entry is later than that time.
+    FixTime(i64),
 }
 
 impl Command {
@@ -186,8 +190,20 @@ impl State {
 
     /// Applies one entry of the log, and gives an answer for each of its commands.
     pub fn apply_all(&mut self, commands: Vec<Command>) -> Vec<Bytes> {
+        let before = self.timestamps;
+        let time =
+            if let Some(&Command::DateEntry(time)) = commands.last() { Some(time) } else { None };
+        if let Some(first) = time.and_then(|time| self.history.chronology.first_timestamp(time)) {
+            self.timestamps.skip_to(first);
+        }
         let answers = commands.into_iter().map(|command| self.apply(command)).collect();
-        self.timestamps.reopen();
+        if let Some(time) = time {
+            let (first, last) = (Timestamp(before.ceiling + 1), Timestamp(self.timestamps.floor));
+            self.dropped.extend(self.history.note_time(time, first, last));
+            self.limit_backdated();
+        }
+        let size = if time.is_some() { TIMED_RANGE_SIZE } else { TIMESTAMP_RANGE_SIZE };
+        self.timestamps.reopen(before, size);
         answers
     }
 
@@ -261,9 +277,12 @@ impl State {
                 self.fold_catalog();
             }
             Command::NoteTime { now, elapsed } => {
-                let issued = Timestamp(self.timestamps.floor);
-                self.dropped.extend(self.history.note_time(now, elapsed, issued))
+                let (time, issued) = (EntryTime { now, elapsed }, Timestamp(self.timestamps.floor));
+                self.dropped.extend(self.history.note_reading(time, issued))
             }
+            // It concerns the whole entry.
+            Command::DateEntry(_) => {}
+            Command::FixTime(time) => self.history.chronology.note_asked(time),
             Command::SetRetention(retention) => {
                 let now = self.timestamps.stamp();
                 if retention.is_zero() || self.history.retention.is_zero() {
@@ -273,7 +292,7 @@ impl State {
             }
             Command::CutHistory(cuts) => self.cut_history(cuts),
             Command::ForgetHistory(horizon) => {
-                // Later readings must not be below the horizon.
+                // The present must stay readable.
                 let horizon = horizon.min(Timestamp(self.timestamps.floor));
                 self.dropped.extend(self.history.forget_before(horizon));
             }
@@ -302,61 +321,6 @@ impl State {
             }
         }
         self.dropped.extend(disowned);
-    }
-
-    /// See [`Client::history_accounts`](crate::Client::history_accounts).
-    pub fn history_accounts(
-        &self,
-        tables: &BTreeSet<TableId>,
-    ) -> BTreeMap<TableId, HistoryAccount> {
-        let account = |key: &str, author| HistoryAccount { author, key: key.to_owned() };
-        let former = self.history.former().filter(|it| tables.contains(&it.table));
-        let replaced = self.catalog.replacements().filter(|it| tables.contains(&it.table));
-        let current = self.catalog.tables().filter(|(table, ..)| tables.contains(table));
-        (former.map(|it| (it.table, it.account.clone())))
-            .chain(replaced.map(|it| (it.table, account(&it.key, it.author))))
-            .chain(current.map(|(table, key, author)| (table, account(key, author))))
-            .collect()
-    }
-
-    fn cut_history(&mut self, cuts: Vec<(TableId, Timestamp)>) {
-        let mut accounts = self.history_accounts(&cuts.iter().map(|(table, _)| *table).collect());
-        let mut by_key = Vec::new();
-        for (table, before) in cuts.into_iter().filter(|(it, _)| !self.dropped.contains(*it)) {
-            // The present must stay readable, and its reading has this timestamp.
-            let before = before.min(Timestamp(self.timestamps.floor));
-            self.history.cut_table(table, before);
-            by_key.extend(accounts.remove(&table).map(|account| (account.key, before)));
-        }
-        self.dropped.extend(self.history.cut_keys(by_key));
-    }
-
-    /// See [`Client::table_entry_at`](crate::Client::table_entry_at).
-    pub fn table_entry_at(
-        &self,
-        key: &str,
-        mut snapshot: Timestamp,
-        seen_at: Timestamp,
-    ) -> Result<(Option<CatalogEntry>, Timestamp), CouncilError> {
-        // A restore can give a new table the key of one that was dropped.
-        let mut removals = self.catalog.replacements().filter(|it| !it.has_successor);
-        if removals.any(|it| it.key == key && snapshot < it.until && it.until <= seen_at) {
-            return Ok((None, snapshot));
-        }
-        let horizon = self.history.horizon;
-        while snapshot >= horizon {
-            self.history.check_cut(key, snapshot)?;
-            let is_later = |it: &Replacement| it.key == key && it.until > snapshot;
-            let entry = (self.history.former_entry(key, snapshot).cloned())
-                .or_else(|| self.catalog.replacements().find(is_later).map(|it| it.entry))
-                .or_else(|| self.catalog.latest().get(key).cloned());
-            let table = entry.as_ref().and_then(|entry| entry.table);
-            match table.and_then(|table| self.history.before_backdated(table, snapshot)) {
-                Some(earlier) => snapshot = earlier,
-                None => return Ok((entry, snapshot)),
-            }
-        }
-        Err(CouncilError::SnapshotTooOld { snapshot, horizon })
     }
 
     /// The listed commits that have a write after `last`, and those that an adopter has settled but

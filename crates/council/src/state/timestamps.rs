@@ -9,7 +9,10 @@ use understudy_placement::Timestamp;
 
 /// Enough for seconds of snapshots while the log's disk stalls, and few enough that 64 bits last
 /// for centuries.
-pub(crate) const TIMESTAMP_RANGE_SIZE: u64 = 1 << 18;
+pub(super) const TIMESTAMP_RANGE_SIZE: u64 = 1 << 18;
+/// For timestamps that carry the [clock](super::chronology). A range then stands for 32 µs, which
+/// the next entry would have to wait for, if any log were that fast.
+pub(super) const TIMED_RANGE_SIZE: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TimestampRange {
@@ -27,7 +30,19 @@ impl TimestampRange {
         Timestamp(self.floor)
     }
 
-    pub fn reopen(&mut self) {
-        self.ceiling = self.floor + TIMESTAMP_RANGE_SIZE;
+    /// Makes the next stamp at least `first`.
+    pub fn skip_to(&mut self, first: Timestamp) {
+        self.ceiling = self.ceiling.max(first.0.saturating_sub(1));
+    }
+
+    /// Ends a log entry that began with the range `before`. That goes on, unless the entry has
+    /// issued a stamp.
+    pub fn reopen(&mut self, before: TimestampRange, size: u64) {
+        let goes_on = self.floor == before.floor && before.ceiling > before.floor;
+        self.ceiling = if goes_on { before.ceiling } else { self.floor + size };
+    }
+
+    pub fn middle(&self) -> u64 {
+        self.floor.midpoint(self.ceiling)
     }
 }

@@ -1,12 +1,14 @@
 //! The checkers, and the ways in which a run can fail them.
 
 mod cycles;
+mod past;
 mod serial;
 mod service;
 #[cfg(test)]
 mod tests;
 mod unchanged;
 
+pub use past::{PastAnswer, TimeOfDay, past};
 pub use service::{Stalls, service};
 pub use unchanged::{Unchanged, unchanged};
 

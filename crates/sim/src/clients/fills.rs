@@ -112,7 +112,7 @@ pub async fn act_on_totals(session: &mut Session) -> Result<()> {
     Ok(())
 }
 
-async fn insert_select(session: &mut Session, target: TableId, source: TableId) -> Result<()> {
+pub async fn insert_select(session: &mut Session, target: TableId, source: TableId) -> Result<()> {
     session.begin_bulk(target).await?;
     let read = session.select(source, Selection::All).await?;
     let copy = |item: Item| Item::new(session.system.unique(), item.band, item.amount);

@@ -7,6 +7,7 @@ mod counters;
 mod fills;
 mod medley;
 mod migrations;
+mod past;
 mod session;
 mod workloads;
 
@@ -47,6 +48,9 @@ pub fn start(system: &Arc<System>, gateway: &Coordinator) {
     }
     gateway.host().spawn(time_small_requests(system.clone(), gateway.clone()));
     gateway.host().spawn(ask_what_has_changed(system.clone(), gateway.clone()));
+    if !system.plan.history_retention.is_zero() {
+        gateway.host().spawn(past::ask_about_the_past(system.clone(), gateway.clone()));
+    }
 }
 
 async fn work(system: Arc<System>, gateway: Coordinator) {
@@ -121,6 +125,9 @@ pub async fn load(system: &Arc<System>) -> Result<(), Violation> {
         session.lock(ACCOUNTS, &keys).await?;
         keys.into_iter()
             .for_each(|key| session.put(ACCOUNTS, Item::new(key, key % 3, OPENING_BALANCE)));
+        if !session.system.plan.history_retention.is_zero() {
+            past::TABLES.into_iter().for_each(|it| session.enter_in_catalog(past::key_of(it), it));
+        }
         session.finish(Ok(())).await
     };
     let loaded = run_on(gateway.host(), load).await.map_err(Violation::NoConvergence)?;
@@ -139,8 +146,9 @@ pub async fn audit(system: &Arc<System>) -> Result<(), Violation> {
     eventually(async || {
         let gateway = system.gateway().await.map_err(|violation| violation.to_string())?;
         let mut session = Session::begin(system, &gateway, Kind::Uncontended);
+        let asked = gateway.clone();
         let audit = async move {
-            let statements = read_everything(&mut session).await;
+            let statements = read_everything(&mut session, &asked).await;
             session.finish(statements).await
         };
         run_on(gateway.host(), audit)
@@ -150,7 +158,7 @@ pub async fn audit(system: &Arc<System>) -> Result<(), Violation> {
     .await
 }
 
-async fn read_everything(session: &mut Session) -> Result<()> {
+async fn read_everything(session: &mut Session, gateway: &Coordinator) -> Result<()> {
     let mut tables: Vec<TableId> = FIXED.to_vec();
     for name in 0..workloads::TABLE_NAMES {
         tables.extend(session.look_up(name).await?);
@@ -159,7 +167,8 @@ async fn read_everything(session: &mut Session) -> Result<()> {
         session.query(table, Selection::All, Copies::Primary).await?;
         session.query(table, Selection::All, Copies::Fallback).await?;
     }
-    read_the_past(session).await
+    read_the_past(session).await?;
+    past::ask_again(session, gateway).await
 }
 
 /// Reads tables as they were just after some commits, whatever has befallen them since.
@@ -167,9 +176,10 @@ async fn read_the_past(session: &mut Session) -> Result<()> {
     for as_of in session.dice.shuffled(session.system.history.commits()).into_iter().take(6) {
         // Only the counters have additions that commit out of order.
         for table in [COUNTERS, session.dice.pick(&FIXED)] {
-            match session.query_as_of(table, as_of).await {
+            let copies = session.dice.pick(&[Copies::Primary, Copies::Fallback]);
+            match session.query_as_of(table, as_of, copies).await {
                 Err(TransactionError::SnapshotTooOld { .. }) => break,
-                read => read?,
+                read => drop(read?),
             }
             observer::count("clients: a table is read as it was");
         }

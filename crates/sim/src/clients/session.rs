@@ -277,13 +277,29 @@ impl Session {
     }
 
     /// As `FOR SYSTEM_TIME AS OF` does.
-    pub async fn query_as_of(&mut self, table: TableId, as_of: Timestamp) -> Result<()> {
+    pub async fn query_as_of(
+        &mut self,
+        table: TableId,
+        as_of: Timestamp,
+        copies: Copies,
+    ) -> Result<Vec<Item>> {
         let earlier = TableShape { as_of: Some(as_of.0), ..(*shape(table)).clone() };
-        let copies = self.dice.pick(&[Copies::Primary, Copies::Fallback]);
         let mut items = self.scan(Arc::new(earlier), &Selection::All, copies).await?;
         items.sort();
-        self.system.past_reads.lock().push(PastRead { table, as_of, items });
-        Ok(())
+        self.system.past_reads.lock().push(PastRead { table, as_of, items: items.clone() });
+        Ok(items)
+    }
+
+    /// Gives the snapshot of its catalog.
+    pub async fn begin_statement(&mut self) -> Result<Timestamp> {
+        self.transaction.next_statement().await?;
+        Ok(self.transaction.catalog().snapshot())
+    }
+
+    /// Gives a table that exists from the start an entry, which no listing here shows.
+    pub fn enter_in_catalog(&mut self, key: String, table: TableId) {
+        let entry = CatalogEntry { value: Default::default(), table: Some(table) };
+        self.transaction.change_catalog(key, Some(entry));
     }
 
     async fn scan(

@@ -276,7 +276,7 @@ impl Transaction {
     async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
         self.require_snapshot()?;
         if let Some(timestamp) = table.as_of {
-            return Box::pin(self.ready_to_read_as_of(Timestamp(timestamp))).await;
+            return Box::pin(self.ready_to_read_as_of(table, filter, Timestamp(timestamp))).await;
         }
         self.lock_added_rows(table, filter).await?;
         if self.locks.cover_reads {
@@ -289,13 +289,28 @@ impl Transaction {
     }
 
     /// History needs no lock, and shows none of the transaction's own changes. But a transaction
-    /// sees nothing later than its snapshot, so that has to move if it is earlier.
-    async fn ready_to_read_as_of(&mut self, timestamp: Timestamp) -> Result<()> {
+    /// sees nothing later than its snapshot, so that has to move if it is earlier. A move fails if
+    /// other reads have been overwritten, so it is left out if the snapshot has the same rows.
+    async fn ready_to_read_as_of(
+        &mut self,
+        table: &TableShape,
+        filter: &Filter,
+        timestamp: Timestamp,
+    ) -> Result<()> {
         self.confirm_snapshot().await?;
-        if timestamp > self.snapshot() {
-            self.move_snapshot(self.coordinator.timestamp().await?).await?;
+        if timestamp <= self.snapshot() {
+            return Ok(());
         }
-        Ok(())
+        let now = self.coordinator.timestamp().await?;
+        if !self.reads.is_empty() && self.check_catalog(timestamp).is_ok() {
+            let mut wanted = Reads::default();
+            wanted.add(&Arc::new(TableShape { as_of: None, ..table.clone() }), filter.clone());
+            match self.check_unchanged(&wanted, timestamp).await {
+                Err(TransactionError::Conflict { .. }) => {}
+                checked => return checked,
+            }
+        }
+        self.move_snapshot(now).await
     }
 
     async fn ready_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
