@@ -55,6 +55,9 @@ issues](../../docs/known-issues.md).
 
 | what happened |
 | --- |
+| [One time gave other rows when it was asked about again](as-of-moves-as-it-ages.md) |
+| [`AS OF` showed a fill that committed while the query waited](as-of-races-with-backdating.md) |
+| [`AS OF` cast old values, and ignored `USING`](as-of-ignores-using.md) |
 | [`AS OF` gave null for some added columns](as-of-loses-added-default.md) |
 | [`AS OF` missed commits from after its transaction's snapshot](as-of-misses-recent-commits.md) |
 | [`AS OF` showed a fill at a time before it was sent](as-of-shows-backdated-commit-early.md) |
@@ -222,6 +225,7 @@ issues](../../docs/known-issues.md).
 | what happened |
 | --- |
 | [A restored view showed a column that it had hidden, and broken definitions were restored in silence](restored-view-shows-a-hidden-column.md) |
+| [A new grant opened rows that had been masked or deleted before it](grant-opens-the-past.md) |
 | [One bad Parquet file killed every worker](bad-parquet-file-kills-every-worker.md) |
 | [A forged backup killed workers, and could name files outside itself](forged-backup-kills-workers.md) |
 | [Hundreds of slow statements froze a gateway](slow-statements-take-every-thread.md) |

@@ -8,8 +8,10 @@ use serde::Deserializer;
 use understudy_formats::{Encoded, Format, changed_in};
 use understudy_rows::{ColumnId, Spread};
 
-use crate::access::{Rights, Role, RoleSettings};
-use crate::catalog::{AddedWith, FunctionReads, Oid, Relation, ViewOptions, oid_in_key};
+use crate::access::{Link, Rights, Role, RoleSettings};
+use crate::catalog::{
+    AddedWith, Conversion, DatedEntry, FunctionReads, Oid, Relation, ViewOptions, oid_in_key,
+};
 use crate::sequences::Origin;
 
 understudy_formats::stored_types! {
@@ -21,6 +23,8 @@ understudy_formats::stored_types! {
     "role" => Role,
     "role-settings" => RoleSettings,
     "rights" => Rights,
+    "dated-links" => DatedEntry<Link>,
+    "dated-conversions" => DatedEntry<Conversion>,
 }
 
 pub fn spread<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Spread>, D::Error> {

@@ -6,6 +6,7 @@
 //! | `password/OID` | its SCRAM verifier, apart so that changing it disturbs no plan and no transaction |
 //! | `settings/OID` | its [`RoleSettings`], apart for the same reason |
 //! | `rights/OBJECT` | the [`Rights`] of a relation, a schema or the database, unless they are the default |
+//! | `dated/role/NAME`, `dated/rights/OBJECT` | [since when](since) each membership or grant has held |
 //!
 //! Privileges are checked when a statement is planned, and the entries that the check read join the
 //! plan's dependencies. So a kept plan is as safe as a new one, a change of rights is as
@@ -18,6 +19,7 @@ mod rights;
 mod roles;
 mod settings;
 mod shown;
+mod since;
 
 use understudy_formats::{Encoded, Stored};
 use understudy_transaction::{CatalogEntry, Transaction};
@@ -29,6 +31,7 @@ pub use rights::{Object, Rights};
 pub use roles::{ADMINISTRATOR, Actor, MAX_PASSWORD_BYTES, Role, RoleId, all_roles};
 pub use settings::RoleSettings;
 pub use shown::shown_access;
+pub use since::{Link, Memberships};
 
 pub fn put(transaction: &mut Transaction, key: String, value: &impl Stored) {
     transaction.change_catalog(key, Some(CatalogEntry { value: Encoded::of(value), table: None }));

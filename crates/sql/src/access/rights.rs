@@ -6,7 +6,7 @@ use understudy_values::Result;
 
 use super::put;
 use super::roles::RoleId;
-use crate::catalog::{BUILT_IN_SCHEMAS, Entries, Oid};
+use crate::catalog::{BUILT_IN_SCHEMAS, Entries, Oid, forget_dates};
 use crate::syntax::Privileges;
 
 #[derive(Clone, Copy)]
@@ -28,20 +28,26 @@ impl Object<'_> {
         Ok(catalog.decoded(self.key())?.unwrap_or_else(|| self.default_rights()))
     }
 
-    pub fn set_rights(self, transaction: &mut Transaction, rights: &Rights) {
-        match *rights == self.default_rights() {
-            true => self.forget(transaction),
-            false => put(transaction, self.key(), rights),
-        }
+    pub fn set_rights(self, transaction: &mut Transaction, rights: &Rights) -> Result<()> {
+        self.date_rights(transaction, rights)?;
+        self.store(transaction, rights);
+        Ok(())
     }
 
     /// For an object that has just been made.
     pub fn give_to(self, transaction: &mut Transaction, owner: RoleId) {
-        self.set_rights(transaction, &Rights { owner, grants: Vec::new() });
+        self.store(transaction, &Rights { owner, grants: Vec::new() });
     }
 
     pub fn forget(self, transaction: &mut Transaction) {
-        if transaction.catalog().get(&self.key()).is_some() {
+        self.store(transaction, &self.default_rights());
+        forget_dates(transaction, &self.key());
+    }
+
+    fn store(self, transaction: &mut Transaction, rights: &Rights) {
+        if *rights != self.default_rights() {
+            put(transaction, self.key(), rights);
+        } else if transaction.catalog().get(&self.key()).is_some() {
             transaction.change_catalog(self.key(), None);
         }
     }
@@ -59,7 +65,7 @@ impl Object<'_> {
         }
     }
 
-    fn key(self) -> String {
+    pub(super) fn key(self) -> String {
         match self {
             Object::Database => "rights/database".to_owned(),
             Object::Schema(name) => format!("rights/schema/{name}"),

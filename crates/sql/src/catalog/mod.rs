@@ -13,6 +13,7 @@
 //! | `options/OID` | a view's [`ViewOptions`], if it has any |
 //! | `reads/OID` | a function's [`FunctionReads`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
+//! | `dated/relation/OID` | a table's recent [`Conversion`]s, as a [`Dated`] list |
 //! | `restored` | a number that each full restore changes: see [`RESTORED`] |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and
@@ -25,6 +26,8 @@
 //! The entries that hold nothing are *pointers*, derived from a relation's own entry. They let DDL
 //! find what depends on an object by reading one prefix, and that read can be validated at commit.
 
+mod conversions;
+mod dated;
 mod function_reads;
 mod links;
 mod literals;
@@ -42,6 +45,8 @@ use understudy_rows::{ColumnId, TableId};
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 use understudy_values::{Result, SqlError, quote_identifier};
 
+pub use conversions::{Conversion, PastColumn};
+pub use dated::{Dated, DatedEntry, UNCOMMITTED, forget_dates};
 pub use function_reads::FunctionReads;
 pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
 pub use literals::{is_regclass_cast, is_word, oid_literals};

@@ -257,6 +257,14 @@ impl TableDefinition {
             .expect("whatever names a column is dropped with it")
     }
 
+    /// What one of its columns holds in the rows that are older than the column.
+    pub fn first_value_of(&self, column: &ColumnDefinition) -> AddedWith {
+        match self.added_with.iter().find(|(id, _)| *id == column.id) {
+            Some((_, noted)) => noted.clone(),
+            None => AddedWith::Value(column.missing.clone(), column.sql_type),
+        }
+    }
+
     pub fn name_of(&self, id: ColumnId) -> &str {
         &self.columns[self.position_of(id)].name
     }

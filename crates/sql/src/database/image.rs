@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use understudy_binder::RelationColumn;
+use understudy_council::CatalogChange;
 use understudy_formats::{Encoded, Format};
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::{CatalogEntry, ReadView, Transaction};
@@ -65,7 +66,7 @@ impl Database {
             let entries =
                 catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
             let mut entries = BTreeMap::from_iter(entries);
-            entries.remove(RESTORED);
+            entries.retain(|key, _| key != RESTORED && !key.starts_with(CatalogChange::DATED));
             // A backup is a reader like any other: no commit may be backdated behind its back.
             entries.keys().for_each(|key| catalog.rely_on(key));
             catalog.note_listing("");
@@ -106,8 +107,10 @@ impl Database {
         let mut transaction = self.0.services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         transaction.catalog().note_listing("");
-        // Counters outlast their sequences.
-        let is_object = |key: &str| key != RESTORED && !key.starts_with(sequences::COUNTERS);
+        // Counters outlast their sequences, and dates the rights that are the default again.
+        let lasting = [sequences::COUNTERS, CatalogChange::DATED];
+        let is_object =
+            |key: &str| key != RESTORED && !lasting.iter().any(|it| key.starts_with(it));
         if transaction.catalog().scan("").any(|(key, _)| is_object(key)) {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));

@@ -167,6 +167,7 @@ impl Database {
         let identity = Identity {
             user: login.user.into(),
             role: account.role.id.clone(),
+            caller: None,
             is_superuser: account.role.is_superuser,
             database: login.database,
             process_id,

@@ -135,6 +135,7 @@ fn administrator() -> Result<ClientState> {
     let identity = Identity {
         user: role.name.as_str().into(),
         role,
+        caller: None,
         is_superuser: true,
         database: DATABASE_NAME.to_owned(),
         process_id: 0,
@@ -162,7 +163,10 @@ fn broken_parts(scope: &Scope, relation: &Relation) -> Result<Vec<String>> {
         found.extend(outcome.err().map(|error| format!("{part}does not work: {}", words(&error))));
     };
     if let Some(view) = relation.view() {
-        note(String::new(), checking().bind_view(&relation.name, view, &[], None).map(drop));
+        note(
+            String::new(),
+            checking().bind_view((relation.oid, &relation.name), view, &[], None).map(drop),
+        );
     }
     if let Some(function) = relation.function() {
         let mut scope = checking();

@@ -100,28 +100,6 @@ impl Scope {
         Ok(true)
     }
 
-    /// Reading a view `AS OF` takes `SELECT` on all that is under it. The view may hide rows by
-    /// marks or lists that were not there yet, so its reader must not be able to choose the time.
-    pub fn may_read_history(&self, actor: &Actor, relation: &Relation) -> Result<()> {
-        let (mut unvisited, mut seen) = (Vec::from_iter(read_by(relation)), HashSet::default());
-        while let Some(oid) = unvisited.pop() {
-            understudy_values::checkpoint()?;
-            if !seen.insert(oid) {
-                continue;
-            }
-            let Some(under) = self.find_oid(oid)? else { continue };
-            if !under.is_temporary() {
-                let rights = Object::Relation(under.oid).rights(self)?;
-                if !actor.holds(&rights).include(Privileges::SELECT) {
-                    return Err(denied_for(&under)
-                        .with_hint("AS OF for a view needs SELECT on everything that it reads."));
-                }
-            }
-            unvisited.extend(read_by(&under));
-        }
-        Ok(())
-    }
-
     /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
     fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
         let (mut unvisited, mut seen) = (Vec::new(), HashSet::default());
@@ -246,12 +224,12 @@ impl Scope {
 
 /// What a view reads, last first. These may form a circle even if the view can be bound, since they
 /// include what its functions read when it was made.
-fn read_by(relation: &Relation) -> impl Iterator<Item = Oid> {
+pub(super) fn read_by(relation: &Relation) -> impl Iterator<Item = Oid> {
     let bindings = if let Body::View(view) = &relation.body { &view.bindings[..] } else { &[] };
     bindings.iter().rev().filter(|binding| binding.is_read()).map(|binding| binding.oid)
 }
 
-fn denied_for(relation: &Relation) -> SqlError {
+pub(super) fn denied_for(relation: &Relation) -> SqlError {
     denied(format_args!("for {} {}", relation.kind(), relation.name))
 }
 

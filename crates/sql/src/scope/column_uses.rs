@@ -61,8 +61,9 @@ impl Scope {
         // view's own uses, and is no reason to drop the view.
         for binds_bodies in [true, false] {
             let scope = self.fork().with_purpose(Purpose::Outlining { binds_bodies });
-            let (used, outcome) = scope
-                .in_view(view, &[], None, |binder| Ok(binder.fields_used(&*view.query.query()?)))?;
+            let (used, outcome) = scope.in_view(None, view, &[], None, |binder| {
+                Ok(binder.fields_used(&*view.query.query()?))
+            })?;
             checkpoint()?;
             match outcome {
                 _ if used.contains(field) => return Ok(true),

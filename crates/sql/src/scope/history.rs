@@ -1,9 +1,9 @@
-//! `FOR SYSTEM_TIME AS OF`: a table's rows at an earlier time, under today's name, columns and
-//! privileges.
+//! `FOR SYSTEM_TIME AS OF`: a table's rows at an earlier time, under today's name and columns.
 //!
 //! The council turns the time into a timestamp, which goes into the shape of the table that is
 //! scanned. It also says which stored table held the rows then, since `TRUNCATE` and some kinds of
-//! `ALTER` replace that. Its columns are matched to today's by their ids.
+//! `ALTER` replace that. [`past_columns`](super::past_columns) gives those rows today's columns,
+//! and [`past_privileges`](super::past_privileges) says who may read them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,19 +11,19 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
-use understudy_binder::{self as binder, RelationColumn, explicit_cast};
+use datafusion::logical_expr::Expr;
+use understudy_binder::{self as binder, RelationColumn};
 use understudy_council::{CouncilError, Unreadable};
-use understudy_functions::{rounded, unknown_value, unpacked};
 use understudy_placement::Timestamp;
-use understudy_rows::{Value, array_of};
+use understudy_rows::Value;
 use understudy_values::{Result, SqlError, SqlState, SqlType, display_value};
 
+use super::past_columns::PastRows;
 use super::{Purpose, Scope};
-use crate::catalog::{self, AddedWith, ColumnDefinition, Relation, Table};
+use crate::catalog::{self, Conversion, Relation, Table};
 use crate::error::failed;
 use crate::services::wait_for;
 
@@ -32,11 +32,7 @@ const LIMITS_OF_HISTORY: &str =
 
 /// Stands for a time that cannot be looked up, in a plan that is made only for its types. No worker
 /// would read a table at it.
-const UNKNOWN: Timestamp = Timestamp(0);
-
-/// The microseconds by which a gateway's clock may differ from the council's and still be used,
-/// since it is more exact than a time that came over the network.
-const CLOCK_TOLERANCE: i64 = 50_000;
+pub(super) const UNKNOWN: Timestamp = Timestamp(0);
 
 /// One time must mean one timestamp throughout a transaction.
 pub struct PastTimes {
@@ -64,7 +60,8 @@ impl Scope {
         let asked = own_time();
         let Some(answer) = wait_for(self.services.council().time_of_day()) else { return Ok(0) };
         let answer = answer.map_err(failed)?;
-        let agrees = (asked - CLOCK_TOLERANCE..=own_time() + CLOCK_TOLERANCE).contains(&answer);
+        // The gateway's own clock is used unless this shows it to differ.
+        let agrees = (asked..=own_time()).contains(&answer);
         // The greatest that it can be, so that the present lacks no commit.
         let offset = if agrees { 0 } else { answer - asked };
         Ok(*self.moments.as_of.lock().clock_offset.get_or_insert(offset))
@@ -147,49 +144,25 @@ impl Scope {
         };
         let former = Table::new(catalog::decode::<Relation>(&entry.value)?)?.as_of(timestamp);
         // DataFusion takes two scans of one name for the same rows.
-        let rows = former.scan(&format!("{}_as_of_{}", table.name, timestamp.0))?;
-        let stored = rows.schema().columns();
-        let value = |column: &ColumnDefinition| {
-            let unknown = |when| {
-                let what = format!("column \"{}\" as of a time before {when}", column.name);
-                unknown_value(&what, stored[0].clone().into(), column.sql_type)
-            };
-            let value = match former.definition.columns.iter().position(|it| it.id == column.id) {
-                Some(at) => {
-                    let (value, was) = (stored[at].clone().into(), former.columns[at].sql_type);
-                    // `USING` can change a type to one that it has no cast to.
-                    explicit_cast(value, was, column.sql_type, self.context)
-                        .unwrap_or_else(|_| unknown("its type was changed"))
-                }
-                None => {
-                    let noted = table.definition.added_with.iter().find(|it| it.0 == column.id);
-                    let missing = AddedWith::Value(column.missing.clone(), column.sql_type);
-                    let value = self.first_value(noted.map_or(&missing, |it| &it.1), column)?;
-                    value.unwrap_or_else(|| unknown("it was added"))
-                }
-            };
-            Ok(column.precision.into_iter().fold(value, rounded).alias(&column.name))
-        };
-        let values = table.definition.columns.iter().map(value).collect::<Result<Vec<_>>>()?;
-        // Today's key was unique then only if it was the key then, and no cast has merged values.
+        let mut rows = PastRows::scan(&former, &format!("{}_as_of_{}", table.name, timestamp.0))?;
+        let conversions = Conversion::after(self, table.oid, timestamp)?;
+        for (step, conversion) in conversions.iter().enumerate() {
+            rows = rows.convert(conversion, step)?;
+        }
+        // Today's key was unique then only if it was the key then, and nothing has merged values.
         let key_of = |table: &Table| {
             let columns = table.shape.key.iter().map(|&at| &table.definition.columns[at]);
             Vec::from_iter(columns.map(|it| (it.id, it.sql_type, it.precision)))
         };
-        if key_of(&former) != key_of(table) {
+        let mut converted = conversions.iter().flat_map(|it| &it.outputs).map(|(it, _)| it.id);
+        if key_of(&former) != key_of(table)
+            || converted.any(|it| table.definition.key.contains(&it))
+        {
             primary_key.clear();
         }
-        let plan = LogicalPlanBuilder::new(rows).project(values)?.build()?;
+        let plan = rows.into_columns_of(table, self.context)?;
         let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
         Ok(binder::Relation::Table { source, columns, primary_key })
-    }
-
-    /// What a column was added with, as a value of today's type, if that can be had.
-    fn first_value(&self, added: &AddedWith, column: &ColumnDefinition) -> Result<Option<Expr>> {
-        let AddedWith::Value(value, was) = added else { return Ok(None) };
-        let array = array_of(was.packed().column_type()?, [value])?;
-        let value = unpacked(lit(ScalarValue::try_from_array(&array, 0)?), *was);
-        Ok(explicit_cast(value, *was, column.sql_type, self.context).ok())
     }
 }
 

@@ -13,6 +13,8 @@ mod history;
 mod introspection;
 mod live;
 mod namesakes;
+mod past_columns;
+mod past_privileges;
 mod sequence_functions;
 mod sql_functions;
 mod stored_sql;
@@ -59,6 +61,8 @@ use crate::variables::{PendingSettings, Variables};
 pub struct Identity {
     pub user: Arc<str>,
     pub role: RoleId,
+    /// The session's own role, while it [runs another's SQL](Scope::as_role).
+    pub caller: Option<RoleId>,
     /// Whether it was a superuser at login. Privilege checks read the catalog instead.
     pub is_superuser: bool,
     pub database: String,
@@ -316,6 +320,7 @@ impl Scope {
         let identity = Identity {
             user: owner.name.as_str().into(),
             role: owner,
+            caller: self.identity.caller.clone().or_else(|| Some(self.identity.role.clone())),
             is_superuser: false,
             database: self.identity.database.clone(),
             process_id: self.identity.process_id,
@@ -566,14 +571,16 @@ impl Scope {
         owners: &[RoleId],
         as_of: Option<Timestamp>,
     ) -> Result<binder::Relation> {
+        // This comes first, because planning a read of the past can make a fill of it fail.
+        if let Some(timestamp) = as_of.filter(|_| !self.is_outlining()) {
+            self.may_read(relation)?;
+            self.may_read_past(relation, timestamp)?;
+        }
         let described = self.describe(relation.clone(), known, owners, as_of)?;
         if self.is_outlining() {
             return Ok(described);
         }
         self.may_read(relation)?;
-        if as_of.is_some() {
-            self.may_read_history(&self.actor()?, relation)?;
-        }
         let binding =
             Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
         let mut notes = self.notes.lock();

@@ -19,8 +19,8 @@ use understudy_values::{Result, SqlState, SqlType};
 use super::column_uses::outline;
 use super::sql_functions::{BodyScope, called_name};
 use super::{Concealment, Needed, Scope, computed};
-use crate::access::{Actor, RoleId};
-use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
+use crate::access::RoleId;
+use crate::catalog::{Binding, Body, Oid, Relation, Table, ViewDefinition, ViewOptions, as_known};
 
 /// This limit also stops a view that was replaced by one that selects from itself.
 const MAX_VIEW_DEPTH: usize = 24;
@@ -50,8 +50,12 @@ impl Scope {
                 let guarded = (is_barrier || is_restricted) && !relation.is_temporary();
                 let own = guarded.then(|| self.within_view(view, Some(&relation.schema)));
                 let own = own.transpose()?;
-                let (mut plan, columns) =
-                    own.as_ref().unwrap_or(self).bind_view(&relation.name, view, &within, as_of)?;
+                let (mut plan, columns) = own.as_ref().unwrap_or(self).bind_view(
+                    (relation.oid, &relation.name),
+                    view,
+                    &within,
+                    as_of,
+                )?;
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
                     if !self.could_read_directly(view, &[])? {
@@ -104,9 +108,11 @@ impl Scope {
         Ok(self.with_view_path(Some(path.into())))
     }
 
-    /// Calls `bind` with a binder for the view's query.
+    /// Calls `bind` with a binder for the view's query. Without the view's `oid` no privilege is
+    /// checked, so the plan must not be run.
     pub(super) fn in_view<T>(
         &self,
+        oid: Option<Oid>,
         view: &ViewDefinition,
         owners: &[RoleId],
         as_of: Option<Timestamp>,
@@ -116,14 +122,14 @@ impl Scope {
         let has_calls = bindings.iter().any(|binding| called_name(binding).is_some());
         let own = has_calls.then(|| self.within_view(view, None)).transpose()?;
         let bodies = BodyScope { scope: own.as_ref().unwrap_or(self), bindings, owners, as_of };
-        let names = ViewScope { scope: self, bindings, owners, as_of, bodies };
+        let names = ViewScope { scope: self, oid, bindings, owners, as_of, bodies };
         bind(Binder::new(&names, self.context, &[]))
     }
 
     /// Fails unless the view still gives the columns that it was made with.
     pub fn bind_view(
         &self,
-        name: &str,
+        (oid, name): (Oid, &str),
         view: &ViewDefinition,
         owners: &[RoleId],
         as_of: Option<Timestamp>,
@@ -132,7 +138,7 @@ impl Scope {
             return Err(SqlState::new("42P17")
                 .error(format!("view \"{name}\" is recursive, or nested too deeply")));
         }
-        let planned = self.in_view(view, owners, as_of, |mut binder| {
+        let planned = self.in_view(Some(oid), view, owners, as_of, |mut binder| {
             if self.notes.lock().leaves_now_open {
                 binder = binder.leaving_now_open();
             }
@@ -183,6 +189,7 @@ fn may_drop_rows(plan: &LogicalPlan) -> Result<bool> {
 /// What names mean inside one view.
 struct ViewScope<'s> {
     scope: &'s Scope,
+    oid: Option<Oid>,
     bindings: &'s [Binding],
     owners: &'s [RoleId],
     as_of: Option<Timestamp>,
@@ -242,15 +249,15 @@ impl binder::Catalog for ViewScope<'_> {
     }
 
     fn relation_as_of(&self, name: &[String], time: &Expr) -> Result<Option<binder::Relation>> {
-        let found = self.read(name, Some(self.scope.timestamp_at(time)?))?;
+        let timestamp = self.scope.timestamp_at(time)?;
         let binding = self.bindings.iter().find(|binding| binding.written == name);
-        if let Some(binding) = binding.filter(|_| !self.scope.is_outlining()) {
-            // It is the view's owner who chose the time.
+        if let Some((view, binding)) = self.oid.zip(binding).filter(|_| !self.scope.is_outlining())
+            && let Some(read) = self.scope.find_oid(binding.oid)?
+        {
             let owner = self.owners.last().unwrap_or(&self.scope.identity.role);
-            let (owner, read) = (Actor::of(self.scope, owner)?, self.scope.find_oid(binding.oid)?);
-            read.map_or(Ok(()), |read| self.scope.may_read_history(&owner, &read))?;
+            self.scope.view_may_read_past((view, owner), &read, timestamp)?;
         }
-        Ok(found)
+        self.read(name, Some(timestamp))
     }
 
     fn table_function(

@@ -477,7 +477,7 @@ impl Reader<'_> {
         if self.take_any(&["TYPE", "SET DATA TYPE"]).is_some() {
             let (sql_type, precision) = self.column_type()?;
             self.refuse(&["COLLATE"], "ALTER COLUMN")?;
-            let using = self.after("USING", Self::expression)?.map(Box::new);
+            let using = self.after("USING", Self::kept_expression)?;
             return Ok(Alteration::SetType { column, sql_type, precision, using });
         } else if self.take("RESTART") {
             return self.restart(Some(column));

@@ -191,7 +191,8 @@ pub enum Alteration {
         column: String,
         sql_type: SqlType,
         precision: Option<u8>,
-        using: Option<Box<ast::Expr>>,
+        /// With its text, for the catalog to keep.
+        using: Option<(Box<ast::Expr>, SqlText)>,
     },
     SetNotNull {
         column: String,

@@ -255,6 +255,13 @@ impl<'t> Reader<'t> {
         SqlText::as_written(self.with_text(step)?.1)
     }
 
+    /// An expression to be bound at once, and its text for the catalog to keep.
+    #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
+    pub fn kept_expression(&mut self) -> Result<(Box<ast::Expr>, SqlText)> {
+        let (expression, text) = self.with_text(Self::expression)?;
+        Ok((Box::new(expression), SqlText::as_written(text)?))
+    }
+
     /// Where the next token starts, in bytes.
     fn offset(&mut self) -> usize {
         let next = self.tokens.parser.peek_token_ref();

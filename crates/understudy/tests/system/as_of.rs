@@ -13,7 +13,7 @@ const STOCK: &str = "CREATE TABLE stock (sku int PRIMARY KEY, units int NOT NULL
 const LOADED: [&str; 1] = ["50000 225000"];
 
 /// The clause that reads tables as they are now. Every commit so far is in it and no later one.
-async fn as_of_now(client: &Client) -> String {
+pub async fn as_of_now(client: &Client) -> String {
     let now = rows(client, "SELECT clock_timestamp()").await.concat();
     format!("FOR SYSTEM_TIME AS OF '{now}'")
 }
@@ -94,9 +94,10 @@ async fn history_is_read_with_todays_columns_and_privileges() {
     let one = format!("SELECT * FROM stock {then} WHERE item = 7");
     assert_eq!(rows(&client, &one).await, ["7 7 shelf NULL"]);
 
+    assert_eq!(totals(&connect(&url_for(&system, "ann")).await, &then).await, LOADED);
     rows(&client, "REVOKE SELECT ON stock FROM ann; GRANT SELECT ON stock TO bob").await;
     assert_eq!(refusal(&connect(&url_for(&system, "ann")).await, &one).await.0, "42501");
-    assert_eq!(totals(&connect(&url_for(&system, "bob")).await, &then).await, LOADED);
+    assert_eq!(refusal(&connect(&url_for(&system, "bob")).await, &one).await.0, "42501");
 
     // The new owner of a name inherits nothing.
     rows(&client, "DROP TABLE stock; CREATE TABLE stock (units int)").await;
@@ -133,7 +134,7 @@ async fn a_later_column_has_the_default_that_it_was_added_with() {
     }
     let known = format!("SELECT k, list, length(long), wider FROM t {then} WHERE k > 0");
     assert_eq!(rows(&client, &known).await, ["1 {1,2} 5000 5.0"]);
-    assert_eq!(refusal(&client, &format!("SELECT word FROM t {then}")).await.0, "22P02");
+    assert_eq!(rows(&client, &format!("SELECT word FROM t {then}")).await, ["4"]);
     assert_eq!(refusal(&client, &format!("SELECT number FROM t {then}")).await.0, "0A000");
 }
 
@@ -328,6 +329,32 @@ async fn a_time_after_the_snapshot_shows_every_commit_before_it() {
 }
 
 #[tokio::test]
+async fn a_time_after_the_snapshot_moves_it_only_for_a_table_that_has_changed_by_then() {
+    let system = System::start(&["--workers", "2"]);
+    let (reader, writer) = (system.connect().await, system.connect().await);
+    rows(&writer, "CREATE TABLE busy AS SELECT 1 n; CREATE TABLE quiet AS SELECT 1 n").await;
+    rows(&reader, "BEGIN; SELECT * FROM busy").await;
+    let before = as_of_now(&writer).await;
+    rows(&writer, "UPDATE busy SET n = 2").await;
+    assert_eq!(rows(&reader, &format!("SELECT n FROM busy {before}")).await, ["1"]);
+    let after = as_of_now(&writer).await;
+    assert_eq!(rows(&reader, &format!("SELECT n FROM quiet {after}")).await, ["1"]);
+    assert_eq!(refusal(&reader, &format!("SELECT n FROM busy {after}")).await.0, "40001");
+}
+
+#[tokio::test]
+async fn a_time_that_is_just_ahead_is_waited_for() {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int)").await;
+    let soon = rows(&client, "SELECT clock_timestamp() + interval '1.5 s'").await.concat();
+    let query = format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{soon}'");
+    assert_eq!(rows(&client, &query).await, ["0"]);
+    rows(&client, "INSERT INTO t VALUES (1)").await;
+    assert_eq!(rows(&client, &query).await, ["0"]);
+}
+
+#[tokio::test]
 async fn history_is_read_without_locking_the_rows_that_the_reader_has_added_to() {
     let system = System::start(&["--workers", "2"]);
     let (reader, till) = (system.connect().await, system.connect().await);
@@ -356,7 +383,7 @@ async fn a_restored_table_has_none_of_the_history_of_a_dropped_one() {
 }
 
 #[tokio::test]
-async fn a_table_that_was_copied_keeps_its_key_and_the_columns_that_can_be_cast() {
+async fn a_table_that_was_copied_keeps_its_key() {
     let system = System::start(&["--workers", "2"]);
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (k int PRIMARY KEY, v int, day int)").await;
@@ -364,7 +391,7 @@ async fn a_table_that_was_copied_keeps_its_key_and_the_columns_that_can_be_cast(
     let then = as_of_now(&client).await;
     rows(&client, "ALTER TABLE t ALTER day TYPE date USING date '2020-01-01' + day").await;
     assert_eq!(rows(&client, &format!("SELECT k, v FROM t {then} GROUP BY k")).await, ["1 2"]);
-    assert_eq!(refusal(&client, &format!("SELECT day FROM t {then}")).await.0, "0A000");
+    assert_eq!(rows(&client, &format!("SELECT day FROM t {then}")).await, ["2020-01-04"]);
 }
 
 /// Adds `CLOCK_ERROR` seconds to the first gateway's time of day.

@@ -341,6 +341,10 @@ async fn a_views_reader_cannot_choose_a_time_before_it_hid_anything() {
     assert_eq!(rows(&ann, "SELECT * FROM counted").await, ["1"]);
 
     rows(&root, "GRANT SELECT ON secret TO ann").await;
+    error_text(&ann, &format!("SELECT * FROM lab.called {then}"), "42501").await;
+    rows(&root, "DELETE FROM embargo").await;
+    let then = crate::as_of::as_of_now(&root).await;
+    rows(&root, "INSERT INTO embargo VALUES (1)").await;
     assert_eq!(rows(&ann, &format!("SELECT * FROM lab.called {then}")).await, [SECRET]);
     rows(&ann, &format!("CREATE VIEW lab.old AS SELECT word FROM released {then}")).await;
     assert_eq!(rows(&ann, "SELECT * FROM lab.old").await, [SECRET]);

@@ -2,6 +2,8 @@
 
 mod access;
 mod as_of;
+mod as_of_columns;
+mod as_of_privileges;
 mod backup;
 mod batch;
 mod break_in;

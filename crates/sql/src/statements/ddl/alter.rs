@@ -31,8 +31,9 @@ use super::sequences::{
     default_for, restart_sequence, retype_sequence, sequence_owner, sequences_of,
 };
 use super::{ensure_free, new_table_id, store_relation};
+use crate::access::Object;
 use crate::bulk::{by_position, checked, project};
-use crate::catalog::{self, Body, Oid, Relation, Table, TableDefinition, ViewOptions};
+use crate::catalog::{self, Body, Conversion, Oid, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler, Inputs};
 use crate::scope::SequenceUses;
@@ -213,6 +214,9 @@ fn rename_relation(
     } {
         rename_relation(context, &mut sequence, Some(&schema), None)?;
         store_relation(context, &sequence);
+    }
+    if schema != relation.schema && relation.table().is_some() {
+        Object::Relation(relation.oid).date_move(context.transaction, &relation.schema)?;
     }
     catalog::remove(context.transaction, relation);
     (relation.schema, relation.name) = (schema, name);
@@ -489,6 +493,7 @@ async fn set_types(
     let (scope, mut table) = (context.scope(), old.definition.clone());
     // The new values in the statement's order, and which of them each position takes.
     let (mut values, mut converted) = (Vec::new(), BTreeMap::new());
+    let mut conversion = Conversion::of(&before, scope.context);
     for part in parts {
         let Alteration::SetType { column: name, sql_type, precision, using } = part else {
             unreachable!("the parts are of one pass")
@@ -524,11 +529,15 @@ async fn set_types(
             return Err(SqlError::unsupported("altering the type of a column that a view uses"));
         }
 
-        let written = using.as_deref().cloned().unwrap_or(build::column(&old.name, name));
+        let (written, text) = match using {
+            Some((written, text)) => ((**written).clone(), text.clone()),
+            None => (build::column(&old.name, name), SqlText::default().name(name)),
+        };
         let (target, tables) =
             (ResultColumn { name: name.clone(), sql_type }, [before.called(&old.name)]);
         let value =
             Compiler::new(&scope, &[]).binder.expression(&written, &tables, Some(&target))?;
+        conversion.add(&before, column, text, &value.expr);
         let scanned =
             |at: usize| Expr::Column(Column::new(Some("altered"), &before.columns[at].name));
         converted.insert(position, values.len());
@@ -566,6 +575,13 @@ async fn set_types(
     relation.body = Body::Table(table);
     fill(context, Table::new(relation.clone())?, rows).await?;
     validate_cross_row_constraints(context, relation, |id| changed.contains(id)).await?;
+    if !old.is_temporary {
+        conversion.store(
+            context.transaction,
+            old.oid,
+            context.services.council().history_horizon(),
+        )?;
+    }
     store_relation(context, relation);
     Ok(())
 }

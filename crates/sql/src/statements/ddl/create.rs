@@ -248,10 +248,13 @@ pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewVie
     ViewOptions::default().with(&new.options)?.store(context.transaction, oid);
     if old.is_none() {
         give_to_user(context, &relation);
+    } else if !relation.is_temporary() {
+        let author = &scope.identity.role;
+        Object::Relation(oid).date_author(context.transaction, author, Default::default())?;
     }
     // A replacement may have closed a circle of views.
     let scope = context.scope().with_purpose(Purpose::Checking).needing(needed);
-    let checking = move || scope.bind_view(&name, &view, &[], None).map(drop);
+    let checking = move || scope.bind_view((oid, &name), &view, &[], None).map(drop);
     context.services.on_planning_thread(checking).await
 }
 

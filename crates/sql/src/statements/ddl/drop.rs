@@ -102,6 +102,7 @@ pub async fn drop_relations(
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
         Object::Relation(relation.oid).forget(context.transaction);
+        catalog::forget_dates(context.transaction, &catalog::relation_key(relation.oid));
         if relation.function().is_some() {
             FunctionReads::default().store(context.transaction, relation.oid)?;
         } else if relation.sequence().is_some() {

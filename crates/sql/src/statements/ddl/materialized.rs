@@ -23,9 +23,9 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
     let (view, own) =
         (relation.view().expect("the kind was checked").clone(), relation.name.clone());
-    let scope = context.scope().as_owner_of(&relation)?;
+    let (oid, scope) = (relation.oid, context.scope().as_owner_of(&relation)?);
     let binding = context.services.on_planning_thread(move || {
-        let (plan, _) = scope.bind_view(&own, &view, &[], None)?;
+        let (plan, _) = scope.bind_view((oid, &own), &view, &[], None)?;
         view.bindings
             .iter()
             .filter(|binding| binding.is_read())

@@ -120,6 +120,14 @@ fn change_owner(context: &mut StatementContext<'_>, target: &Target, owner: &Rol
         if !scope.actor()?.is_superuser {
             scope.as_role(owner.clone()).may_in_schema(&relation.schema, Privileges::CREATE)?;
         }
+        if relation.view().is_some() {
+            let view = Object::Relation(relation.oid);
+            view.date_author(
+                context.transaction,
+                &scope.identity.role,
+                view.authored_since(&scope)?,
+            )?;
+        }
         // The former owner must not keep the power to reset or drop the table's sequences.
         for sequence in
             sequences_of(context, relation.oid, None)?.iter().filter(|it| !it.is_temporary())
@@ -128,7 +136,7 @@ fn change_owner(context: &mut StatementContext<'_>, target: &Target, owner: &Rol
             object.set_rights(
                 context.transaction,
                 &Rights { owner: owner.clone(), ..object.rights(&scope)? },
-            );
+            )?;
         }
     }
     Ok(())
@@ -220,6 +228,7 @@ fn store_role(context: &mut StatementContext<'_>, role: &Role) -> Result<()> {
         return Err(SqlError::unsupported(format!("changing the role {ADMINISTRATOR}"))
             .with_hint("Its password is in the file `password` among the credentials."));
     }
+    role.date_memberships(context.transaction)?;
     put(context.transaction, Role::key(&role.id.name), role);
     Ok(())
 }
@@ -255,6 +264,7 @@ fn drop_role(context: &mut StatementContext<'_>, id: &RoleId) -> Result<()> {
         store_role(context, &member)?;
     }
     context.transaction.change_catalog(Role::key(&id.name), None);
+    catalog::forget_dates(context.transaction, &Role::key(&id.name));
     context.transaction.change_catalog(id.password_key(), None);
     RoleSettings::default().store(context.transaction, id.oid);
     Ok(())
@@ -270,7 +280,7 @@ fn change_rights(
         understudy_values::checkpoint()?;
         scope.must_own(object, &what)?;
         let mut rights = object.rights(&scope)?;
-        change(&mut rights).map(|()| object.set_rights(context.transaction, &rights))
+        change(&mut rights).and_then(|()| object.set_rights(context.transaction, &rights))
     };
     let relations = match target {
         Target::Database(name) if *name == scope.identity.database => {
