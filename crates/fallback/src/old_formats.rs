@@ -1,9 +1,8 @@
 //! What a worker keeps on disk beside its machines' files, and how earlier formats are read.
 //!
 //! The entries and snapshots in these are [`Encoded`](understudy_formats::Encoded), so each keeps
-//! its own format when it is carried into a newer file, or sent to another worker.
-
-use understudy_formats::Format;
+//! its own format when it is carried into a newer file, or sent to another worker. The
+//! names of old log files are in `log::old_names`.
 
 use crate::log::Record;
 use crate::recovery::checkpoint::CheckpointFile;
@@ -14,6 +13,3 @@ understudy_formats::stored_types! {
     "checkpoint" => CheckpointFile,
     "third-copy-snapshot" => StoredSnapshot,
 }
-
-/// The format of a log file whose name does not end in one.
-pub const UNNUMBERED_LOG: Format = Format(8);

@@ -12,9 +12,9 @@ use understudy_formats::{DecodeError, Format};
 use understudy_host::SystemId;
 use understudy_placement::{Incarnation, Member, Position, SliceId};
 
+use super::old_names::UNNUMBERED_LOG;
 use crate::entry::Entry;
 use crate::missed_changes::MissedChanges;
-use crate::old_formats::UNNUMBERED_LOG;
 use crate::third_copy::StoredRecord;
 
 pub const DIRECTORY: &str = "log";

@@ -13,6 +13,7 @@
 
 mod files;
 mod format;
+mod old_names;
 
 use std::pin::pin;
 use std::time::Duration;
