@@ -419,3 +419,18 @@ fn a_worker_whose_answers_take_over_a_second_is_not_taken_for_down() {
         sleep(Duration::from_secs(10)).await;
     });
 }
+
+#[test]
+fn an_answer_that_cannot_be_read_is_an_error_and_not_a_reason_to_ask_again() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        for worker in system.workers() {
+            worker.host().network.serve(
+                understudy_host::Service::Transaction,
+                std::sync::Arc::new(|_, _| Box::pin(async { Some(vec![1, 99].into()) })),
+            );
+        }
+        let error = system.begin(0).await.add(&[(1, 0)]).await.unwrap_err();
+        assert!(error.to_string().contains("cannot be read"), "{error}");
+    });
+}
