@@ -19,10 +19,10 @@ use understudy_worker::{SalvageOffer, Worker};
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
 use crate::lifecycle::{Departure, Lifecycle};
-use crate::reconfiguration;
 use crate::settings::Changes;
 use crate::topology::Machine;
 use crate::usage::Usage;
+use crate::{program, reconfiguration};
 
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -58,6 +58,9 @@ pub enum Request {
     PendingChanges,
     SaveChanges(Changes),
     Usage,
+    Version,
+    /// Asks any node whether the program that is installed on its machine could take its place.
+    CheckInstalled,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +95,7 @@ pub enum Reply {
 
     PendingChanges(Result<Changes, String>),
     Usage(Usage),
+    Version(String),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
@@ -156,6 +160,8 @@ fn serve<Replying: Future<Output = Reply> + Send + 'static>(
                 Request::SaveChanges(changes) => Reply::Done(
                     blocking(move || reconfiguration::save(&lifecycle.system, &changes)).await,
                 ),
+                Request::Version => Reply::Version(program::VERSION.clone()),
+                Request::CheckInstalled => Reply::Done(blocking(program::check_installed).await),
                 Request::Usage => blocking(move || Ok(Usage::measure(&*disk)))
                     .await
                     .map_or(Reply::Nothing, Reply::Usage),

@@ -14,12 +14,13 @@ use crate::commands::{
 };
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
-use crate::{logging, node, supervisor};
+use crate::system::System;
+use crate::{logging, node, program, releases, supervisor};
 
 /// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its
 /// workers.
 #[derive(Parser)]
-#[command(name = "understudy", version)]
+#[command(name = "understudy", version = program::VERSION.as_str())]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -158,27 +159,27 @@ impl Cli {
             Command::Status { directory, json } => block_on(status::run(&directory.open()?, json)),
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
             Command::Drain { directory, worker } => {
-                block_on(restart::drain(&directory.open()?, worker))
+                call_nodes(&directory, async |it| restart::drain(it, worker).await)
             }
             Command::Restart { directory, gateways } => {
-                block_on(restart::run(&directory.open()?, gateways))
+                call_nodes(&directory, async |it| restart::run(it, gateways).await)
             }
             Command::Replace { directory, topology } => {
-                block_on(replace::run(&directory.open()?, &topology))
+                call_nodes(&directory, async |it| replace::run(it, &topology).await)
             }
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
-            Command::Check(directory) => block_on(check::run(&directory.open()?)),
+            Command::Check(directory) => call_nodes(&directory, async |it| check::run(it).await),
             Command::Backup { directory, to } => {
-                block_on(backup::run(&directory.open()?, Job::Backup(to)))
+                call_nodes(&directory, async |it| backup::run(it, Job::Backup(to)).await)
             }
             Command::Restore { directory, from, table, new_name } => {
                 let choice = table
                     .map(|saved| TableChoice { new: new_name.unwrap_or(saved.clone()), saved });
-                block_on(backup::run(&directory.open()?, Job::Restore(from, choice)))
+                call_nodes(&directory, async |it| backup::run(it, Job::Restore(from, choice)).await)
             }
-            Command::Vouch { directory } => block_on(vouch::run(&directory.open()?)),
+            Command::Vouch { directory } => call_nodes(&directory, async |it| vouch::run(it).await),
             Command::Salvage { directory, yes, prefer } => {
-                block_on(salvage::run(&directory.open()?, yes, &prefer))
+                call_nodes(&directory, async |it| salvage::run(it, yes, &prefer).await)
             }
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
@@ -212,6 +213,13 @@ fn table_name(text: &str) -> std::result::Result<(String, String), String> {
         [schema, name] => Ok((schema.clone(), name.clone())),
         _ => Err("a table's name has one part or two".to_owned()),
     }
+}
+
+fn call_nodes(
+    directory: &Directory,
+    command: impl AsyncFnOnce(&System) -> Result<()>,
+) -> Result<()> {
+    block_on(releases::explaining(&directory.open()?, command))
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

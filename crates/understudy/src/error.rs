@@ -97,6 +97,25 @@ pub enum Error {
         directory.display()
     )]
     StartedWithout { nodes: String, directory: PathBuf },
+    #[error(
+        "no node could start; `understudy down --dir {}` stops any further attempts",
+        .0.display()
+    )]
+    NoneStarted(PathBuf),
+    #[error(
+        "another release is running on {nodes}, and refuses this program, {this}, saying \
+         \"{words}\". Use that release's program, or upgrade: run `down` on every machine, and \
+         then `up`"
+    )]
+    OtherReleaseRunning { nodes: String, words: String, this: String },
+    #[error(
+        "the installed {} is \"{installed}\", which cannot work with the running {running}. To \
+         upgrade, run `down` on every machine, and then `up`",
+        path.display()
+    )]
+    OtherReleaseInstalled { path: PathBuf, installed: String, running: String },
+    #[error("nothing was restarted, because {node} would not come back: {reason}")]
+    NotRestartable { node: NodeId, reason: String },
     #[error("gave up waiting for {0}")]
     TimedOut(String),
     #[error("{0} of the slices could not be shown to have equal copies")]

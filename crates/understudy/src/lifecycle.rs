@@ -22,7 +22,7 @@ const FAREWELL_LIMIT: Duration = Duration::from_secs(10);
 pub enum Departure {
     /// Ends with success, which tells the supervisor not to launch it again.
     Stop,
-    /// Becomes a new process of whatever program is now installed. That needs no supervisor.
+    /// Becomes a new process of the installed program, if that will do. It needs no supervisor.
     Restart,
 }
 

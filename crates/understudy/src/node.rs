@@ -23,7 +23,7 @@ use crate::predecessor::{self, outwait};
 use crate::runtimes::{NodeRuntimes, cores};
 use crate::system::System;
 use crate::topology::NodeLocation;
-use crate::{admin, console, crashes, joining};
+use crate::{admin, console, crashes, joining, program, releases};
 
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
@@ -53,6 +53,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     runtimes.protocol.block_on(async {
         let lifecycle = Lifecycle::new(system, node)?;
         let (directory, address) = (system.directory_of(&location), location.address());
+        releases::refuse_to_upgrade_alone(system, &directory).await?;
         let open = async || {
             Ok(real::open_divided(
                 node,
@@ -64,7 +65,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
             .await?)
         };
         let host = outwait(open).await?;
-        tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
+        tracing::info!(%node, address, version = *program::VERSION, "starting");
         admin::serve_starting(&host, lifecycle.clone());
         crashes::serve(system, &host);
         joining::learn_layout(system, &host).await?;

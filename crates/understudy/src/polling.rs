@@ -50,6 +50,9 @@ pub struct Node {
     pub state: State,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leader: Option<bool>,
+    /// Its program's build and formats. Only `understudy status` asks for them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     #[serde(flatten)]
     pub worker: Option<WorkerFacts>,
 }
@@ -211,6 +214,7 @@ impl StatusPoller {
                 dir,
                 state,
                 leader,
+                version: None,
                 worker,
             }
         };

@@ -31,7 +31,7 @@ use understudy_placement::{Layout, NodeId};
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, NodeLocation, Topology};
-use crate::{allocator, privacy};
+use crate::{allocator, privacy, program};
 
 pub const SUPERVISOR: &str = "supervisor";
 
@@ -272,7 +272,7 @@ impl System {
     /// This program again, for this system, with its output going to the log called `name`.
     pub fn command(&self, subcommand: &str, name: &str) -> Result<Command> {
         let log = || append_to(&self.log_of(name)).doing(format!("open the log of {name}"));
-        let mut command = Command::new(this_program()?);
+        let mut command = program::command()?;
         command.arg(subcommand).arg("--dir").arg(&self.directory);
         command.stdin(Stdio::null()).stdout(log()?).stderr(log()?);
         Ok(command)
@@ -323,16 +323,6 @@ impl System {
             .to_owned();
         Error::Stillborn { name, last_words, log }
     }
-}
-
-/// After an upgrade has replaced the program's file, Linux marks its path; the new file is the one
-/// to run.
-fn this_program() -> Result<PathBuf> {
-    let path = std::env::current_exe().doing("find this program")?;
-    Ok(path
-        .to_str()
-        .and_then(|text| text.strip_suffix(" (deleted)"))
-        .map_or_else(|| path.clone(), PathBuf::from))
 }
 
 fn append_to(path: &Path) -> io::Result<File> {

@@ -38,6 +38,7 @@ type Reply = Result<Bytes, NetworkError>;
 pub struct Connection(Arc<Shared>);
 
 struct Shared {
+    from: NodeId,
     to: NodeId,
     outbox: Outbox,
     calls: Mutex<Calls>,
@@ -84,7 +85,8 @@ impl Connection {
         way: Arc<Way>,
     ) -> (Arc<Connection>, impl Future<Output = ()> + use<>) {
         let (to, calls, called) = (greeting.to, Mutex::default(), Notify::new());
-        let shared = Arc::new(Shared { to, outbox: Outbox::new(), calls, called });
+        let from = greeting.from;
+        let shared = Arc::new(Shared { from, to, outbox: Outbox::new(), calls, called });
         let connection = Connection(shared.clone());
         // The network owns its connections, and dropping it must close them.
         let (book, owner) = (network.book.clone(), network.itself.clone());
@@ -295,7 +297,12 @@ impl Shared {
                 Status::TooLarge => Err(NetworkError::TooLarge(self.to)),
                 Status::Unwelcome => {
                     let reason = String::from_utf8_lossy(&body);
-                    tracing::warn!("{} refuses this process: {reason}", self.to);
+                    // A command says once, for all the nodes, that they run another release.
+                    if self.from != NodeId::Operator
+                        || !reason.starts_with(frame::UNREADABLE_GREETING)
+                    {
+                        tracing::warn!("{} refuses this process: {reason}", self.to);
+                    }
                     continue;
                 }
             };
@@ -314,7 +321,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_connection_is_tested_soon_after_the_last_of_its_waiting_calls() {
         let (to, calls, called) = (NodeId::Operator, Mutex::default(), Notify::new());
-        let shared = Arc::new(Shared { to, outbox: Outbox::new(), calls, called });
+        let shared = Arc::new(Shared { from: to, to, outbox: Outbox::new(), calls, called });
         let (sink, source) = tokio::io::duplex(1 << 10);
         let running = shared.clone();
         tokio::spawn(async move {

@@ -37,8 +37,12 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
     if let Some(names) = not_serving(&nodes) {
         return Err(Error::NotWhole(names));
     }
-    save_changed_settings(&host, &Vec::from_iter(locations.iter().map(|it| it.node)), gateways_too)
-        .await?;
+    let everybody = Vec::from_iter(locations.iter().map(|it| it.node));
+    for (node, reply) in ask_all(&host, &everybody, || Request::CheckInstalled).await {
+        let Some(Reply::Done(checked)) = reply else { return Err(Error::Silent(node)) };
+        checked.map_err(|reason| Error::NotRestartable { node, reason })?;
+    }
+    save_changed_settings(&host, &everybody, gateways_too).await?;
     let mut rounds: Vec<Vec<NodeId>> = Vec::new();
     for worker in layout.workers() {
         let turn = layout

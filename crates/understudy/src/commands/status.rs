@@ -6,13 +6,19 @@ use comfy_table::{Table, presets};
 use crate::error::{Error, Result};
 use crate::outage;
 use crate::polling::{CatchUp, Node, State, StatusPoller};
+use crate::releases::Programs;
 use crate::system::System;
 
 /// The table is followed by an error if any rows are refused. The JSON never is.
 pub async fn run(system: &System, json: bool) -> Result<()> {
     let host = system.operator()?;
     let poller = StatusPoller::new(system, host.clone())?;
-    let statuses = poller.everything().await;
+    let (mut statuses, programs) = tokio::join!(poller.everything(), Programs::of(system, &host));
+    let programs = programs?;
+    programs.require_this_release()?;
+    for (node, location) in statuses.nodes.iter_mut().zip(system.topology.locations()) {
+        node.version = programs.versions.get(&location.node).cloned();
+    }
     if json {
         println!("{:#}", serde_json::json!(statuses));
         return Ok(());
@@ -36,6 +42,7 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
         statuses.sql.join(" "),
         statuses.console
     );
+    programs.lines().iter().for_each(|line| println!("{line}"));
     statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
     statuses.rack_warnings.iter().for_each(|warning| println!("Warning:  {warning}"));
     let outages = outage::find(&host, &statuses.nodes, &poller.map()).await;

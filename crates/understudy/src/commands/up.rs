@@ -9,7 +9,7 @@ use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
 
 use super::Directory;
 use crate::error::{Context, Error, Result};
-use crate::polling::{StatusPoller, not_serving, sql_url};
+use crate::polling::{State, StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology, changes, racks};
 use crate::waiting::within;
@@ -303,8 +303,12 @@ async fn wait_until_serving(
         }
     }
     let poller = StatusPoller::new(system, system.operator()?)?;
-    match not_serving(&poller.wait_for_some(&locations, is_awaited).await?) {
+    let states = poller.wait_for_some(&locations, is_awaited).await?;
+    match not_serving(&states) {
         None => Ok(()),
+        Some(_) if states.iter().all(|node| node.state != State::Serving) => {
+            Err(Error::NoneStarted(system.directory.clone()))
+        }
         Some(nodes) => Err(Error::StartedWithout { nodes, directory: system.directory.clone() }),
     }
 }

@@ -67,6 +67,8 @@ fn up_gives_the_cause_if_no_node_can_start_and_none_is_restarted() {
     }
     let complaint = fail(system.command("up").args(["--detach", "--no-restart"]));
     assert!(complaint.contains("was written in format 1"), "{complaint}");
+    let complaint = fail(system.command("up").arg("--detach"));
+    assert!(complaint.contains("no node could start"), "{complaint}");
 }
 
 #[test]
