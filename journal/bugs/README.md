@@ -50,6 +50,7 @@ issues](../../docs/known-issues.md).
 | [A third worker dropped a quiet slice's record, and nobody knew](third-worker-drops-a-quiet-record.md) |
 | [Three more ways in which a bad file could take the place of good ones](unchecked-file-replaces-good-ones.md) |
 | [A leader's wrong clock discarded history, or made `AS OF` wrong for good](wrong-clock-spoils-history.md) |
+| [Bytes that could not be decoded were taken for something else](unknown-bytes-taken-for-something-else.md) |
 
 ## Isolation, constraints, sequences and history
 
@@ -365,6 +366,7 @@ issues](../../docs/known-issues.md).
 | [A slow network is taken for the lack of a third worker](slow-network-hides-a-third-worker.md) |
 | [A fill gets `40001` while another gateway loses half its packets](lossy-gateway-fails-a-fill.md) (open) |
 | [A fill whose snapshot was given up gets `40001`, and not `72000`](given-up-snapshot-looks-like-a-conflict.md) (open) |
+| [Installing another release took nodes down](installed-program-takes-nodes-down.md) |
 
 ## Tests that could not fail
 

@@ -45,6 +45,7 @@ mod stored_sql;
 mod support;
 mod third_copy;
 mod topologies;
+mod upgrading;
 mod upkeep;
 mod wide_rows;
 mod worker_memory;

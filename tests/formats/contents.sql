@@ -1,0 +1,57 @@
+-- What `save.py` stores before it forces checkpoints. Add to it whatever a release learns to store.
+CREATE ROLE reader;
+CREATE USER ada PASSWORD 'analytical engine' IN ROLE reader CONNECTION LIMIT 9;
+CREATE USER root2 SUPERUSER;
+ALTER ROLE ada SET statement_timeout = '3min';
+CREATE SCHEMA shop AUTHORIZATION ada;
+
+CREATE TABLE sample (
+    id int PRIMARY KEY, b boolean UNIQUE, s smallint, l bigint, r real, d float8 UNIQUE,
+    fixed numeric(12, 2) UNIQUE, free numeric UNIQUE, t text UNIQUE, v varchar(5), c char(3),
+    bytes bytea UNIQUE, u uuid UNIQUE, j json, jb jsonb, day date UNIQUE, clock time(0),
+    ts timestamp, tz timestamptz UNIQUE, span interval UNIQUE, ints int[], texts text[]
+);
+INSERT INTO sample VALUES
+    (1, true, -7, 1099511627776, 1.5, -2.25, 19.99, 1e40, 'é', 'five5', 'a', '\x0001',
+     'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '{"a" : 1}', '{"b": [1.50]}', '2024-02-29', '10:20:30',
+     '2024-01-02 03:04:05', '2024-01-02 03:04:05+09', '1 mon 2 days 3 s', '{1,NULL}', '{"a,b"}'),
+    (2, false, 0, -1, 'NaN', 'Infinity', -0.01, 'NaN', '', '', '', '',
+     '00000000-0000-0000-0000-000000000000', 'null', 'null', 'infinity', '24:00',
+     '-infinity', 'infinity', '-1 day', '{}', '{}');
+INSERT INTO sample (id) VALUES (3);
+
+CREATE SEQUENCE ticket START 100 INCREMENT 5;
+CREATE SEQUENCE untouched START 42;
+CREATE TABLE shop.store (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name text NOT NULL)
+    DISTRIBUTED OVER 2 WORKERS;
+INSERT INTO shop.store (name) VALUES ('hill'), ('dale');
+CREATE TABLE sale (
+    store int REFERENCES shop.store ON DELETE CASCADE, id int,
+    ticket bigint DEFAULT nextval('ticket'), amount numeric(8, 2) CHECK (amount > 0), gone int,
+    PRIMARY KEY (store, id)
+) DISTRIBUTED BY (store, id) OVER 2 WORKERS PER (store) ORDER BY (amount);
+CREATE INDEX ON sale (amount);
+INSERT INTO sale (store, id, amount) SELECT 1 + n % 2, n, 1 + n % 9 FROM generate_series(1, 3000) n;
+ALTER TABLE sale DROP gone;
+ALTER TABLE sale ADD till smallint NOT NULL DEFAULT 7;
+ALTER TABLE sale ALTER till TYPE bigint;
+CREATE TABLE heap AS SELECT n % 5 AS n FROM generate_series(1, 40000) n;
+DELETE FROM heap WHERE n = 3;
+CREATE TABLE dropped AS SELECT 1 AS n;
+DROP TABLE dropped;
+
+CREATE FUNCTION doubled(n numeric) RETURNS numeric IMMUTABLE RETURN n * 2;
+CREATE FUNCTION stores() RETURNS bigint RETURN (SELECT count(*) FROM shop.store);
+CREATE VIEW takings WITH (security_barrier) AS
+    SELECT store, doubled(sum(amount)) AS total FROM sale GROUP BY store;
+ALTER TABLE sale RENAME amount TO price;
+CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM sale;
+GRANT SELECT ON takings TO reader;
+GRANT INSERT ON heap TO ada;
+COMMENT ON TABLE sale IS 'One for each line';
+
+CREATE TABLE stock (sku int PRIMARY KEY, on_hand int CHECK (on_hand >= 0));
+INSERT INTO stock SELECT n, 100 FROM generate_series(1, 200) n;
+CREATE TABLE account (id int PRIMARY KEY, balance bigint NOT NULL);
+INSERT INTO account SELECT n, 0 FROM generate_series(0, 39) n;
+CREATE TABLE transfer (id int PRIMARY KEY, payer int, payee int);
