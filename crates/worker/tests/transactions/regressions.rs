@@ -432,5 +432,9 @@ fn an_answer_that_cannot_be_read_is_an_error_and_not_a_reason_to_ask_again() {
         }
         let error = system.begin(0).await.add(&[(1, 0)]).await.unwrap_err();
         assert!(error.to_string().contains("cannot be read"), "{error}");
+        for worker in system.workers() {
+            system.world.kill(worker.id());
+            system.start_worker(worker.id()).await;
+        }
     });
 }
