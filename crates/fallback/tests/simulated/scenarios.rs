@@ -68,16 +68,28 @@ fn a_new_system_takes_one_change_of_roles_for_each_slice_and_then_none() {
 
 #[test]
 fn a_killed_worker_is_failed_over_at_once_and_catches_up() {
-    in_every_shape(async |system| {
+    let scenario = async |system: System, has_room: bool| {
+        let missed = || system.worker(B).unwrap().status().missed_change_bytes;
         system.world.kill(A);
-        assert_all_slices_work(&system).await;
-        assert!(system.worker(B).unwrap().status().missed_change_bytes > 0);
+        let record_begins = async {
+            sleep(milliseconds(500)).await;
+            assert!(missed() > 0);
+        };
+        tokio::join!(assert_all_slices_work(&system), record_begins);
+        // The small budget can be used up by now, and the record is then abandoned.
+        assert!(missed() > 0 || !has_room);
         system.boot(A);
         system.until_serving().await;
         let stall = system.longest_stall();
         assert!(stall < milliseconds(300), "{stall:?}");
         system.verify().await;
-    });
+    };
+    in_every_shape(|system| scenario(system, false));
+    for (seed, (workers, cluster_size)) in (0..).zip(SHAPES.repeat(2)) {
+        let settings = Settings { missed_change_budget: 1 << 20, ..small_settings() };
+        let layout = Layout::even(workers, cluster_size).unwrap();
+        run_with(seed, layout, settings, |system| scenario(system, true));
+    }
 }
 
 #[test]
